@@ -48,3 +48,35 @@ happens at most once in five minutes.
 
 A restarted process took over at once, so the datagrams of its downtime were lost although the standby had them: 40 of 120 flows
 in the test. It now leaves the standby `HANDOVER_DELAY` to take over, and the test loses none.
+
+## State that a new standby lacks
+
+An audit found that a standby that started after the router's options counted sampled traffic 1,000 times too low, and that
+one restarted 15 s before its takeover doubled running totals. Its decoder knew only what it had received.
+
+- State in a blob, named by the position (not built): a second write per change, and a fetch in the takeover's path.
+- State in every tenth position (not built): a standby that starts after the failure sees only the last one.
+- Kept: each session's templates, options and profile in every position, compressed together with LZ4, since the line cards of
+  a router are nearly equal. 0.2.0 ignores trailing bytes, so during an upgrade the new position follows the old one.
+
+Running totals do not fit. A first total of a flow that began before the standby's last gap counts 0 and is reported.
+Subtracting the standby's stale total instead would be right for most flows, but would double the others.
+
+The first version applied the saved state only during the 5 s of overlap, which a quiet exporter misses. The handover now
+stays, without judging messages, until each session has continued or is an hour old.
+
+## Input that only one tap has
+
+A standby discarded by arrival time alone. Sending such input beside the active tap (not built) would need a second
+exactly-once position. Instead, the position lists the sequence ranges that its reader missed at a start or takeover. A
+standby stops discarding there, and its own takeover sends them. A takeover clears the list, so only one spool ever fills a
+range. With running totals no range is listed, because the next total includes it. Ranges lost on the network are not listed
+either: one datagram would make the standby keep a backlog that delays every takeover.
+
+A session that the active tap does not receive at all has no such range. The standby marks it through a supplement stream,
+once per interval.
+
+## A full disk
+
+On btrfs, a store to the mapped staging file raised SIGBUS although its blocks were written before. `chattr +C` does not hold
+after a snapshot, and ZFS lacks it. The file is now mapped only on ext4, XFS and tmpfs, and written elsewhere.

@@ -42,7 +42,7 @@ pub(crate) struct FlowCounters {
 pub(crate) struct CounterLayout {
     forward: [Target; 2],
     reverse: Option<[Target; 2]>,
-    has_totals: bool,
+    pub has_totals: bool,
     /// The template has elements 23/24 beside other counters, and does not say what they mean.
     has_post_counters: bool,
 }

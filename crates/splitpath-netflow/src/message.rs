@@ -96,6 +96,12 @@ impl<'a> ExportMessage<'a> {
         self.version != 5 && matches!(self.body, [0, 0..=3, ..])
     }
 
+    /// Returns whether the message has flow or options records, and not only templates.
+    pub fn has_data(&self) -> bool {
+        let mut rest = Self { ..*self };
+        self.version == 5 || std::iter::from_fn(|| rest.take_set().ok()?).any(|(id, _)| id >= FIRST_DATA_SET_ID)
+    }
+
     /// Removes the next set from the body, and returns its id and content. Trailing zeros are padding.
     pub fn take_set(&mut self) -> Result<Option<(u16, &'a [u8])>> {
         if is_padding(self.body) {

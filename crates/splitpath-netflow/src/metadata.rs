@@ -37,6 +37,16 @@ pub(crate) struct ProcessMetadata {
     pub has_new_rates: bool,
 }
 
+impl ProcessMetadata {
+    pub fn clone_without_names(&self) -> Self {
+        Self {
+            sampling: self.sampling.clone(),
+            application_names: ApplicationNames::default(),
+            ..*self
+        }
+    }
+}
+
 /// The sampling of an exporter before it restarted, reconnected or began a file with new sequence numbers.
 #[derive(Clone, Serialize, Deserialize)]
 struct PreviousSampling {

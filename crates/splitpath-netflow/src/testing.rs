@@ -24,6 +24,8 @@ pub struct TestExporter {
     pub sequence: u32,
     /// In NetFlow v5, the low 16 bits are the sampling field.
     pub domain: u32,
+    /// The templates declare the counters as running totals.
+    pub has_totals: bool,
 }
 
 impl TestExporter {
@@ -34,6 +36,7 @@ impl TestExporter {
             uptime_ms: 0,
             sequence: 0,
             domain: 0,
+            has_totals: false,
         }
     }
 
@@ -83,7 +86,10 @@ impl TestExporter {
             IPFIX_VERSION => (35632, id, VARIABLE_LENGTH),
             _ => (0, 57472 + id, VARIABLE_LENGTH),
         });
-        let integers = INTEGER_FIELDS.map(|(id, length)| (0, id, length));
+        let integers = INTEGER_FIELDS.map(|(id, length)| match id {
+            1 | 2 if self.has_totals => (0, id + 84, length),
+            _ => (0, id, length),
+        });
         let encode_template = |id, addresses: [FieldSpecifier; 2]| {
             self.encode_template(
                 id,
@@ -121,6 +127,17 @@ impl TestExporter {
         self.encode_message(&body, records.len())
     }
 
+    /// Returns a message with an options template and its record, which say that 1 in `interval` packets is counted.
+    pub fn encode_sampling_interval(&mut self, interval: u32) -> Vec<u8> {
+        let scope_id = if self.version == 9 { 1 } else { 149 };
+        let template = self.encode_template(SAMPLING_TEMPLATE_ID, 1, &[(0, scope_id, 4), (0, 34, 4)]);
+        let record = encode_set(
+            SAMPLING_TEMPLATE_ID,
+            [self.domain, interval].map(u32::to_be_bytes).as_flattened(),
+        );
+        self.encode_message(&[template, record].concat(), 1)
+    }
+
     /// Returns the message with the template of [`Self::encode_interface_record`].
     pub fn encode_interface_template(&mut self) -> Vec<u8> {
         let fields = [(10, 4), (14, 4), (8, 4), (12, 4)].into_iter().chain(INTEGER_FIELDS);
@@ -154,6 +171,7 @@ impl TestExporter {
 }
 
 const INTERFACE_TEMPLATE_ID: u16 = FIRST_DATA_SET_ID + 2;
+const SAMPLING_TEMPLATE_ID: u16 = FIRST_DATA_SET_ID + 3;
 const INTEGER_FIELDS: [(u16, u16); 10] = [
     (152, 8),
     (153, 8),

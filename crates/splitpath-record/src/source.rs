@@ -1,13 +1,16 @@
 //! The interface between a tap's sender and its input.
 
 use crate::source_progress::SourceProgress;
-use crate::{BatchBuilder, LedgerStore, TapDiagnostics};
+use crate::{BatchBuilder, DatedQuality, LedgerStore, TapDiagnostics};
 use anyhow::Result;
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
     /// Called once, before `resume_from`. Only sources of files use the ledger.
     fn attach_ledger(&mut self, _store: Box<dyn LedgerStore>) {}
+
+    /// Called before `resume_from`. Every tap of a cluster with this version must be able to read the positions.
+    fn set_cluster_version(&mut self, _cluster_version: u8) {}
 
     /// Continues after the last saved batch, which had `position` and `watermark_ms`. Called before the first read,
     /// and again if unsaved batches are discarded. `position` is empty and `watermark_ms` is 0 for a new tap.
@@ -22,8 +25,10 @@ pub trait Source: Send {
     }
 
     /// Tells a standby's source, which is never read, that another process has saved its own input up to `position`.
-    fn follow_position(&mut self, _position: &[u8]) -> Result<()> {
-        Ok(())
+    ///
+    /// Returns the losses that only this process knows of. They must be saved before the next call.
+    fn follow_position(&mut self, _position: &[u8]) -> Result<Vec<DatedQuality>> {
+        Ok(Vec::new())
     }
 
     /// Called after the last read, once all its records are saved, unless a method has failed.

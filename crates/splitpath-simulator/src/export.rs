@@ -5,14 +5,104 @@ use crate::random::choose_value;
 use fastrand::Rng;
 use splitpath_netflow::Exporter;
 use splitpath_netflow::testing::TestExporter;
+use splitpath_record::tcp_flags::SYN;
+use splitpath_record::{Endpoint, Record};
+use std::collections::BTreeMap;
 
 /// After the last record, the routers repeat their templates for longer than any run takes.
 const IDLE_BURST_COUNT: usize = 120;
 const IDLE_INTERVAL_MS: u64 = 2000;
+const SAMPLING_INTERVAL: u64 = 2;
 
 pub(crate) struct Datagram {
     pub exporter: Exporter,
     pub content: Vec<u8>,
+    pub kind: DatagramKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DatagramKind {
+    Reordered,
+    /// A takeover between reordered running totals is marked as a loss.
+    Ordered,
+    /// The only announcement of a sampling rate. A standby can start too late for it.
+    Announcement,
+}
+
+/// What a router's counters state.
+enum Counters {
+    Deltas,
+    /// It counts one of `SAMPLING_INTERVAL` packets.
+    Sampled,
+    /// The latest total of each flow, by its endpoints, protocol and start.
+    Totals(BTreeMap<(Endpoint, Endpoint, u8, u64), RunningTotal>),
+}
+
+#[derive(Default)]
+struct RunningTotal {
+    end_ms: u64,
+    byte_count: u64,
+    packet_count: u64,
+}
+
+impl Counters {
+    /// Returns what to export so that a tap decodes `record`, or `None` if these counters cannot express it.
+    fn convert_record<'a>(&mut self, mut record: Record<'a>) -> Option<Record<'a>> {
+        match self {
+            Self::Deltas => {}
+            Self::Sampled => {
+                for count in [&mut record.byte_count, &mut record.packet_count] {
+                    *count = count
+                        .is_multiple_of(SAMPLING_INTERVAL)
+                        .then_some(*count / SAMPLING_INTERVAL)?;
+                }
+            }
+            Self::Totals(totals) => {
+                let Record {
+                    source,
+                    destination,
+                    protocol,
+                    start_ms,
+                    ..
+                } = record;
+                let create_key = |start_ms| (source, destination, protocol, start_ms);
+                let is_continued = |total: &RunningTotal| total.end_ms == start_ms && record.tcp_flags & SYN == 0;
+                match totals.range(create_key(0)..=create_key(start_ms)).next_back() {
+                    Some((key, total)) if is_continued(total) => record.start_ms = key.3,
+                    Some((key, _)) if key.3 == start_ms => return None,
+                    _ => {}
+                }
+                let total = totals.entry(create_key(record.start_ms)).or_default();
+                record.byte_count += total.byte_count;
+                record.packet_count += total.packet_count;
+                *total = RunningTotal {
+                    end_ms: record.end_ms,
+                    byte_count: record.byte_count,
+                    packet_count: record.packet_count,
+                };
+            }
+        }
+        Some(record)
+    }
+}
+
+struct Router {
+    exporter: Exporter,
+    encoder: TestExporter,
+    counters: Counters,
+}
+
+impl Router {
+    fn create_datagram(&mut self, encode: impl FnOnce(&mut TestExporter) -> Vec<u8>) -> Datagram {
+        Datagram {
+            exporter: self.exporter,
+            content: encode(&mut self.encoder),
+            kind: match self.counters {
+                Counters::Deltas => DatagramKind::Reordered,
+                _ => DatagramKind::Ordered,
+            },
+        }
+    }
 }
 
 /// Datagrams that are sent at one time. Each receiver gets them in an order of its own.
@@ -25,13 +115,25 @@ pub(crate) struct Burst {
 
 /// Spreads `groups` over `duration_ms`. Each burst has the templates, and the first and the idle ones nothing else.
 pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_ms: u64) -> Vec<Burst> {
-    let create_router = |index| {
+    let delta_router_count = random.usize(1..=3);
+    let mut counters = Vec::from_iter(std::iter::repeat_with(|| Counters::Deltas).take(delta_router_count));
+    if random.bool() {
+        counters.extend([Counters::Sampled, Counters::Totals(BTreeMap::new())]);
+    }
+    let has_totals = counters.len() > delta_router_count;
+    let create_router = |(counters, index)| {
         let mut encoder = TestExporter::new(choose_value(random, &[9, 10, 10]), 0);
-        encoder.sequence = choose_value(random, &[0, 1000, u32::MAX - 30]);
-        (Exporter::Udp(([192, 0, 2, index], 4739).into()), encoder)
+        encoder.has_totals = matches!(counters, Counters::Totals(_));
+        if !has_totals {
+            encoder.sequence = choose_value(random, &[0, 1000, u32::MAX - 30]);
+        }
+        Router {
+            exporter: Exporter::Udp(([192, 0, 2, index], 4739).into()),
+            encoder,
+            counters,
+        }
     };
-    let mut routers: Vec<_> = (1..=3).map(create_router).collect();
-    routers.truncate(random.usize(1..=3));
+    let mut routers = Vec::from_iter(counters.into_iter().zip(1..).map(create_router));
     let chunks = groups.chunks(choose_value(random, &[1, 1, 3]));
     let (last_index, mut watermark_ms, mut bursts) = (chunks.len() as u64, 0, Vec::new());
     let mut export_ms = groups
@@ -54,20 +156,32 @@ pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_m
             u64::max,
         );
         let mut datagrams = Vec::new();
-        for (exporter, encoder) in &mut routers {
-            encoder.export_seconds = export_ms.div_ceil(1000) as u32;
-            datagrams.push(Datagram {
-                exporter: *exporter,
-                content: encoder.encode_record_templates(),
-            });
+        for router in &mut routers {
+            router.encoder.export_seconds = export_ms.div_ceil(1000) as u32;
+            if index == 0 && matches!(router.counters, Counters::Sampled) {
+                datagrams.push(Datagram {
+                    kind: DatagramKind::Announcement,
+                    ..router.create_datagram(|encoder| encoder.encode_sampling_interval(SAMPLING_INTERVAL as u32))
+                });
+            }
+            datagrams.push(router.create_datagram(TestExporter::encode_record_templates));
         }
         for group in groups {
-            let (exporter, encoder) = random.choice(&mut routers).expect("there is at least one router");
-            let records: Vec<_> = group.records.iter().map(OwnedRecord::as_record).collect();
-            datagrams.push(Datagram {
-                exporter: *exporter,
-                content: encoder.encode_records(&records),
-            });
+            let mut records: Vec<_> = group.records.iter().map(OwnedRecord::as_record).collect();
+            for router_index in (delta_router_count..routers.len()).chain([random.usize(..delta_router_count)]) {
+                let router = &mut routers[router_index];
+                let mut exported = Vec::new();
+                records.retain(|&record| {
+                    router
+                        .counters
+                        .convert_record(record)
+                        .map(|record| exported.push(record))
+                        .is_none()
+                });
+                if !exported.is_empty() {
+                    datagrams.push(router.create_datagram(|encoder| encoder.encode_records(&exported)));
+                }
+            }
             watermark_ms = group.watermark_ms;
         }
         let sent_at_ms =

@@ -2,22 +2,24 @@
 //!
 //! A host's socket keeps every datagram until the spool has synced it, so the reports must still be exact.
 
-use crate::export::Burst;
+use crate::export::{Burst, DatagramKind};
 use crate::machine::MachineIndex;
 use crate::world::SharedWorld;
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_netflow::testing::INSPECTED_MAPPING;
 use splitpath_record::time::DAY_MS;
-use splitpath_record::{BatchBuilder, Source, SourceProgress, TapDiagnostics};
+use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress, TapDiagnostics};
 use splitpath_source::DecodeOptions;
 use splitpath_source::live::{LiveOptions, SpoolSource, SpoolWriter};
-use splitpath_tap::{TapConfig, TapObserver, run_standby_tap, run_tap};
+use splitpath_tap::{TapConfig, TapEvent, TapObserver, run_standby_tap, run_tap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+/// A standby leaves the first burst in its socket for up to this long, so that it can miss an announcement.
+const MAX_STANDBY_DELAY_MS: u64 = 8000;
 const MAX_GROUP_BURST_COUNT: usize = 8;
 
 pub(crate) struct SimulatedLiveInput {
@@ -27,6 +29,8 @@ pub(crate) struct SimulatedLiveInput {
     pub max_spool_bytes: u64,
     /// A second host that receives the same datagrams.
     pub standby_machine: Option<MachineIndex>,
+    /// The cluster has saved the first burst.
+    pub has_saved_input: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -64,7 +68,17 @@ impl LiveTap {
                 tap: tap.clone(),
             }) as Box<dyn Source>
         };
-        let receive_datagrams = self.receive_datagrams(writer, config.name.clone());
+        let has_opened_stream = Arc::new(AtomicBool::new(!is_standby));
+        let receive_datagrams = self.receive_datagrams(writer, config.name.clone(), has_opened_stream.clone());
+        let input = self.input.clone();
+        let observer: TapObserver = Arc::new(move |event| {
+            match event {
+                TapEvent::StreamOpened { .. } => has_opened_stream.store(true, Ordering::Relaxed),
+                TapEvent::BatchSaved { record_count: 1.., .. } => input.has_saved_input.store(true, Ordering::Relaxed),
+                _ => {}
+            }
+            observer(event);
+        });
         let save_records = async {
             if is_standby {
                 run_standby_tap(environment, client, config, create_source, observer, Default::default()).await
@@ -77,7 +91,18 @@ impl LiveTap {
             .map(drop)
     }
 
-    async fn receive_datagrams(&self, mut writer: SpoolWriter, tap_name: String) -> Result<()> {
+    async fn receive_datagrams(
+        &self,
+        mut writer: SpoolWriter,
+        tap_name: String,
+        has_opened_stream: Arc<AtomicBool>,
+    ) -> Result<()> {
+        while !has_opened_stream.load(Ordering::Relaxed)
+            && !self.input.has_saved_input.load(Ordering::Relaxed)
+            && self.world.lock().now_ms < MAX_STANDBY_DELAY_MS
+        {
+            tokio::time::sleep(SYNC_INTERVAL).await;
+        }
         let bursts = &self.input.bursts;
         // One more burst proves to a restarted process that it has missed nothing.
         let end_ms = self.input.duration_ms.max(self.world.lock().now_ms);
@@ -103,11 +128,18 @@ impl LiveTap {
             .partition_point(|burst| burst.sent_at_ms <= world.now_ms)
             .min(MAX_GROUP_BURST_COUNT);
         for burst in &bursts[..due_count] {
-            let mut datagrams = Vec::from_iter(&burst.datagrams);
-            world.random.shuffle(&mut datagrams);
-            datagrams
+            let (mut reordered, ordered): (Vec<_>, Vec<_>) = burst
+                .datagrams
                 .iter()
-                .for_each(|datagram| writer.append_message(datagram.exporter, &datagram.content));
+                .partition(|datagram| datagram.kind == DatagramKind::Reordered);
+            world.random.shuffle(&mut reordered);
+            for datagram in ordered.into_iter().chain(reordered) {
+                if datagram.kind == DatagramKind::Announcement && self.input.has_saved_input.load(Ordering::Relaxed) {
+                    world.count_event("standby without the sampling rate");
+                } else {
+                    writer.append_message(datagram.exporter, &datagram.content);
+                }
+            }
         }
         let drained_ms = bursts
             .get(due_count)
@@ -151,7 +183,7 @@ impl Source for EventTimeSource {
         self.spool.release_saved(position)
     }
 
-    fn follow_position(&mut self, position: &[u8]) -> Result<()> {
+    fn follow_position(&mut self, position: &[u8]) -> Result<Vec<DatedQuality>> {
         self.spool.follow_position(position)
     }
 

@@ -254,6 +254,7 @@ impl Scenario {
         let create_input = || SimulatedLiveInput {
             bursts: encode_bursts(random, &groups, send_duration_ms),
             duration_ms: send_duration_ms,
+            has_saved_input: false.into(),
             max_spool_bytes: choose_value(random, &[64 << 10, 256 << 10, 16 << 20]),
             standby_machine: self
                 .features

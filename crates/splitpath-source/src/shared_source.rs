@@ -1,12 +1,12 @@
 //! Lets successive runs of one tap use different kinds of source.
 
 use crate::files::LiveSampler;
-use crate::live::take_pending_times;
+use crate::live::take_open_losses;
 use crate::position_encoding::encode_position;
 use crate::shared_position::{POSITION_TAG, SourceKind, decode_shared_position};
 use anyhow::Result;
 use bytes::Bytes;
-use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress, SourceQuality, TapDiagnostics};
+use splitpath_record::{BatchBuilder, DatedQuality, LedgerStore, Source, SourceProgress, TapDiagnostics};
 use std::collections::BTreeMap;
 
 /// Saves a source's position beside those of the other kinds. A live tap that is stopped to send a file of late
@@ -31,23 +31,22 @@ impl SharedPositionSource {
         }
     }
 
-    /// A live run holds its watermark for data that waits for a template or options. Another kind of source cannot
-    /// read that data, so it reports a loss in the intervals that it may close.
-    fn report_pending_data(&mut self, builder: &mut BatchBuilder) -> Result<()> {
-        if let Some(position) = self.positions.get_mut(&SourceKind::Spool)
-            && let Some(mut time_ms) = take_pending_times(position)?
-        {
-            tracing::warn!("the tap's spool has data that waits for a template or options; its intervals are partial");
-            if self.resumed_watermark_ms > 0 {
-                time_ms.start = time_ms.start.min(self.resumed_watermark_ms);
+    /// A live run holds its watermark while it waits for a template, or for sequence numbers that disprove a gap.
+    /// Another kind of source cannot read those, so it reports a loss in the intervals that it may close.
+    fn report_open_losses(&mut self, builder: &mut BatchBuilder) -> Result<()> {
+        let Some(position) = self.positions.get_mut(&SourceKind::Spool) else {
+            return Ok(());
+        };
+        let losses = take_open_losses(position)?;
+        for description in losses.descriptions {
+            tracing::warn!("{}; its intervals are partial", description.cause);
+        }
+        for mut dated in losses.dated_quality {
+            // The age of records that were never decoded is unknown.
+            if dated.quality.undecodable_sets > 0 && self.resumed_watermark_ms > 0 {
+                dated.time_ms.start = dated.time_ms.start.min(self.resumed_watermark_ms);
             }
-            builder.add_quality(
-                time_ms,
-                SourceQuality {
-                    undecodable_sets: 1,
-                    ..SourceQuality::default()
-                },
-            );
+            builder.add_quality(dated.time_ms, dated.quality);
         }
         Ok(())
     }
@@ -59,6 +58,10 @@ impl Source for SharedPositionSource {
             SourceKind::Spool => self.sampler = Some(LiveSampler::new(store)),
             _ => self.source.attach_ledger(store),
         }
+    }
+
+    fn set_cluster_version(&mut self, cluster_version: u8) {
+        self.source.set_cluster_version(cluster_version);
     }
 
     fn get_diagnostics(&self) -> TapDiagnostics {
@@ -83,7 +86,7 @@ impl Source for SharedPositionSource {
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
         let progress = self.source.read_records(builder, max_record_count)?;
         if self.kind != SourceKind::Spool && progress.watermark_ms > self.resumed_watermark_ms {
-            self.report_pending_data(builder)?;
+            self.report_open_losses(builder)?;
         }
         if let Some(sampler) = &mut self.sampler {
             let position = sampler.add_records(&builder.take_sampled_records(), progress.record_count);
@@ -96,7 +99,7 @@ impl Source for SharedPositionSource {
         })
     }
 
-    fn follow_position(&mut self, position: &[u8]) -> Result<()> {
+    fn follow_position(&mut self, position: &[u8]) -> Result<Vec<DatedQuality>> {
         self.positions = decode_shared_position(position)?;
         self.source
             .follow_position(self.positions.entry(self.kind).or_default())

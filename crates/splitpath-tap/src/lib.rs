@@ -8,6 +8,7 @@ mod config;
 mod diagnostics;
 mod eligible;
 mod ledger;
+mod loss_report;
 mod observer;
 mod placement;
 mod reader;

@@ -34,6 +34,7 @@ struct OpenedStream {
     /// That of `resume_point`, or of the live stream beside a supplement.
     tap_position: bytes::Bytes,
     destinations: Vec<Destination>,
+    cluster_version: u8,
 }
 
 /// Saves the records of `source` that no earlier run of the tap has saved, and returns once all are saved.
@@ -59,6 +60,7 @@ pub async fn run_tap(
         resume_point,
         tap_position,
         destinations,
+        cluster_version,
     } = retry_startup(&config, || open_stream(&client, &config)).await??;
     observer(TapEvent::StreamOpened {
         stream,
@@ -69,6 +71,7 @@ pub async fn run_tap(
     let (ledger_store, ledger_requests) =
         ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone(), tap_position);
     source.attach_ledger(Box::new(ledger_store));
+    source.set_cluster_version(cluster_version);
     let mut reader = SourceReader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
@@ -249,5 +252,6 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         resume_point,
         tap_position,
         destinations,
+        cluster_version: state.cluster_version,
     }))
 }

@@ -2,6 +2,7 @@
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::diagnostics::DiagnosticsReporter;
+use crate::loss_report::save_losses;
 use crate::retry::retry_operation;
 use crate::run::find_tap;
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
@@ -80,6 +81,7 @@ async fn follow_active_tap(
     // Only the time during which nodes report on the active tap counts, so an outage of the cluster causes no takeover.
     let (mut last_progress, mut unchanged_duration) = (None, Duration::ZERO);
     let started_at = Instant::now();
+    let mut unsaved_losses = Vec::new();
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
         let (next_epoch, polled_at) = (state.streams.taps[&tap].next_epoch, Instant::now());
@@ -99,8 +101,28 @@ async fn follow_active_tap(
         let timeout = match wait_for_writer(client, &state, stream).await {
             WriterStatus::Running(saved_prefix) => {
                 progress = progress.max(Some((stream, saved_prefix.batch_count)));
-                let follow_position = move || source.follow_position(&saved_prefix.source_position).map(|()| source);
-                source = environment.run_blocking(WorkClass::Io, follow_position).await?;
+                if unsaved_losses.is_empty() {
+                    let follow_position = move || {
+                        source
+                            .follow_position(&saved_prefix.source_position)
+                            .map(|losses| (source, losses))
+                    };
+                    (source, unsaved_losses) = environment.run_blocking(WorkClass::Io, follow_position).await?;
+                }
+                if !unsaved_losses.is_empty() {
+                    tracing::warn!(
+                        "the active tap {:?} has not received some of this standby's input",
+                        config.name
+                    );
+                    let report = save_losses(client, &config.name, unsaved_losses.clone());
+                    match tokio::time::timeout(SILENCE_TIMEOUT, report)
+                        .await
+                        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+                    {
+                        Ok(()) => unsaved_losses.clear(),
+                        Err(error) => tracing::warn!("keeping that input until its intervals are marked: {error:#}"),
+                    }
+                }
                 Some(STALL_TIMEOUT)
             }
             WriterStatus::Silent => Some(SILENCE_TIMEOUT),

@@ -3,8 +3,14 @@
 //! [`ExportProgress`] is saved with every batch, and says how far each exporter's messages are read. A process with
 //! another spool builds a [`Handover`] from it, which tells the saved messages in that spool from the new ones.
 
+mod message_status;
 mod overlap;
 mod progress;
+mod running_totals;
+mod session_progress;
+mod session_state;
 
+pub use message_status::{MessageStatus, report_unseen_message};
 pub use overlap::{AnchorSearch, Handover, HandoverBounds};
 pub use progress::ExportProgress;
+pub use running_totals::report_uncounted_totals;

@@ -4,17 +4,22 @@
 //! message of this spool that is among the other process's latest ones. Messages well before it are saved, and messages
 //! well after the first new one are new, whatever their numbers say. In between, the saved sequence numbers decide.
 
-use super::progress::{ExportProgress, MessageDigest, SenderKey, SessionProgress, compute_digest};
+use super::message_status::{MessageStatus, find_message_status, report_unseen_message};
+use super::progress::ExportProgress;
+use super::running_totals::{discard_flows, has_totals, mark_flows_unknown};
+use super::session_progress::{
+    MAX_ARRIVAL_DIFFERENCE_MS, MessageDigest, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
+};
+use super::session_state::restore_session_state;
 use crate::message::ExportMessage;
 use crate::sequence::MessageSummary;
 use crate::session_table::SessionKey;
 use crate::{Collector, Defect, Exporter, Observation, Output, RecordOutput};
 use serde::{Deserialize, Serialize};
-use splitpath_record::Record;
+use splitpath_record::{Record, SourceQuality};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-/// The largest difference between the delays of two copies of one message.
-const MAX_ARRIVAL_DIFFERENCE_MS: u64 = 5000;
 /// A standby keeps what arrived this long before the active tap's saved time, which allows for the hosts' clocks.
 const RETAINED_OVERLAP_MS: u64 = 20_000;
 
@@ -111,8 +116,8 @@ pub struct HandoverBounds {
     pub shared_from_ms: u64,
     /// A later message is new, unless it is near an anchor.
     pub shared_until_ms: u64,
-    /// Whether exporters send to both processes over TCP too. Otherwise a connection's messages are all new.
-    pub includes_connections: bool,
+    /// Whether exporters send a copy to each process. Otherwise a connection's messages are all new.
+    pub is_standby: bool,
 }
 
 /// The first pass over the unread messages of a spool, which finds the anchors.
@@ -137,7 +142,7 @@ impl AnchorSearch {
             bounds,
             drained_ms: saved.drained_ms,
             end_ms: now_ms + MAX_ARRIVAL_DIFFERENCE_MS,
-            following_keys: BTreeSet::new(),
+            ..Handover::default()
         };
         Self {
             handover,
@@ -186,6 +191,14 @@ impl AnchorSearch {
         } else {
             OverlapPhase::BeforeAnchor
         };
+        for session in find_domain_sessions(&mut self.handover.sessions, &anchor.key) {
+            // A snapshot has no digest. Its number and time identify a message only if that is the last of its second.
+            let newest_ms = session.saved.sequence.get_newest().map(|newest| newest.time.unix_ms);
+            session.anchor.take_if(|previous| {
+                (previous.key, previous.digest, newest_ms)
+                    == (anchor.key, MessageDigest::default(), Some(message.time.unix_ms))
+            });
+        }
         self.add_anchor(anchor, phase, |saved| saved.recent_digests.contains(&anchor.digest));
         self.has_older_message |= find_domain_sessions(&mut self.handover.sessions, &anchor.key)
             .iter()
@@ -231,15 +244,20 @@ impl AnchorSearch {
 
 /// Returns the sorted `sessions` that have the version and domain of `key`.
 fn find_domain_sessions<'a>(sessions: &'a mut [InheritedSession], key: &SenderKey) -> &'a mut [InheritedSession] {
+    let indexes = find_domain_indexes(sessions, key);
+    &mut sessions[indexes]
+}
+
+fn find_domain_indexes(sessions: &[InheritedSession], key: &SenderKey) -> Range<usize> {
     let compare_domain =
         |session: &InheritedSession| (session.key.version, session.key.domain).cmp(&(key.version, key.domain));
     let start = sessions.partition_point(|session| compare_domain(session).is_lt());
     let end = sessions.partition_point(|session| compare_domain(session).is_le());
-    &mut sessions[start..end]
+    start..end
 }
 
 /// Decodes the part of a spool that overlaps what another process has saved. Its results depend only on its input.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Handover {
     sessions: Vec<InheritedSession>,
     bounds: HandoverBounds,
@@ -248,6 +266,12 @@ pub struct Handover {
     end_ms: u64,
     /// The collector's sessions whose latest message was a saved one, so that their gaps are no loss.
     following_keys: BTreeSet<SessionKey>,
+    /// `end_ms` has passed, so every message is new.
+    #[serde(with = "splitpath_record::since_v3")]
+    has_overlap_ended: bool,
+    /// The export time of the latest unseen message that was reported.
+    #[serde(skip)]
+    reported_export_ms: u64,
 }
 
 impl Handover {
@@ -261,14 +285,13 @@ impl Handover {
         let bounds = HandoverBounds {
             shared_from_ms: 0,
             shared_until_ms: u64::MAX,
-            includes_connections: true,
+            is_standby: true,
         };
         Self {
-            sessions: Vec::new(),
             bounds,
             drained_ms: u64::MAX,
             end_ms: u64::MAX,
-            following_keys: <_>::default(),
+            ..Self::default()
         }
     }
 
@@ -283,6 +306,20 @@ impl Handover {
 
     pub fn is_for_standby(&self) -> bool {
         self.end_ms == u64::MAX
+    }
+
+    /// Returns whether a later message can be one that the other process has saved.
+    pub fn is_overlapping(&self) -> bool {
+        !self.has_overlap_ended
+    }
+
+    /// Returns whether both wait for the first new message of the same sessions.
+    pub fn has_same_sessions(&self, other: &Self) -> bool {
+        let [own_sessions, other_sessions] = [self, other].map(|handover| {
+            let awaited = handover.sessions.iter().filter(|session| session.successor.is_none());
+            awaited.map(|session| (session.key, session.saved.recent_digests, session.anchor.is_some()))
+        });
+        own_sessions.eq(other_sessions)
     }
 
     /// Returns this handover in place of `previous`, which has decoded the input so far.
@@ -308,15 +345,24 @@ impl Handover {
         is_split: bool,
         output: &mut dyn Output,
     ) -> bool {
-        let is_shared = exporter != Exporter::Local && received_ms >= self.bounds.shared_from_ms;
-        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| is_shared) else {
+        let Some(message) = ExportMessage::parse(bytes).ok().filter(|_| exporter != Exporter::Local) else {
             return false;
         };
         let key = SenderKey::new(exporter, &message);
         let can_be_saved = received_ms < self.bounds.shared_until_ms
-            && (self.bounds.includes_connections || matches!(exporter, Exporter::Udp(_)));
-        let mut inherited = find_inherited_session(&mut self.sessions, key, &message);
+            && (self.bounds.is_standby || matches!(exporter, Exporter::Udp(_)));
+        let index = find_inherited_session(&self.sessions, key, &message);
+        let mut inherited = index.map(|index| &mut self.sessions[index]);
+        let shared_from_ms = self.bounds.shared_from_ms;
+        if received_ms < shared_from_ms
+            && !inherited
+                .as_ref()
+                .is_some_and(|session| session.saved.was_buffered(&message, shared_from_ms))
+        {
+            return false;
+        }
         let is_saved = match &mut inherited {
+            _ if self.has_overlap_ended => false,
             Some(session) if can_be_saved || session.anchor.is_some() => {
                 let sessions = &collector.sessions;
                 let has_number = |key| {
@@ -344,63 +390,126 @@ impl Handover {
             }
             _ => can_be_saved && received_ms + RETAINED_OVERLAP_MS < self.drained_ms,
         };
-        let discarded = &mut DiscardingOutput::default();
-        if is_saved {
-            let has_successor = inherited.is_some_and(|session| session.successor.is_some());
-            let session_key = collector.select_session(exporter, &message, discarded);
-            let session = collector.open_session(session_key, discarded).0;
-            if !has_successor {
-                self.following_keys.insert(session_key);
-            } else if session.pending_bytes > 0 {
-                // The message could release new data, which would be discarded with its own.
-                return true;
+        if !is_saved {
+            if let Some(index) = index.filter(|&index| self.sessions[index].successor.is_none()) {
+                self.continue_session(index, collector, progress, (exporter, &message, received_ms), output);
             }
-            let continued_sequence = has_successor.then(|| session.sequence.clone());
-            let is_first_message = session.sequence.get_newest().is_none();
-            let mut saved_output = DiscardingOutput {
-                records: is_split.then_some(output),
-                has_loss: false,
-            };
-            collector.decode_message(exporter, bytes, received_ms, &mut saved_output);
-            discarded.has_loss |= saved_output.has_loss;
-            let (session, context) = collector.open_session(session_key, discarded);
-            let lacks_records = is_first_message && message.sequence > 0 || session.pending_bytes > 0;
-            session.discard_pending_sets(context.destination.output);
-            if let Some(sequence) = continued_sequence {
-                session.sequence = sequence;
-            }
-            if lacks_records {
-                collector.interim_table.evicted_until_ms =
-                    collector.interim_table.evicted_until_ms.max(message.time.unix_ms);
-            }
-        } else if let Some(inherited) = inherited.filter(|session| session.successor.is_none()) {
-            (inherited.successor, inherited.continued_ms) = (Some(key), received_ms);
-            progress.rename_session(&inherited.key, key);
-            let session_key = collector.select_session(exporter, &message, discarded);
-            self.following_keys.remove(&session_key);
-            let (session, mut context) = collector.open_session(session_key, discarded);
-            session.report_gaps(u64::MAX, 0, &mut context);
-            let own_sequence = std::mem::replace(&mut session.sequence, inherited.saved.sequence.clone());
-            let [own_number, saved_number] =
-                [&own_sequence, &session.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
-            discarded.has_loss |= own_number != saved_number && inherited.phase != OverlapPhase::BeforeAnchor;
-            if inherited.anchor.is_none() {
-                discarded.has_loss = true;
-                if inherited.saved.sequence.measure_distance(&message).is_none() {
-                    inherited
-                        .saved
-                        .report_listening_gap(&inherited.key, received_ms, output);
-                }
-            }
+            return false;
         }
-        if discarded.has_loss {
-            // A record that this copy lacks may have changed any flow's running total.
-            collector.interim_table.mark_incomplete(message.time.unix_ms);
+        // Only an anchor proves that both copies have the same numbers.
+        let is_missed = inherited
+            .as_ref()
+            .is_some_and(|session| session.anchor.is_some() && session.saved.has_missed(&message));
+        let has_successor = inherited.is_some_and(|session| session.successor.is_some());
+        let records = (is_split || is_missed).then_some(&mut *output as &mut dyn RecordOutput);
+        self.follow_message(
+            collector,
+            (exporter, bytes, received_ms),
+            &message,
+            has_successor,
+            records,
+        );
+        let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
+        if self.bounds.is_standby
+            && self.reported_export_ms != message.time.unix_ms
+            && find_message_status(sessions, self.drained_ms, collector, (exporter, bytes, received_ms))
+                == MessageStatus::Unseen
+        {
+            self.reported_export_ms = message.time.unix_ms;
+            report_unseen_message(collector, exporter, bytes, output);
         }
-        is_saved
+        true
     }
 
-    /// Must precede `Collector::expire_pending_sets` with the same `now_ms`. Returns false once the overlap has ended.
+    /// Decodes a message that precedes the new ones. Its gaps are no loss, and its records go only to `records`.
+    fn follow_message(
+        &mut self,
+        collector: &mut Collector,
+        (exporter, bytes, received_ms): (Exporter, &[u8], u64),
+        message: &ExportMessage,
+        has_successor: bool,
+        records: Option<&mut dyn RecordOutput>,
+    ) {
+        let discarded = &mut DiscardingOutput::default();
+        let session_key = collector.select_session(exporter, message, discarded);
+        let session = collector.open_session(session_key, discarded).0;
+        if !has_successor {
+            self.following_keys.insert(session_key);
+        } else if session.pending_bytes > 0 {
+            // The message could release new data, which would be discarded with its own.
+            return;
+        }
+        let continued_sequence = has_successor.then(|| session.sequence.clone());
+        let is_first_message = session.sequence.get_newest().is_none();
+        discarded.records = records;
+        collector.decode_message(exporter, bytes, received_ms, discarded);
+        collector.interim_table.uncounted_end_times_ms.clear();
+        let has_loss = discarded.has_loss;
+        let (session, context) = collector.open_session(session_key, discarded);
+        let lacks_records = is_first_message && message.sequence > 0 || session.pending_bytes > 0;
+        session.discard_pending_sets(context.destination.output);
+        if let Some(sequence) = continued_sequence {
+            session.sequence = sequence;
+        }
+        if has_loss {
+            discard_flows(collector, session_key, message.time.unix_ms);
+        } else if lacks_records {
+            mark_flows_unknown(collector, session_key, message.time.unix_ms);
+        }
+    }
+
+    /// Gives the collector the saved state of the inherited session at `index`, whose first new message is `message`.
+    fn continue_session(
+        &mut self,
+        index: usize,
+        collector: &mut Collector,
+        progress: &mut ExportProgress,
+        (exporter, message, received_ms): (Exporter, &ExportMessage, u64),
+        output: &mut dyn Output,
+    ) {
+        let is_process_continued =
+            (self.sessions.iter()).any(|session| session.successor.is_some_and(|key| key.exporter == exporter));
+        let key = SenderKey::new(exporter, message);
+        let inherited = &mut self.sessions[index];
+        inherited.successor = Some(key);
+        inherited.continued_ms = received_ms;
+        progress.rename_session(&inherited.key, key);
+
+        let discarded = &mut DiscardingOutput::default();
+        let session_key = collector.select_session(exporter, message, discarded);
+        self.following_keys.remove(&session_key);
+        let (session, mut context) = collector.open_session(session_key, discarded);
+        session.report_gaps(u64::MAX, 0, &mut context);
+        let saved = &inherited.saved;
+        let own_sequence = std::mem::replace(&mut session.sequence, saved.sequence.clone());
+        let [own_number, saved_number] =
+            [&own_sequence, &saved.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
+        let had_totals = has_totals(collector, session_key);
+        let has_state = restore_session_state(collector, session_key, &saved.state, is_process_continued);
+        if discarded.has_loss
+            || had_totals != has_totals(collector, session_key)
+            || inherited.anchor.is_none()
+            || own_number != saved_number && inherited.phase != OverlapPhase::BeforeAnchor
+        {
+            discard_flows(collector, session_key, message.time.unix_ms);
+        }
+
+        // An exporter may number each destination's messages separately (RFC 7011 section 3.1). A replacement, unlike
+        // a standby, is the same destination.
+        let has_same_numbering = !self.bounds.is_standby && saved.sequence.measure_distance(message).is_some();
+        if inherited.anchor.is_none() && !has_same_numbering {
+            saved.report_listening_gap(&inherited.key, received_ms.min(self.end_ms), output);
+        } else if !has_state {
+            let cause = format!("the previous tap saved no options of {exporter}, so its sampling rate may be missing");
+            let quality = SourceQuality {
+                listening_gaps: 1,
+                ..SourceQuality::default()
+            };
+            saved.report_loss(quality, &cause, received_ms..received_ms, output);
+        }
+    }
+
+    /// Must precede `Collector::expire_pending_sets` with the same `now_ms`. Returns false once it has no effect.
     pub fn advance_to(
         &mut self,
         collector: &mut Collector,
@@ -416,22 +525,35 @@ impl Handover {
             session.report_gaps(now_ms, 0, &mut context);
             let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
             if std::mem::take(&mut discarded.has_loss) {
-                collector.interim_table.mark_incomplete(export_ms);
+                discard_flows(collector, key, export_ms);
             }
         }
-        if now_ms >= self.end_ms {
-            progress.report_inherited_gaps(output);
+        if now_ms < self.end_ms {
+            return true;
         }
-        now_ms < self.end_ms
+        if !std::mem::replace(&mut self.has_overlap_ended, true) {
+            progress.report_sequence_gaps(|session| session.is_inherited, output);
+            self.following_keys.clear();
+            let has_ended = |session: &InheritedSession| {
+                let replaces_session = |other: &InheritedSession| {
+                    other.key.has_same_origin(&session.key) && session.saved.is_replaced_by(&other.saved)
+                };
+                session.successor.is_none() && (session.saved.is_closed || self.sessions.iter().any(replaces_session))
+            };
+            self.sessions = self
+                .sessions
+                .iter()
+                .filter(|session| !has_ended(session))
+                .cloned()
+                .collect();
+        }
+        // A quiet exporter still needs its saved state.
+        now_ms < self.end_ms + SESSION_LIFETIME_MS && self.sessions.iter().any(|session| session.successor.is_none())
     }
 }
 
-/// Returns the inherited session that the sender `key` continues.
-fn find_inherited_session<'a>(
-    sessions: &'a mut [InheritedSession],
-    key: SenderKey,
-    message: &ExportMessage,
-) -> Option<&'a mut InheritedSession> {
+/// Returns the index of the inherited session that the sender `key` continues.
+fn find_inherited_session(sessions: &[InheritedSession], key: SenderKey, message: &ExportMessage) -> Option<usize> {
     let rank_session = |session: &InheritedSession| match session.successor.or(session.anchor.map(|anchor| anchor.key))
     {
         Some(known_key) => (known_key == key).then_some((0, 0)),
@@ -450,8 +572,6 @@ fn find_inherited_session<'a>(
                 .then_some((2, distance.unsigned_abs()))
         }
     };
-    let ranked = find_domain_sessions(sessions, &key)
-        .iter_mut()
-        .filter_map(|session| Some((rank_session(session)?, session)));
-    ranked.min_by_key(|(rank, _)| *rank).map(|(_, session)| session)
+    let ranked = find_domain_indexes(sessions, &key).filter_map(|index| Some((rank_session(&sessions[index])?, index)));
+    ranked.min().map(|(_, index)| index)
 }

@@ -1,112 +1,21 @@
 //! How far each exporter's messages are read, in terms that do not depend on one spool.
 
+use super::message_status::{MessageStatus, find_message_status};
+use super::session_progress::{
+    CLOSED_SESSION_LIFETIME_MS, MAX_SESSION_COUNT, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
+};
+use super::session_state::encode_session_state;
 use crate::message::ExportMessage;
-use crate::sequence::SequenceTracker;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
-use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const MAX_SESSION_COUNT: usize = 512;
-/// A session that is silent for this long while a tap listens has ended.
-const SESSION_LIFETIME_MS: u64 = HOUR_MS;
-/// Longer than a standby keeps its copy of saved input.
-const CLOSED_SESSION_LIFETIME_MS: u64 = 60_000;
-/// Another copy of the export is recognised unless it lacks all of this many latest messages.
-const RECENT_MESSAGE_COUNT: usize = 8;
-/// The header and the first records identify a message.
-const DIGESTED_BYTES: usize = 128;
+/// The limit on the states of all sessions, before compression. One has about 300 bytes.
+const MAX_STATE_BYTES: usize = 32 << 10;
 /// The least time for which a new process waits for an exporter's sequence numbers to prove that nothing was lost.
 const MIN_PROOF_TIMEOUT_MS: u64 = 10_000;
-
-pub(super) type MessageDigest = [u8; 6];
-
-pub(super) fn compute_digest(message: &[u8]) -> MessageDigest {
-    let hash = xxh3_64_with_seed(&message[..message.len().min(DIGESTED_BYTES)], message.len() as u64);
-    let [digest @ .., _, _] = hash.to_le_bytes();
-    digest
-}
-
-/// One sequence of messages, as one collector receives it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct SenderKey {
-    pub version: u16,
-    pub domain: u32,
-    pub exporter: Exporter,
-}
-
-impl SenderKey {
-    pub fn new(exporter: Exporter, message: &ExportMessage) -> Self {
-        Self {
-            version: message.version,
-            domain: message.domain,
-            exporter,
-        }
-    }
-
-    /// Ignores the source port, which differs between two destinations and after an exporter's restart.
-    pub fn has_same_origin(&self, other: &Self) -> bool {
-        let get_origin = |key: &Self| (key.version, key.domain, key.exporter.get_address());
-        get_origin(self) == get_origin(other)
-    }
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct SessionProgress {
-    pub sequence: SequenceTracker,
-    /// The latest message comes first.
-    pub recent_digests: [MessageDigest; RECENT_MESSAGE_COUNT],
-    /// The number of all messages so far, if they are equal, as from an exporter that does not count.
-    pub constant_sequence: Option<u32>,
-    received_ms: u64,
-    /// The event times that records exported with the latest message can have.
-    event_times_ms: Option<Range<u64>>,
-    /// The arrival time of the oldest data that is read but waits for its template or options.
-    pending_since_ms: Option<u64>,
-    /// No tap listened for a while before this time, and no later message has shown what was missed.
-    unproven_until_ms: Option<u64>,
-    /// Another spool's collector wrote this entry.
-    is_inherited: bool,
-    /// The exporter has ended the session, so nothing after its latest message is missing.
-    is_closed: bool,
-}
-
-impl SessionProgress {
-    /// Reports a loss of messages that arrived, or would have, within `received_ms`.
-    pub fn report_loss(&self, quality: SourceQuality, cause: &str, received_ms: Range<u64>, output: &mut dyn Output) {
-        let time_ms = Some(self.estimate_event_times(received_ms));
-        output.report_defect(&Defect {
-            kind: DefectKind::Loss(&quality),
-            cause,
-            content: &[],
-            time_ms,
-        });
-    }
-
-    /// Reports that an unknown number of messages between the latest one and `until_ms` may be lost.
-    pub fn report_listening_gap(&self, key: &SenderKey, until_ms: u64, output: &mut dyn Output) {
-        let SenderKey { exporter, domain, .. } = key;
-        let cause =
-            format!("no sequence number of {exporter}, domain {domain}, shows what was sent while no tap saved");
-        let quality = SourceQuality {
-            listening_gaps: 1,
-            ..SourceQuality::default()
-        };
-        self.report_loss(quality, &cause, self.received_ms..until_ms, output);
-    }
-
-    fn estimate_event_times(&self, received_ms: Range<u64>) -> Range<u64> {
-        let Range { start, end } = self
-            .event_times_ms
-            .clone()
-            .unwrap_or(self.received_ms..self.received_ms);
-        start.saturating_sub(self.received_ms.saturating_sub(received_ms.start))
-            ..end + received_ms.end.saturating_sub(self.received_ms)
-    }
-}
 
 /// The part of a live tap's position that a process with another spool can use.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -115,7 +24,7 @@ pub struct ExportProgress {
     /// All input that arrived before this time is read.
     pub(super) drained_ms: u64,
     /// The event times of the data that is read but waits for its template or options.
-    pub pending_times_ms: Option<Range<u64>>,
+    pending_times_ms: Option<Range<u64>>,
 }
 
 impl ExportProgress {
@@ -131,18 +40,13 @@ impl ExportProgress {
         {
             self.sessions.remove(&oldest_key);
         }
-        let create_session = || SessionProgress {
-            constant_sequence: Some(message.sequence),
-            ..<_>::default()
-        };
-        let session = self.sessions.entry(key).or_insert_with(create_session);
-        session
-            .constant_sequence
-            .take_if(|sequence| *sequence != message.sequence);
-        session.recent_digests.rotate_right(1);
-        (session.recent_digests[0], session.received_ms) = (compute_digest(bytes), received_ms);
-        // From here on, the collector reports what the sequence numbers show.
-        (session.unproven_until_ms, session.is_inherited, session.is_closed) = (None, false, false);
+        let session = self.sessions.entry(key).or_default();
+        session.add_message(&message, compute_digest(bytes), received_ms);
+    }
+
+    /// Judges a message of another copy of the export, whose earlier messages `collector` has decoded.
+    pub fn find_message_status(&self, collector: &Collector, message: (Exporter, &[u8], u64)) -> MessageStatus {
+        find_message_status(self.sessions.iter(), self.drained_ms, collector, message)
     }
 
     /// Records that `exporter` has closed its connection. Must precede `Collector::close_exporter`.
@@ -155,22 +59,27 @@ impl ExportProgress {
 
     /// Moves an inherited entry to the key under which this process receives its messages.
     pub(super) fn rename_session(&mut self, inherited_key: &SenderKey, key: SenderKey) {
-        if self
-            .sessions
-            .get(inherited_key)
-            .is_some_and(|session| session.is_inherited)
-            && let Some(session) = self.sessions.remove(inherited_key)
-        {
-            self.sessions.insert(key, session);
+        match self.sessions.get_mut(inherited_key) {
+            Some(session) if session.is_inherited => {
+                let session = std::mem::take(session);
+                self.sessions.remove(inherited_key);
+                self.sessions.insert(key, session);
+            }
+            // Older input of this spool has replaced the entry. The messages since then are saved, not missed.
+            Some(session) => session.interrupted_until_ms = None,
+            None => {}
         }
     }
 
-    /// Copies the sequence numbers from `collector`, which has decoded the added messages.
+    /// Copies the sequence numbers and the state of each session from `collector`, which has decoded the added messages.
     pub fn update_sequences(&mut self, collector: &Collector) {
         self.pending_times_ms = (collector.sessions.entries.values())
             .filter_map(|entry| entry.session.estimate_pending_times())
             .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        let inherited = self.sessions.values().filter(|session| session.is_inherited);
+        let mut state_bytes: usize = inherited.map(|session| session.state.len()).sum();
         for (key, entry) in &collector.sessions.entries {
+            let process = &collector.sessions.processes[&key.process_id];
             let key = entry.transport.map(|exporter| SenderKey {
                 version: key.version,
                 domain: key.domain,
@@ -186,6 +95,18 @@ impl ExportProgress {
             progress.sequence.clone_from(&session.sequence);
             progress.event_times_ms = session.profile.estimate_event_times(export_ms..export_ms);
             progress.pending_since_ms = session.get_oldest_pending_ms().filter(|_| session.pending_bytes > 0);
+            progress.state = encode_session_state(session, process);
+            if state_bytes + progress.state.len() > MAX_STATE_BYTES {
+                progress.state.clear();
+            }
+            state_bytes += progress.state.len();
+            if collector.interim_table.has_totals() {
+                // A later total includes the bytes of the missed messages.
+                progress
+                    .resumptions
+                    .iter_mut()
+                    .for_each(|resumption| resumption.first_missed = None);
+            }
         }
     }
 
@@ -254,6 +175,8 @@ impl ExportProgress {
     pub(super) fn inherit_sessions(&mut self, output: &mut dyn Output) {
         for (SenderKey { exporter, .. }, session) in &mut self.sessions {
             session.is_inherited = true;
+            // This spool saves what it has of the missed messages, so no third one may.
+            session.resumptions.clear();
             if let Some(since_ms) = session.pending_since_ms.take() {
                 let cause = format!("data of {exporter} was waiting for its template or options in the previous tap");
                 let quality = SourceQuality {
@@ -273,6 +196,7 @@ impl ExportProgress {
             .filter(|session| !session.is_closed && !has_successor)
         {
             session.unproven_until_ms = session.unproven_until_ms.max(Some(until_ms));
+            session.interrupted_until_ms = session.unproven_until_ms;
         }
     }
 
@@ -285,18 +209,29 @@ impl ExportProgress {
 
     /// Returns whether the exporter has left the session `key` for one on another source port.
     fn has_successor(&self, key: &SenderKey) -> bool {
-        let ended_ms = self
-            .sessions
-            .get(key)
-            .map_or(u64::MAX, |session| session.received_ms + MIN_PROOF_TIMEOUT_MS);
-        self.sessions
-            .iter()
-            .any(|(other_key, other)| other_key.has_same_origin(key) && other.received_ms > ended_ms)
+        self.sessions.get(key).is_some_and(|session| {
+            (self.sessions.iter())
+                .any(|(other_key, other)| other_key.has_same_origin(key) && session.is_replaced_by(other))
+        })
     }
 
-    /// Reports the open sequence gaps of the inherited sessions that no message has continued.
-    pub(super) fn report_inherited_gaps(&mut self, output: &mut dyn Output) {
-        for session in self.sessions.values_mut().filter(|session| session.is_inherited) {
+    /// Reports all that a live tap still waits for, because another kind of source moves the watermark.
+    pub fn report_open_losses(&mut self, output: &mut dyn Output) {
+        self.report_listening_gaps(output);
+        self.report_sequence_gaps(|_| true, output);
+        if let time_ms @ Some(_) = self.pending_times_ms.take() {
+            output.report_defect(&Defect {
+                kind: DefectKind::UndecodableSet,
+                cause: "the tap's spool has data that waits for a template or options",
+                content: &[],
+                time_ms,
+            });
+        }
+    }
+
+    /// Reports the open sequence gaps of the selected sessions.
+    pub(super) fn report_sequence_gaps(&mut self, is_selected: fn(&SessionProgress) -> bool, output: &mut dyn Output) {
+        for session in self.sessions.values_mut().filter(|session| is_selected(session)) {
             while let Some(gap) = session.sequence.take_overdue_gap(u64::MAX, 0) {
                 let newest_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
                 let since_ms = session

@@ -1,6 +1,7 @@
 //! Turns the spool's entries into the records of one link. Its output is a function of its snapshot and the entries.
 
 use super::LiveOptions;
+use super::spool_directory::FORMAT_VERSION;
 use super::spool_entry::{RunSettings, SpoolEntry};
 use crate::defects::CollectorOutput;
 use crate::link_decoder::{LinkFilter, LinkOutput};
@@ -10,11 +11,12 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{
     Collector, Defect, ExportProgress, Handover, InterfaceMapping, LinkSelector, Observation, Output, RecordOutput,
+    report_uncounted_totals,
 };
-use splitpath_record::Record;
+use splitpath_record::{Record, with_schema_version};
 
-/// Begins a snapshot of spool format 2. One of format 1 is a collector's state alone.
-const SNAPSHOT_MAGIC: &[u8] = b"\xff\xff\xff\xffSPS\x02";
+/// Precedes the spool's format version. A snapshot of format 1 is a collector's state alone.
+const SNAPSHOT_MAGIC: &[u8] = b"\xff\xff\xff\xffSPS";
 
 /// What a snapshot holds before the collector's state.
 #[derive(Default, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ pub(super) struct SpoolDecoder {
     pub collector: Collector,
     /// Has the mappings of the run that is being read.
     pub filter: LinkFilter,
-    /// Present while the entries overlap what another process has saved.
+    /// Present until the sessions of another process are continued.
     pub handover: Option<Handover>,
     /// The later entries arrived after this time.
     pub drained_ms: u64,
@@ -70,8 +72,8 @@ impl SpoolDecoder {
             },
             state,
         ) = match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
-            Some(content) => postcard::take_from_bytes(content)?,
-            None => (SnapshotHeader::default(), snapshot),
+            Some([version, content @ ..]) => with_schema_version(*version, || postcard::take_from_bytes(content))?,
+            _ => (SnapshotHeader::default(), snapshot),
         };
         let mut filter = LinkFilter {
             selector,
@@ -91,6 +93,11 @@ impl SpoolDecoder {
         })
     }
 
+    /// Returns whether the next entries can be ones that another process has saved.
+    pub fn is_overlapping(&self) -> bool {
+        self.handover.as_ref().is_some_and(Handover::is_overlapping)
+    }
+
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let mut snapshot = self.encode_snapshot_header(&self.filter);
         self.collector.append_state(&mut snapshot);
@@ -105,7 +112,7 @@ impl SpoolDecoder {
             handover: self.handover.clone(),
             drained_ms: self.drained_ms,
         };
-        let mut snapshot = SNAPSHOT_MAGIC.to_vec();
+        let mut snapshot = [SNAPSHOT_MAGIC, &[FORMAT_VERSION]].concat();
         postcard::to_extend(&header, &mut snapshot).expect("a snapshot is serializable");
         snapshot
     }
@@ -216,6 +223,14 @@ impl SpoolDecoder {
                 unreachable!("into_current_format replaces these")
             }
         }
+        report_uncounted_totals(
+            collector,
+            &mut CollectorOutput {
+                records,
+                defects,
+                source: &"spool",
+            },
+        );
         Ok(if has_input { watermark_ms } else { 0 })
     }
 }

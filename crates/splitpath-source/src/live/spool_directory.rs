@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the frames, the entries and the snapshots. Those of earlier formats are still read.
@@ -38,6 +39,10 @@ pub(super) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     })
 }
 
+pub(super) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 /// Returns the CRC-32 that ends a snapshot.
 fn compute_checksum(run_id: u64, content: &[u8]) -> [u8; 4] {
     let [_, _, _, _, checksum @ ..] = splitpath_record::framing::encode_prefix(content, run_id as u32);
@@ -52,6 +57,7 @@ pub(super) struct SpoolDirectory {
     pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
     lock: Option<std::fs::File>,
+    snapshot_count: AtomicU64,
 }
 
 impl SpoolDirectory {
@@ -74,6 +80,7 @@ impl SpoolDirectory {
             disk,
             path: path.to_owned(),
             lock: None,
+            snapshot_count: AtomicU64::new(0),
         };
         directory
             .establish_identity(tap_name)
@@ -191,9 +198,24 @@ impl SpoolDirectory {
         Ok(None)
     }
 
-    pub fn write_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>, mut content: Vec<u8>) -> io::Result<()> {
-        content.extend(compute_checksum(segment.run_id, &content));
-        self.disk.replace_file(&self.get_snapshot_path(segment, link), &content)
+    /// Leaves `content` unchanged. After a failure, `link` has no snapshot at `segment`, and no partial file.
+    pub fn write_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>, content: &mut Vec<u8>) -> io::Result<()> {
+        let path = self.get_snapshot_path(segment, link);
+        let length = content.len();
+        content.extend(compute_checksum(segment.run_id, content));
+        let result = self.disk.replace_file(&path, content);
+        content.truncate(length);
+        if result.is_err() {
+            ignore_not_found(self.disk.remove_file(&path.with_added_extension("tmp")))?;
+            self.delete_snapshot(segment, link)?;
+        }
+        self.snapshot_count.fetch_add(1, Ordering::Release);
+        result
+    }
+
+    /// Returns a number that changes whenever a snapshot is written.
+    pub fn get_snapshot_count(&self) -> u64 {
+        self.snapshot_count.load(Ordering::Acquire)
     }
 
     /// Returns `None` if the file is damaged.

@@ -1,15 +1,21 @@
 //! How much of each run's spool is saved. The cluster keeps this, so it stays right if the spool is old or empty.
 
 use super::spool_directory::SpoolSegmentId;
-use crate::position_encoding::{decode_position, encode_position};
-use anyhow::Result;
+use crate::Defects;
+use crate::defects::CollectorOutput;
+use crate::position_encoding::{INVALID_POSITION, decode_position, encode_position};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{ExportProgress, Handover};
+use splitpath_record::{Record, with_schema_version};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-const POSITION_TAG: &[u8] = b"L\x02";
+/// Its content is compressed, because the sessions of one router have nearly equal states.
+const POSITION_TAG: &[u8] = b"L\x03";
+/// A position of version 3 may follow, which 0.2.0 ignores.
+const VERSION_2_TAG: &[u8] = b"L\x02";
 /// Version 1 has only the first three fields.
 const VERSION_1_TAG: &[u8] = b"L\x01";
 /// The number of runs that stay listed after their segments are deleted.
@@ -37,7 +43,7 @@ pub(super) struct SplitFrame {
     pub watermark_ms: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct SpoolPosition {
     /// The end of what was read of each run, in the order of reading.
     run_ends: Vec<SpoolOffset>,
@@ -56,8 +62,18 @@ pub(super) struct SpoolPosition {
 
 impl SpoolPosition {
     pub fn decode(encoded: &[u8]) -> Result<Self> {
-        if !encoded.starts_with(VERSION_1_TAG) {
-            return decode_position(POSITION_TAG, encoded);
+        if let Some(content) = encoded.strip_prefix(POSITION_TAG) {
+            let content = lz4_flex::block::decompress_size_prepended(content).context(INVALID_POSITION)?;
+            return postcard::from_bytes(&content).context(INVALID_POSITION);
+        }
+        if let Some(content) = encoded.strip_prefix(VERSION_2_TAG) {
+            let (position, rest) =
+                with_schema_version(2, || postcard::take_from_bytes(content)).context(INVALID_POSITION)?;
+            return if rest.is_empty() {
+                Ok(position)
+            } else {
+                Self::decode(rest)
+            };
         }
         let (run_ends, max_unlisted_run_id, state_resets) = decode_position(VERSION_1_TAG, encoded)?;
         Ok(Self {
@@ -68,8 +84,13 @@ impl SpoolPosition {
         })
     }
 
-    pub fn encode(&self) -> Bytes {
-        encode_position(POSITION_TAG, self)
+    /// Every tap of a cluster with `cluster_version` can decode the result.
+    pub fn encode(&self, cluster_version: u8) -> Bytes {
+        let old_form = (cluster_version < 3).then(|| with_schema_version(2, || encode_position(VERSION_2_TAG, self)));
+        let content = lz4_flex::block::compress_prepend_size(&encode_position(&[], self));
+        [&old_form.unwrap_or_default()[..], POSITION_TAG, &content]
+            .concat()
+            .into()
     }
 
     pub fn get_last_offset(&self) -> Option<SpoolOffset> {
@@ -135,12 +156,17 @@ impl SpoolPosition {
     }
 }
 
-/// Removes from the `encoded` position the event times of the data that waits in its spool, and returns them.
-pub(crate) fn take_pending_times(encoded: &mut Bytes) -> Result<Option<Range<u64>>> {
+/// Returns as losses all that the `encoded` position still waits for, and removes that from it.
+pub(crate) fn take_open_losses(encoded: &mut Bytes) -> Result<Defects> {
     let mut position = SpoolPosition::decode(encoded)?;
-    Ok(position
-        .progress
-        .pending_times_ms
-        .take()
-        .inspect(|_| *encoded = position.encode()))
+    let mut defects = Defects::default();
+    position.progress.report_open_losses(&mut CollectorOutput {
+        records: &mut |_: &Record| {},
+        defects: &mut defects,
+        source: &"spool",
+    });
+    if !defects.descriptions.is_empty() {
+        *encoded = position.encode(if encoded.starts_with(POSITION_TAG) { 3 } else { 2 });
+    }
+    Ok(defects)
 }

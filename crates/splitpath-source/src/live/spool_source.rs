@@ -3,26 +3,26 @@
 use super::intake::{Intake, IntakeHandle};
 use super::intake_threads::{LiveInputs, start_threads};
 use super::link_group::{GroupMembership, LinkGroup};
+use super::link_runs::LinkRuns;
 use super::spool_cursor::SpoolCursor;
-use super::spool_directory::{SpoolDirectory, SpoolSegmentId};
+use super::spool_diagnostics::{add_quiet_times, list_missing_exporters};
+use super::spool_directory::{SpoolDirectory, SpoolSegmentId, is_disk_full};
 use super::spool_position::SpoolPosition;
 use super::spool_writer::SpoolWriter;
+use super::standby_cursor::StandbyState;
 use super::{LiveOptions, udp_receiver};
 use crate::Defects;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use splitpath_netflow::{Handover, LinkOptions};
+use splitpath_netflow::LinkOptions;
 use splitpath_record::{
-    AlarmKind, BatchBuilder, ExporterActivity, InputOverrunError, Source, SourceProgress, TapDiagnostics,
+    AlarmKind, BatchBuilder, DatedQuality, InputOverrunError, Source, SourceProgress, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
-use splitpath_runtime::{Disk, Host};
+use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-
-/// A standby lacks an exporter whose latest message reached the active tap this much later.
-const MISSING_EXPORTER_TIMEOUT_MS: u64 = 30_000;
 
 /// What the sources of one spool share. Dropping it stops the intake.
 struct SharedSpool {
@@ -30,6 +30,7 @@ struct SharedSpool {
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
     needed_segments: Mutex<BTreeMap<Option<String>, SpoolSegmentId>>,
     group: Arc<Mutex<LinkGroup>>,
+    link_runs: Mutex<LinkRuns>,
 }
 
 impl Drop for SharedSpool {
@@ -53,6 +54,10 @@ pub struct SpoolSource {
     known_overrun_ms: u64,
     /// The last segment that was saved at `resume_from`, until any segment is released.
     resumed_segment: Option<SpoolSegmentId>,
+    /// The last saved segment and the number of written snapshots when segments were last released.
+    last_release: Option<(SpoolSegmentId, u64)>,
+    standby: StandbyState,
+    cluster_version: u8,
 }
 
 impl SpoolSource {
@@ -94,36 +99,40 @@ impl SpoolSource {
         let intake = Arc::new(Intake::new(options.clone(), directory, host)?);
         let links = options.decode.link.split_by_link().into_iter();
         let needed_segments = links.map(|link| (link.extra_link_name().map(str::to_owned), SpoolSegmentId::default()));
+        let needed_segments = BTreeMap::from_iter(needed_segments);
+        let stored_run_ids = BTreeSet::from_iter(intake.list_segments().into_keys().map(|segment| segment.run_id));
+        let extra_links = needed_segments.keys().flatten().cloned().collect();
         let spool = SharedSpool {
             intake: intake.clone(),
-            needed_segments: Mutex::new(needed_segments.collect()),
+            needed_segments: needed_segments.into(),
             group: Arc::default(),
+            link_runs: LinkRuns::begin_run(&intake.directory, &stored_run_ids, intake.run_id, extra_links)?.into(),
         };
         Ok((
-            Self {
-                spool: Arc::new(spool),
-                options,
-                cursor: None,
-                membership: None,
-                known_overrun_ms: 0,
-                resumed_segment: None,
-            },
+            Self::from_spool(Arc::new(spool), options),
             SpoolWriter::begin_run(intake)?,
         ))
+    }
+
+    fn from_spool(spool: Arc<SharedSpool>, options: LiveOptions) -> Self {
+        Self {
+            spool,
+            options,
+            cursor: None,
+            membership: None,
+            known_overrun_ms: 0,
+            resumed_segment: None,
+            last_release: None,
+            standby: StandbyState::default(),
+            cluster_version: NEWEST_CLUSTER_VERSION,
+        }
     }
 
     /// Returns a new source for one of the spool's links. Only one source of a link may be used at a time.
     pub fn create_link_source(&self, link: LinkOptions) -> Self {
         let mut options = self.options.clone();
         options.decode.link = link;
-        Self {
-            spool: self.spool.clone(),
-            options,
-            cursor: None,
-            membership: None,
-            known_overrun_ms: 0,
-            resumed_segment: None,
-        }
+        Self::from_spool(self.spool.clone(), options)
     }
 
     pub fn get_intake_handle(&self) -> IntakeHandle {
@@ -179,6 +188,8 @@ impl SpoolSource {
         cursor
             .resume_saving(watermark_ms)
             .with_context(|| self.describe_failure())?;
+        cursor.cluster_version = self.cluster_version;
+        self.last_release = None;
         self.cursor = Some(cursor);
         Ok(())
     }
@@ -193,7 +204,21 @@ impl SpoolSource {
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
     fn release_segments(&mut self, last_segment: SpoolSegmentId) -> Result<()> {
-        let (Intake { directory, synced, .. }, link) = (&*self.spool.intake, self.options.get_extra_link_name());
+        let release = Some((last_segment, self.spool.intake.directory.get_snapshot_count()));
+        if release != self.last_release {
+            match self.delete_segments(last_segment) {
+                Ok(()) => self.last_release = release,
+                // On a copy-on-write file system, a deletion needs space too.
+                Err(error) if is_disk_full(&error) => {}
+                Err(error) => return Err(error).with_context(|| self.describe_failure()),
+            }
+        }
+        Ok(())
+    }
+
+    fn delete_segments(&mut self, last_segment: SpoolSegmentId) -> std::io::Result<()> {
+        let Intake { directory, synced, .. } = &*self.spool.intake;
+        let link = self.options.get_extra_link_name();
         let mut needed_segments = self.spool.needed_segments.lock();
         let mut segments: Vec<SpoolSegmentId> = synced.lock().segment_lengths.keys().copied().collect();
         segments.truncate(segments.binary_search(&last_segment).map_or(0, |index| index + 1));
@@ -205,10 +230,28 @@ impl SpoolSource {
             .values()
             .fold(needed, |oldest, &segment| oldest.min(segment));
         for segment in segments.into_iter().take_while(|&segment| segment < oldest_needed) {
-            directory
-                .delete_segment(segment)
-                .with_context(|| self.describe_failure())?;
-            synced.lock().segment_lengths.remove(&segment);
+            let link_runs = self.spool.link_runs.lock();
+            if link_runs
+                .iter_omitted_links()
+                .any(|(_, run_ids)| run_ids.contains(&segment.run_id))
+            {
+                for (link, _) in link_runs.iter_omitted_links() {
+                    let stored_segments = self.spool.intake.list_segments().into_keys();
+                    if directory.find_snapshot(stored_segments, Some(link))?.is_none()
+                        && directory.find_snapshot([segment], None)?.is_some()
+                        && let Some(mut content) = directory.read_snapshot(segment, None)?
+                    {
+                        directory.write_snapshot(segment, Some(link), &mut content)?;
+                    }
+                }
+                // The other links must not start here, because the next segments may be deleted.
+                for link in needed_segments.keys() {
+                    directory.delete_snapshot(segment, link.as_deref())?;
+                }
+            } else {
+                directory.delete_segment(segment)?;
+                synced.lock().segment_lengths.remove(&segment);
+            }
         }
         if let Some(cursor) = &mut self.cursor
             && !cursor.position.is_from_other_spool(&synced.lock().segment_lengths)
@@ -230,6 +273,10 @@ impl Clone for SpoolSource {
 }
 
 impl Source for SpoolSource {
+    fn set_cluster_version(&mut self, cluster_version: u8) {
+        self.cluster_version = cluster_version;
+    }
+
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.resumed_segment = self.find_last_saved_segment(position)?;
         self.restart_cursor(position, watermark_ms)
@@ -255,13 +302,23 @@ impl Source for SpoolSource {
         self.release_segments(self.find_last_saved_segment(position)?.unwrap_or_default())
     }
 
-    fn follow_position(&mut self, position: &[u8]) -> Result<()> {
+    fn finish_run(&mut self) -> Result<()> {
+        match self.options.get_extra_link_name() {
+            Some(link) if self.cursor.as_ref().is_some_and(|cursor| cursor.has_read_all) => self
+                .spool
+                .link_runs
+                .lock()
+                .finish_link(&self.spool.intake.directory, link),
+            _ => Ok(()),
+        }
+    }
+
+    fn follow_position(&mut self, position: &[u8]) -> Result<Vec<DatedQuality>> {
         let position = SpoolPosition::decode(position)?;
         if !position.is_from_other_spool(&self.spool.intake.list_segments()) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         self.spool.intake.clear_overrun();
-        let end_ms = Handover::get_overlap_start_ms(&position.progress);
         let cursor = match self.cursor.take() {
             Some(mut cursor) => {
                 cursor.position = position;
@@ -269,17 +326,19 @@ impl Source for SpoolSource {
             }
             None => self.open_cursor(position).with_context(|| self.describe_failure())?,
         };
-        let segment = self
-            .cursor
-            .insert(cursor)
-            .discard_input(end_ms)
-            .with_context(|| self.describe_failure())?;
-        self.release_segments(segment)
+        let cursor = self.cursor.insert(cursor);
+        let result = self.standby.discard_saved_input(cursor);
+        let segment = cursor.get_read_segment();
+        let losses = result.with_context(|| self.describe_failure())?;
+        if losses.is_empty() {
+            self.release_segments(segment)?;
+        }
+        Ok(losses)
     }
 
     fn get_diagnostics(&self) -> TapDiagnostics {
-        let (intake, mut diagnostics) = (&self.spool.intake, TapDiagnostics::default());
-        let (arrival_times_ms, now_ms) = (intake.list_arrival_times_ms(), intake.clock.get_time_ms());
+        let intake = &self.spool.intake;
+        let mut diagnostics = TapDiagnostics::default();
         if let Some(SpoolCursor { decoder, position, .. }) = &self.cursor {
             let group = self.spool.group.lock();
             let shared_state = self
@@ -296,50 +355,22 @@ impl Source for SpoolSource {
             diagnostics
                 .alarms
                 .extend(rejection.map(|message| (AlarmKind::AmbiguousInput, message)));
-            let missing_exporters = position.progress.iter_exporters().filter_map(|(exporter, saved_ms)| {
-                let address = exporter.get_address()?;
-                let received_ms = arrival_times_ms.get(&address).unwrap_or(&intake.started_ms);
-                (saved_ms > received_ms + MISSING_EXPORTER_TIMEOUT_MS).then_some(address)
-            });
-            let mut missing_exporters = BTreeSet::from_iter(missing_exporters);
-            // A router can send this copy from another address.
-            let is_other_address = |&(address, received_ms): &(_, &u64)| {
-                now_ms < received_ms + MISSING_EXPORTER_TIMEOUT_MS
-                    && position
-                        .progress
-                        .iter_exporters()
-                        .all(|(exporter, _)| exporter.get_address().as_ref() != Some(address))
-            };
-            if arrival_times_ms
-                .iter()
-                .filter(is_other_address)
-                .take(missing_exporters.len())
-                .count()
-                == missing_exporters.len()
-            {
-                missing_exporters.clear();
-            }
-            diagnostics.alarms.extend(missing_exporters.into_iter().map(|address| {
-                let message =
-                    format!("the standby receives nothing from exporter {address}; make it send to both hosts");
-                (AlarmKind::QuietStandby, message)
-            }));
+            diagnostics
+                .alarms
+                .extend(list_missing_exporters(intake, &position.progress));
         }
-        for (address, received_ms) in arrival_times_ms {
-            let (exporter, quiet_seconds) = (address.to_string(), Some(now_ms.saturating_sub(received_ms) / 1000));
-            match diagnostics
-                .exporters
-                .iter_mut()
-                .find(|activity| activity.exporter == exporter)
-            {
-                Some(activity) => activity.quiet_seconds = quiet_seconds,
-                None => diagnostics.exporters.push(ExporterActivity {
-                    exporter,
-                    quiet_seconds,
-                    ..<_>::default()
-                }),
-            }
+        if self.standby.is_retaining {
+            let message = "the standby has input that the active tap missed while it was not listening; restart the \
+                           active tap, so that the standby takes over and saves that input";
+            diagnostics.alarms.push((AlarmKind::LostInput, message.to_owned()));
         }
+        if self.options.get_extra_link_name().is_none() {
+            let messages = self.spool.link_runs.lock().describe_omitted_links();
+            diagnostics
+                .alarms
+                .extend(messages.into_iter().map(|message| (AlarmKind::LostInput, message)));
+        }
+        add_quiet_times(intake, &mut diagnostics);
         diagnostics
     }
 }

@@ -3,8 +3,11 @@
 mod backfill;
 mod batching;
 mod directory;
+mod exporter_state;
 mod fixture;
 mod inputs;
 mod recovery;
 mod simulated_host;
 mod takeover;
+mod tap_host;
+mod unsaved_input;

@@ -2,50 +2,12 @@
 
 use crate::fixture::{LiveFixture, START_MS, create_record};
 use crate::simulated_host::ManualClockHost;
-use splitpath_netflow::Exporter;
+use crate::tap_host::{TapHost, create_sender, save_synced_input};
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::{AlarmKind, Record, Source, SourceQuality};
 use splitpath_runtime::Host;
-use splitpath_source::live::{SpoolSource, SpoolWriter};
 use std::time::Duration;
 use tokio::time::advance;
-
-fn create_sender(exporter_index: usize, port: u16) -> Exporter {
-    Exporter::Udp(([192, 0, 2, exporter_index as u8], port).into())
-}
-
-/// Saves all synced input. Each read has far fewer records than a batch.
-fn save_synced_input(fixture: &mut LiveFixture, source: &mut SpoolSource) {
-    fixture.save_batch(source, 1 << 20);
-    source.release_saved(&fixture.position).unwrap();
-}
-
-struct TapHost {
-    host: ManualClockHost,
-    source: SpoolSource,
-    writer: SpoolWriter,
-}
-
-impl TapHost {
-    fn start(host: &ManualClockHost, fixture: &LiveFixture) -> Self {
-        let (source, writer) = host.open_spool(&fixture.options);
-        Self {
-            host: host.clone(),
-            source,
-            writer,
-        }
-    }
-
-    fn take_over(&mut self, fixture: &LiveFixture) {
-        self.source = fixture.resume_source(self.source.clone());
-    }
-
-    async fn save_after(&mut self, fixture: &mut LiveFixture, delay_seconds: u64) {
-        advance(Duration::from_secs(delay_seconds)).await;
-        assert!(self.host.sync_input(&mut self.writer));
-        save_synced_input(fixture, &mut self.source);
-    }
-}
 
 /// Three exporters send to two taps, of which the active one fails again and again. Each copy is reordered and delayed
 /// on its own. Returns the number of records sent.

@@ -9,8 +9,9 @@ use crate::live::spool_entry::{FRAME_MARKER, SpoolEntry, get_frame_length, parse
 use crate::live::spool_reader::{SpoolFrame, SpoolSegmentReader};
 use memmap2::MmapMut;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 /// Holds a group that is being written and the next one.
@@ -29,15 +30,25 @@ fn toggle_tag(value: u64, frame: &[u8]) -> u64 {
             .map_or(0, |prefix| u64::from_le_bytes(*prefix))
 }
 
+/// Returns whether a write to an allocated block of `file` needs no free space.
+fn is_overwritten_in_place(file: &File) -> io::Result<bool> {
+    /// The values of `f_type` in statfs(2) for ext4, XFS and tmpfs.
+    const IN_PLACE_TYPES: [u32; 3] = [0xef53, 0x5846_5342, 0x0102_1994];
+    Ok(IN_PLACE_TYPES.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)))
+}
+
 pub(in crate::live) struct StagingFile {
-    content: MmapMut,
+    file: File,
+    /// Absent if a write can need space, because a store to a mapping then raises SIGBUS on a full disk.
+    mapping: Option<MmapMut>,
+    size_bytes: usize,
     offset: usize,
 }
 
 impl StagingFile {
     /// `directory` must be locked, and its earlier staging file recovered.
     pub fn create(directory: &SpoolDirectory, max_spool_bytes: u64) -> io::Result<Self> {
-        let mut options = std::fs::File::options();
+        let mut options = File::options();
         let mut file = options
             .read(true)
             .write(true)
@@ -45,27 +56,44 @@ impl StagingFile {
             .truncate(true)
             .mode(0o600)
             .open(get_path(directory))?;
-        // A write allocates the blocks, so that a full disk is an error here instead of a signal later.
-        file.write_all(&vec![0; MAX_FILE_BYTES.min(max_spool_bytes as usize / 2)])?;
-        // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
-        let content = unsafe { MmapMut::map_mut(&file)? };
-        Ok(Self { content, offset: 0 })
+        let size_bytes = MAX_FILE_BYTES.min(max_spool_bytes as usize / 2);
+        // The write allocates the blocks.
+        let mapping = if is_overwritten_in_place(&file)? && file.write_all(&vec![0; size_bytes]).is_ok() {
+            // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
+            Some(unsafe { MmapMut::map_mut(&file)? })
+        } else {
+            file.set_len(0)?;
+            None
+        };
+        Ok(Self {
+            file,
+            mapping,
+            size_bytes,
+            offset: 0,
+        })
     }
 
     /// Overwrites the oldest frames with `frame`, which has `number` earlier ones in its run.
     #[inline]
     pub fn append_frame(&mut self, number: u64, frame: &[u8]) {
         let length = TAG_BYTES + frame.len();
-        let start = if self.offset + length <= self.content.len() {
+        if length > self.size_bytes {
+            return;
+        }
+        let start = if self.offset + length <= self.size_bytes {
             self.offset
         } else {
             0
         };
-        if let Some(destination) = self.content.get_mut(start..start + length) {
-            destination[..TAG_BYTES].copy_from_slice(&toggle_tag(number, frame).to_le_bytes());
-            destination[TAG_BYTES..].copy_from_slice(frame);
-            self.offset = start + length;
-            prefetch_destination(&self.content[self.offset..], length);
+        let tag = toggle_tag(number, frame).to_le_bytes();
+        self.offset = start + length;
+        if let Some(mapping) = &mut self.mapping {
+            mapping[start..][..TAG_BYTES].copy_from_slice(&tag);
+            mapping[start + TAG_BYTES..self.offset].copy_from_slice(frame);
+            prefetch_destination(&mapping[self.offset..], length);
+        } else {
+            // The frame is still in memory, and the spool's writer reports a failing disk.
+            _ = self.file.write_all_at(&[&tag, frame].concat(), start as u64);
         }
     }
 

@@ -1,0 +1,80 @@
+//! The part of a session that the position carries: what an exporter announces only every few minutes.
+
+use crate::Collector;
+use crate::metadata::{Metadata, ProcessMetadata};
+use crate::profile::ExporterProfile;
+use crate::sampling::SamplingTable;
+use crate::session::Session;
+use crate::session_table::SessionKey;
+use crate::template::TemplateDefinition;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The longest usual interval at which an exporter repeats its options.
+const MAX_OPTIONS_INTERVAL_MS: u64 = 35 * 60_000;
+
+/// Running totals and application names are left out, because they are too large for every batch header.
+#[derive(Serialize, Deserialize)]
+struct SessionState {
+    templates: Vec<(u16, TemplateDefinition)>,
+    metadata: Metadata,
+    process: ProcessMetadata,
+    has_wait_timed_out: bool,
+    profile: ExporterProfile,
+}
+
+pub(super) fn encode_session_state(session: &Session, process: &ProcessMetadata) -> Bytes {
+    let templates = session.templates.iter();
+    let state = SessionState {
+        templates: Vec::from_iter(templates.map(|(&id, template)| (id, template.definition.clone()))),
+        metadata: session.metadata.clone(),
+        process: process.clone_without_names(),
+        has_wait_timed_out: session.has_wait_timed_out,
+        profile: session.profile.clone(),
+    };
+    postcard::to_vec(&state).expect("a session is serializable").into()
+}
+
+/// Applies the `encoded` state of another collector to the session `key`. Returns false if there is none, and the
+/// session may have missed a sampling rate.
+///
+/// `is_process_continued` says that another domain of the exporting process has already had new messages.
+pub(super) fn restore_session_state(
+    collector: &mut Collector,
+    key: SessionKey,
+    encoded: &[u8],
+    is_process_continued: bool,
+) -> bool {
+    let process = collector.sessions.processes.entry(key.process_id).or_default();
+    let session = &mut collector.sessions.entries.entry(key).or_default().session;
+    let Ok(saved) = postcard::from_bytes::<SessionState>(encoded) else {
+        return key.version == 5
+            || collector.settings.options.get_sampling_interval().is_some()
+            || session.metadata.is_sampling_announced
+            || session.metadata.first_export_ms.is_some()
+            || session.profile.get_observed_duration_ms() >= MAX_OPTIONS_INTERVAL_MS;
+    };
+    let templates = saved.templates.into_iter();
+    session
+        .templates
+        .extend(templates.map(|(id, definition)| (id, definition.into())));
+    session.profile = saved.profile;
+    session.has_wait_timed_out = saved.has_wait_timed_out;
+    // This copy of the export can have options that the other one lacked.
+    let own = std::mem::replace(&mut session.metadata, saved.metadata);
+    session.metadata.boot_ms = session.metadata.boot_ms.or(own.boot_ms);
+    session.metadata.is_sampling_announced |= own.is_sampling_announced;
+    add_missing_rates(&mut session.metadata.sampling, own.sampling);
+    if !is_process_continued {
+        let own_process = std::mem::replace(process, saved.process);
+        process.application_names = own_process.application_names;
+        add_missing_rates(&mut process.sampling, own_process.sampling);
+    }
+    true
+}
+
+fn add_missing_rates(table: &mut SamplingTable, other_table: SamplingTable) {
+    for (scope, sampling) in other_table.0 {
+        table.0.entry(scope).or_insert(sampling);
+    }
+}

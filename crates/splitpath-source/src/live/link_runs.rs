@@ -1,0 +1,79 @@
+//! Records which runs have input for which links, so that a start without a link keeps that link's unsaved input.
+
+use super::spool_directory::{SpoolDirectory, ignore_not_found};
+use anyhow::{Context, Result};
+use std::collections::{BTreeMap, BTreeSet};
+
+const FILE_NAME: &str = "links.json";
+
+pub(super) struct LinkRuns {
+    /// The runs that may have unsaved input for each link. The link that has the tap's name is never omitted.
+    run_ids: BTreeMap<String, BTreeSet<u64>>,
+    current_links: BTreeSet<String>,
+}
+
+impl LinkRuns {
+    /// Adds the run `run_id`, which feeds `current_links`, to those of `directory`, which has `stored_run_ids`.
+    pub fn begin_run(
+        directory: &SpoolDirectory,
+        stored_run_ids: &BTreeSet<u64>,
+        run_id: u64,
+        current_links: BTreeSet<String>,
+    ) -> Result<Self> {
+        let path = directory.path.join(FILE_NAME);
+        let mut run_ids: BTreeMap<String, BTreeSet<u64>> = match directory.disk.read_file(&path) {
+            Ok(content) => {
+                serde_json::from_slice(&content).with_context(|| format!("{} is damaged; delete it", path.display()))?
+            }
+            Err(error) => ignore_not_found(Err(error)).map(|()| BTreeMap::new())?,
+        };
+        run_ids.retain(|_, ids| {
+            ids.retain(|id| stored_run_ids.contains(id));
+            !ids.is_empty()
+        });
+        for link in &current_links {
+            // A spool of format 2 has no such file, so any of its runs may have fed the link.
+            run_ids
+                .entry(link.clone())
+                .or_insert_with(|| stored_run_ids.clone())
+                .insert(run_id);
+        }
+        let runs = Self { run_ids, current_links };
+        if !runs.current_links.is_empty() {
+            runs.write_file(directory)?;
+        }
+        runs.describe_omitted_links()
+            .iter()
+            .for_each(|message| tracing::warn!("{message}"));
+        Ok(runs)
+    }
+
+    /// Records that the input has ended, and that `link` has saved all of it.
+    pub fn finish_link(&mut self, directory: &SpoolDirectory, link: &str) -> Result<()> {
+        self.run_ids.remove(link);
+        self.write_file(directory)
+    }
+
+    /// Returns the links that this process does not feed, each with the runs that are kept for it.
+    pub fn iter_omitted_links(&self) -> impl Iterator<Item = (&String, &BTreeSet<u64>)> {
+        self.run_ids
+            .iter()
+            .filter(|(link, _)| !self.current_links.contains(*link))
+    }
+
+    /// Returns the cause and the remedy for each omitted link.
+    pub fn describe_omitted_links(&self) -> Vec<String> {
+        Vec::from_iter(self.iter_omitted_links().map(|(link, _)| {
+            format!(
+                "the spool keeps input of link {link:?} that may be unsaved; restart the tap with that link's \
+                 --interface to send it, or remove the link from the spool's {FILE_NAME} to discard it"
+            )
+        }))
+    }
+
+    fn write_file(&self, directory: &SpoolDirectory) -> Result<()> {
+        let path = directory.path.join(FILE_NAME);
+        (directory.disk.replace_file(&path, &serde_json::to_vec(&self.run_ids)?))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,134 @@
+//! What a standby knows of an export that began before it started.
+
+use crate::fixture::{LiveFixture, START_MS, create_record};
+use crate::simulated_host::ManualClockHost;
+use crate::tap_host::TapHost;
+use splitpath_netflow::testing::TestExporter;
+use splitpath_record::{Record, Source};
+
+/// Returns a cluster in which the first of two standbys has saved `messages`.
+async fn save_on_first_host(messages: &[Vec<u8>], cluster_version: u8) -> (LiveFixture, TapHost) {
+    let mut fixture = LiveFixture::new();
+    fixture.options.is_standby = true;
+    let [mut active, standby] = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
+    active.source.set_cluster_version(cluster_version);
+    active.source.resume_from(&[], 0).unwrap();
+    active.receive_messages(0, messages);
+    active.save_after(&mut fixture, 1).await;
+    (fixture, standby)
+}
+
+/// Returns a sampling interval of 1,000, the templates, and records of 1 to 20 bytes.
+fn encode_sampled_export() -> Vec<Vec<u8>> {
+    let mut exporter = TestExporter::new(10, START_MS);
+    let mut messages = vec![
+        exporter.encode_sampling_interval(1000),
+        exporter.encode_record_templates(),
+    ];
+    messages.extend((1..=20).map(|byte_count| exporter.encode_records(&[create_record(byte_count)])));
+    messages
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_standby_gets_templates_and_sampling_from_the_position() {
+    let messages = encode_sampled_export();
+    for (cluster_version, quiet_seconds) in [(2, 0), (3, 0), (3, 600)] {
+        let (mut fixture, mut standby) = save_on_first_host(&messages[..12], cluster_version).await;
+        standby.receive_messages(0, &messages[10..12]);
+        standby.take_over(&fixture);
+        standby.save_after(&mut fixture, quiet_seconds).await;
+        standby.receive_messages(0, &messages[12..15]);
+        standby.save_after(&mut fixture, 1).await;
+        // A restart decodes the takeover again.
+        standby = TapHost::start(&standby.host, &fixture);
+        standby.take_over(&fixture);
+        standby.receive_messages(0, &messages[15..]);
+        standby.save_after(&mut fixture, 30).await;
+        assert_eq!(
+            fixture.saved_byte_counts,
+            Vec::from_iter((1..=20).map(|count| count * 1000))
+        );
+        assert!(!fixture.quality.has_loss(), "{:?}", fixture.quality);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn position_of_version_2_marks_the_takeover_of_a_new_standby() {
+    let messages = encode_sampled_export();
+    for first_index in [0, 1] {
+        let (mut fixture, mut standby) = save_on_first_host(&messages[..12], 2).await;
+        let old_length = memchr::memmem::find(&fixture.position, b"L\x03").unwrap();
+        fixture.position.truncate(old_length);
+        standby.receive_messages(0, &messages[first_index..]);
+        standby.take_over(&fixture);
+        standby.save_after(&mut fixture, 30).await;
+        assert_eq!(fixture.saved_byte_counts.len(), 20);
+        assert_eq!(fixture.quality.has_loss(), first_index > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_total_with_an_unknown_predecessor_is_reported_and_not_counted() {
+    let mut exporter = TestExporter {
+        has_totals: true,
+        ..TestExporter::new(10, START_MS)
+    };
+    let mut messages = vec![exporter.encode_record_templates()];
+    for minute in 1..=4 {
+        exporter.export_seconds += 60;
+        for flow_index in 0..3 {
+            let total = Record {
+                byte_count: minute * 100,
+                end_ms: START_MS + minute * 60_000,
+                ..create_record(flow_index)
+            };
+            messages.push(exporter.encode_records(&[total]));
+        }
+    }
+    // The standby starts, or restarts, just before the last saved message.
+    for early_count in [0, 4] {
+        let (mut fixture, mut standby) = save_on_first_host(&messages[..7], 3).await;
+        standby.receive_messages(0, &messages[..early_count]);
+        standby.receive_messages(0, &messages[6..]);
+        standby.take_over(&fixture);
+        standby.save_after(&mut fixture, 30).await;
+        assert_eq!(fixture.saved_byte_counts, [&[0; 3][..], &[100; 9]].concat());
+        assert_eq!(fixture.quality.lost_records, 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_between_copies_with_other_sequence_numbers_is_marked() {
+    for (version, offset) in [(9, -3), (9, 3), (10, -3), (10, 3)] {
+        let [active_messages, standby_messages] = [0, offset].map(|offset| {
+            let mut exporter = TestExporter::new(version, START_MS);
+            exporter.sequence = 1000u32.wrapping_add_signed(offset);
+            let mut messages = vec![exporter.encode_record_templates()];
+            messages.extend((0..30).map(|byte_count| exporter.encode_records(&[create_record(byte_count)])));
+            messages
+        });
+        let (mut fixture, mut standby) = save_on_first_host(&active_messages[..15], 3).await;
+        standby.receive_messages(0, &standby_messages);
+        standby.take_over(&fixture);
+        standby.save_after(&mut fixture, 1).await;
+        assert_eq!(fixture.quality.listening_gaps, 1, "version {version}, offset {offset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn position_of_a_router_with_16_line_cards_is_small() {
+    let mut messages = Vec::new();
+    for domain in 0..16 {
+        let mut exporter = TestExporter {
+            domain,
+            ..TestExporter::new(10, START_MS)
+        };
+        messages.extend([
+            exporter.encode_sampling_interval(1000),
+            exporter.encode_record_templates(),
+        ]);
+        messages.extend((0..10).map(|byte_count| exporter.encode_records(&[create_record(byte_count)])));
+    }
+    let (fixture, _) = save_on_first_host(&messages, 3).await;
+    assert!(fixture.position.len() < 2048, "{} bytes", fixture.position.len());
+}

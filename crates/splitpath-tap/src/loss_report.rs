@@ -1,0 +1,66 @@
+//! Saves the losses that a standby has found, in a stream beside that of the active tap.
+
+use crate::activity::{WriterStatus, wait_for_writer};
+use crate::run::find_tap;
+use crate::seal::{find_conflicting_stream, seal_stream};
+use crate::{TapConfig, run_tap};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use splitpath_control::ControlClient;
+use splitpath_control::state::streams::StreamKind;
+use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress};
+use std::sync::Arc;
+
+/// Fails instead of fencing a running process, such as one that sends files under the same name.
+pub(crate) async fn save_losses(client: &ControlClient, name: &str, losses: Vec<DatedQuality>) -> Result<()> {
+    let (state, tap) = find_tap(client, name).await?;
+    if let Some(stream) = find_conflicting_stream(&state, tap, StreamKind::Supplement) {
+        let status = wait_for_writer(client, &state, stream).await;
+        ensure!(
+            matches!(status, WriterStatus::Silent),
+            "another process is sending files as tap {name:?}"
+        );
+        seal_stream(client, state, stream).await?;
+    }
+    let config = TapConfig {
+        takeover_epoch: Some(0),
+        ..TapConfig::new(name)
+    };
+    let source = LossSource {
+        losses,
+        position: Bytes::new(),
+    };
+    run_tap(
+        client.environment().clone(),
+        client.clone(),
+        config,
+        Box::new(source),
+        Arc::new(|_| {}),
+    )
+    .await?;
+    Ok(())
+}
+
+/// Has no records, and leaves the position and the watermark as they are.
+struct LossSource {
+    losses: Vec<DatedQuality>,
+    position: Bytes,
+}
+
+impl Source for LossSource {
+    fn resume_from(&mut self, position: &[u8], _watermark_ms: u64) -> Result<()> {
+        self.position = Bytes::copy_from_slice(position);
+        Ok(())
+    }
+
+    fn read_records(&mut self, builder: &mut BatchBuilder, _max_record_count: usize) -> Result<SourceProgress> {
+        for loss in self.losses.drain(..) {
+            builder.add_quality(loss.time_ms, loss.quality);
+        }
+        Ok(SourceProgress {
+            position: self.position.clone(),
+            is_finished: true,
+            ..SourceProgress::default()
+        })
+    }
+}
