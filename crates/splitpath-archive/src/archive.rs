@@ -1,5 +1,7 @@
 //! The archive service of one node.
 
+use std::any::{Any, TypeId};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -26,6 +28,7 @@ pub struct Archive {
     pub(crate) catalog: Arc<RwLock<VersionCatalog>>,
     pub(crate) query_permits: Arc<Semaphore>,
     pub(crate) cancellation: CancellationToken,
+    pub(crate) query_caches: Arc<parking_lot::Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>>,
     /// Set while the background repair keeps failing.
     pub(crate) repair_alarm: Arc<RwLock<Option<String>>>,
     /// Held while the catalog is being extended.
@@ -47,6 +50,7 @@ impl Archive {
             store,
             query_permits,
             cancellation: CancellationToken::new(),
+            query_caches: Arc::default(),
             catalog: Arc::default(),
             repair_alarm: Arc::default(),
             catch_up_lock: Arc::default(),

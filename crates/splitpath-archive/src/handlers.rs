@@ -6,7 +6,7 @@ use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery}
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::Control;
-use splitpath_report::range::{QueryError, StatementQuery, TrafficQuery};
+use splitpath_report::range::{QueryError, TrafficQuery};
 use splitpath_runtime::{Environment, Peer, Request, Router, Rpc};
 use std::path::PathBuf;
 
@@ -78,7 +78,6 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<crate::FeedQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);
     register_query::<TrafficQuery>(archive, router);
-    register_query::<StatementQuery>(archive, router);
 }
 
 /// Lets clients run `Q` with [`fetch_result`](crate::fetch_result).

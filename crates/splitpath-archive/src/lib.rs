@@ -11,6 +11,7 @@ mod client;
 mod copies;
 mod handlers;
 mod history;
+mod hour_changes;
 mod hours;
 mod plausibility;
 mod protocol;
@@ -27,6 +28,7 @@ pub use client::{fetch_repair_alarm, fetch_reports, fetch_result, find_responsiv
 pub use copies::{is_archive_in_two_zones, is_archive_replicated};
 pub use handlers::register_query;
 pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionListQuery};
+pub use hour_changes::HourChange;
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;

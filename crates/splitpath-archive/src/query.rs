@@ -1,14 +1,17 @@
 //! The queries that the command line and the HTTP API share.
 
 use crate::archive::MAX_CONCURRENT_QUERY_COUNT;
+use std::any::{Any, TypeId};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitpath_control::ControlClient;
-use splitpath_report::range::{Statement, StatementQuery, TrafficQuery, TrafficReport};
+use splitpath_report::range::{TrafficQuery, TrafficReport};
 use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
+use tokio::sync::OwnedSemaphorePermit;
 use splitpath_runtime::Access;
 
 use crate::protocol::RunQuery;
@@ -57,10 +60,22 @@ define_query!(
     TrafficQuery => TrafficReport, Archive::aggregate_range,
     method = 413, timeout_seconds = 300, access = Read
 );
-define_query!(StatementQuery => Statement, Archive::aggregate_range, method = 414, timeout_seconds = 120);
 define_query!(FeedQuery => VersionFeed, Archive::read_feed, method = 421, timeout_seconds = 15, access = Read);
 
 impl Archive {
+    /// Waits until the node may start more work that reads versions.
+    pub async fn acquire_query_permit(&self) -> Result<OwnedSemaphorePermit> {
+        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.query_permits.clone().acquire_owned()).await;
+        Ok(permit.with_context(|| format!("the node is busy with {MAX_CONCURRENT_QUERY_COUNT} queries"))??)
+    }
+
+    /// Returns this node's one value of type `T`, in which queries keep results for later ones.
+    pub fn get_cache<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
+        let mut caches = self.query_caches.lock();
+        let cache = caches.entry(TypeId::of::<T>()).or_insert_with(|| Arc::new(T::default()));
+        cache.clone().downcast().expect("the key is the value's type")
+    }
+
     /// Answers `query` from everything that was published before the call. An invalid query fails with a
     /// [`QueryError`](splitpath_report::range::QueryError).
     ///
@@ -82,9 +97,7 @@ impl Archive {
     }
 
     pub(crate) async fn run_local_query<Q: ArchiveQuery>(&self, query: Q) -> Result<Q::Output> {
-        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.query_permits.clone().acquire_owned()).await;
-        let permit =
-            permit.with_context(|| format!("the node is busy with {MAX_CONCURRENT_QUERY_COUNT} queries"))??;
+        let permit = self.acquire_query_permit().await?;
         // The task keeps the permit while its blocking work runs, even if the caller gives up.
         let mut archive = self.clone();
         archive.cancellation = self.cancellation.child_token();

@@ -36,6 +36,11 @@ impl Archive {
             .await?)
     }
 
+    /// From the start of the first hour with records to the end of the last one.
+    pub fn get_stored_range(&self) -> Option<std::ops::Range<u64>> {
+        self.catalog.read().get_stored_range()
+    }
+
     /// Brings the sections that `aggregator` needs into the page cache. They are small and far apart, so reading them
     /// one by one would cost the disk's latency for each (journal/report-archive.md).
     fn read_ahead<A: Aggregator>(

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::Result;
 use splitpath_archive::{Archive, ArchiveQuery, fetch_result};
 use splitpath_control::{BootstrapConfig, Command, Control, ControlClient, ControlConfig};
-use splitpath_planning::billing::{BillOptions, BillQuery, BillingAction, ContractChange};
+use splitpath_planning::billing::{AnnotatedStatementQuery, BillOptions, BillQuery, BillingAction, BillingRequest, ContractChange};
 use splitpath_planning::capacity::CapacityQuery;
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery};
@@ -99,17 +99,17 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
         framing_bytes: Some(18),
         ..Default::default()
     };
-    BillingAction::SetContract {
+    BillingRequest::from(BillingAction::SetContract {
         link: link.clone(),
         dates: Default::default(),
         change: change.into(),
-    }
+    })
     .send_to(client)
     .await?;
 
     let options = BillOptions {
         samples: true,
-        adjustment: None,
+        ..BillOptions::default()
     };
     let bill = measure_query(
         client,
@@ -164,10 +164,10 @@ async fn measure_queries(client: &ControlClient) -> Result<()> {
     measure_query(
         client,
         "statement, month",
-        StatementQuery {
+        AnnotatedStatementQuery(StatementQuery {
             range: range.clone(),
             ..Default::default()
-        },
+        }),
     )
     .await?;
     measure_query(

@@ -21,11 +21,12 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<billing::ContractListQuery>(archive, router);
     register_query::<billing::BillListQuery>(archive, router);
     register_query::<billing::BillQuery>(archive, router);
+    register_query::<billing::AnnotatedStatementQuery>(archive, router);
     register_query::<dispute::DisputeQuery>(archive, router);
     register_query::<capacity::CapacityQuery>(archive, router);
     register_query::<comparison::ComparisonQuery>(archive, router);
     let archive = archive.clone();
-    router.register_handler(move |request: Request<billing::BillingAction>| {
+    router.register_handler(move |request: Request<billing::BillingRequest>| {
         let archive = archive.clone();
         async move { billing::separate_query_error(request.header.run_on(&archive).await) }
     });

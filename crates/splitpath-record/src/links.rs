@@ -68,14 +68,9 @@ pub struct EffectiveDates {
 }
 
 impl EffectiveDates {
-    /// Sets `value` in the timeline `name`, and returns the times that it covers. Without `from_ms`, the first value of
-    /// a timeline covers the past, and any other starts with the current interval.
-    pub fn set_value<T: Clone + Default + PartialEq>(
-        self,
-        timelines: &mut BTreeMap<String, Timeline<T>>,
-        name: &str,
-        value: T,
-    ) -> Result<Range<u64>> {
+    /// Returns the times that a change covers. Without `from_ms`, a first value covers the past, and any other starts
+    /// with the current interval.
+    pub fn resolve_period(self, has_earlier_value: bool) -> Result<Range<u64>> {
         for time_ms in self.from_ms.into_iter().chain(self.to_ms) {
             ensure!(
                 time_ms.is_multiple_of(INTERVAL_MS) && time_ms <= MAX_TIME_MS,
@@ -83,7 +78,7 @@ impl EffectiveDates {
                 format_time(time_ms)
             );
         }
-        let default_ms = if timelines.contains_key(name) {
+        let default_ms = if has_earlier_value {
             align_down(self.now_ms, INTERVAL_MS)
         } else {
             0
@@ -96,6 +91,17 @@ impl EffectiveDates {
             format_time(from_ms),
             format_time(time_ms.end)
         );
+        Ok(time_ms)
+    }
+
+    /// Sets `value` in the timeline `name`, and returns the times that it covers.
+    fn set_value<T: Clone + Default + PartialEq>(
+        self,
+        timelines: &mut BTreeMap<String, Timeline<T>>,
+        name: &str,
+        value: T,
+    ) -> Result<Range<u64>> {
+        let time_ms = self.resolve_period(timelines.contains_key(name))?;
         timelines
             .entry(name.to_owned())
             .or_default()

@@ -54,6 +54,7 @@ pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Vec<u8
     postcard::to_vec(&(version, value)).expect("report types serialize to memory without errors")
 }
 
-pub(crate) fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
+/// Decodes what follows the format version.
+pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(error.to_string()))
 }

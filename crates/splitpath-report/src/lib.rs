@@ -26,7 +26,7 @@ mod units;
 mod version;
 
 pub use cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
-pub use codec::{DecodeError, Versioned, decode_concatenated, decode_versioned, encode_versioned};
+pub use codec::{DecodeError, Versioned, decode_body, decode_concatenated, decode_versioned, encode_versioned};
 pub use content::{BatchRange, CheckError, HourContent};
 pub use counters::Counters;
 pub use header::{Section, SectionKind, VersionHeader};

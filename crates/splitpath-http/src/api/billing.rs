@@ -3,13 +3,13 @@
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use splitpath_planning::billing::{
-    Bill, BillList, BillListQuery, BillOptions, BillQuery, BillingAction, ContractChange, ContractList,
+    Bill, BillList, BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation, VoidOptions, ContractChange, ContractList,
     ContractListQuery, IssueOptions,
 };
 use splitpath_report::DateParameters;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 
 use super::parameters::{JsonBody, Path, Query};
 use super::response::OutputParameters;
@@ -35,16 +35,16 @@ pub struct BillPath {
     month: String,
 }
 
-#[derive(Serialize, ToSchema)]
-pub struct ActionResponse {
-    /// What was done.
-    message: String,
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PeriodParameters {
+    /// The month in which the billing period starts
+    #[param(example = "2027-01")]
+    month: String,
 }
 
-async fn run_action(state: &HttpState, action: BillingAction) -> Result<Json<ActionResponse>, ApiError> {
-    Ok(Json(ActionResponse {
-        message: action.run_on(&state.node.archive).await?,
-    }))
+async fn run_action(state: &HttpState, confirmation: Confirmation, action: BillingAction) -> Result<Json<BillingOutcome>, ApiError> {
+    Ok(Json(BillingRequest { action, confirmation }.run_on(&state.node.archive).await?))
 }
 
 /// The contracts, with their effective dates
@@ -63,16 +63,17 @@ pub async fn list_contracts(
 /// Create a contract, or change some of its terms
 ///
 /// This needs an admin credential.
-#[utoipa::path(put, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters), request_body = ContractChange,
-    responses((status = OK, body = ActionResponse), ApiError))]
+#[utoipa::path(put, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, Confirmation),
+    request_body = ContractChange,
+    responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn put_contract(
     State(state): State<HttpState>,
     Path(ContractPath { link }): Path<ContractPath>,
     Query(dates): Query<DateParameters>,
+    Query(confirmation): Query<Confirmation>,
     JsonBody(change): JsonBody<ContractChange>,
-) -> Result<Json<ActionResponse>, ApiError> {
-    run_action(
-        &state,
+) -> Result<Json<BillingOutcome>, ApiError> {
+    run_action(&state, confirmation,
         BillingAction::SetContract {
             link,
             dates,
@@ -85,14 +86,15 @@ pub async fn put_contract(
 /// End a contract
 ///
 /// This needs an admin credential.
-#[utoipa::path(delete, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters),
-    responses((status = OK, body = ActionResponse), ApiError))]
+#[utoipa::path(delete, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, Confirmation),
+    responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn end_contract(
     State(state): State<HttpState>,
     Path(ContractPath { link }): Path<ContractPath>,
     Query(dates): Query<DateParameters>,
-) -> Result<Json<ActionResponse>, ApiError> {
-    run_action(&state, BillingAction::EndContract { link, dates }).await
+    Query(confirmation): Query<Confirmation>,
+) -> Result<Json<BillingOutcome>, ApiError> {
+    run_action(&state, confirmation, BillingAction::EndContract { link, dates }).await
 }
 
 /// The issued bills, with their pending adjustments
@@ -129,12 +131,42 @@ pub async fn get_bill(
 /// Issue a period's bill or, if it is issued, its pending adjustment
 ///
 /// This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}", params(BillPath), request_body = IssueOptions,
-    responses((status = OK, body = ActionResponse), ApiError))]
+#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}", params(BillPath, Confirmation),
+    request_body = IssueOptions,
+    responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn issue_bill(
     State(state): State<HttpState>,
     Path(BillPath { link, month }): Path<BillPath>,
+    Query(confirmation): Query<Confirmation>,
     JsonBody(options): JsonBody<IssueOptions>,
-) -> Result<Json<ActionResponse>, ApiError> {
-    run_action(&state, BillingAction::IssueBill { link, month, options }).await
+) -> Result<Json<BillingOutcome>, ApiError> {
+    run_action(&state, confirmation, BillingAction::IssueBill { link, month, options }).await
+}
+
+/// Issue the bills and pending adjustments of all contracts for one period
+///
+/// An effect with an `error` was skipped. This needs an admin credential.
+#[utoipa::path(post, path = "/api/v1/bills", params(PeriodParameters, Confirmation), request_body = IssueOptions,
+    responses((status = OK, body = BillingOutcome), ApiError))]
+pub async fn issue_all_bills(
+    State(state): State<HttpState>,
+    Query(PeriodParameters { month }): Query<PeriodParameters>,
+    Query(confirmation): Query<Confirmation>,
+    JsonBody(options): JsonBody<IssueOptions>,
+) -> Result<Json<BillingOutcome>, ApiError> {
+    run_action(&state, confirmation, BillingAction::IssueAllBills { month, options }).await
+}
+
+/// Void a period's bill, which stays on record
+///
+/// This needs an admin credential.
+#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}/void", params(BillPath, Confirmation),
+    request_body = VoidOptions, responses((status = OK, body = BillingOutcome), ApiError))]
+pub async fn void_bill(
+    State(state): State<HttpState>,
+    Path(BillPath { link, month }): Path<BillPath>,
+    Query(confirmation): Query<Confirmation>,
+    JsonBody(options): JsonBody<VoidOptions>,
+) -> Result<Json<BillingOutcome>, ApiError> {
+    run_action(&state, confirmation, BillingAction::VoidBill { link, month, options }).await
 }

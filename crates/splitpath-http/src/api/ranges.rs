@@ -8,6 +8,7 @@ use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
 use splitpath_breakdown::{Breakdown, BreakdownOptions};
 use splitpath_engine::BreakdownQuery;
+use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery};
 use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
@@ -51,7 +52,7 @@ pub async fn get_statement(
     output
         .build_response(
             "statement",
-            state.node.archive.run_query(StatementQuery { range, options }).await?,
+            state.node.archive.run_query(AnnotatedStatementQuery(StatementQuery { range, options })).await?,
         )
         .await
 }

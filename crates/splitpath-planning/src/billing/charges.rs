@@ -11,7 +11,7 @@ use splitpath_report::range::{LinkSeries, QueryError, SampleRow, SampleSet};
 use utoipa::ToSchema;
 
 use super::contract::{ContractTerms, PriceTier};
-use super::period::{BillingBasis, clip_timeline};
+use super::period::{BillingBasis, clip_timeline, merge_priced_periods};
 use crate::money::{Amount, find_decimal_count, round_amount};
 
 const BITS_PER_MEGABIT: u64 = 1_000_000;
@@ -30,7 +30,7 @@ pub struct Charges {
     pub as_of: u64,
     /// Covers the time, coverage and bytes of every sample.
     pub samples_digest: String,
-    /// One for each set of terms in the period.
+    /// One for each set of priced terms in the period.
     pub segments: Vec<ChargeSegment>,
 }
 
@@ -52,7 +52,8 @@ pub struct ChargeSegment {
     /// With framing.
     pub in_bytes: i128,
     pub out_bytes: i128,
-    /// The busier direction's bytes divided by the other's. Null if the other has none.
+    /// The busier direction's bytes divided by the other's. Null if the other has none. If the ratio limit changes
+    /// within the segment, this and `terms.max_ratio` are those of the part with the highest ratio for its limit.
     pub ratio: Option<Amount>,
     pub exceeds_max_ratio: bool,
     pub lines: Vec<ChargeLine>,
@@ -83,8 +84,7 @@ pub(super) fn compute_charges(
     samples: &SampleSet,
 ) -> Result<(Charges, Vec<SampleRow>), QueryError> {
     let (mut segments, mut sample_rows) = (Vec::<ChargeSegment>::new(), Vec::new());
-    for (time_ms, terms) in basis.contract.iter_periods(ALL_TIME_MS) {
-        let terms = terms.as_ref().expect("a period of a timeline has a value");
+    for (time_ms, terms) in merge_priced_periods(&basis.contract, ALL_TIME_MS) {
         let mut series = samples.sum_links(&clip_timeline(&samples.selection, &time_ms));
         if let Some(cause) = series.describe_missing_directions(terms.direction_rule) {
             return Err(QueryError(format!("{:?} cannot be billed: {cause}", basis.link)));
@@ -154,13 +154,17 @@ fn compute_segment(
     })?;
     let [in_bytes, out_bytes] =
         [Direction::In, Direction::Out].map(|direction| series.sum_bytes(direction, 0..series.coverage.len()));
-    let [busier, other] = [in_bytes.max(out_bytes), in_bytes.min(out_bytes)]
-        .map(|bytes| Decimal::try_from_i128_with_scale(bytes, 0).unwrap_or(Decimal::MAX));
-    let (ratio, counts) = (busier.checked_div(other), series.count_samples());
+    let check_part = |(part_ms, terms): (_, &Option<ContractTerms>)| {
+        RatioCheck::new(series, samples.context.to_indexes(part_ms), terms.as_ref().and_then(|terms| terms.max_ratio))
+    };
+    let checks = basis.contract.iter_periods(time_ms.clone()).map(check_part);
+    let check = checks.filter(|check| check.limit.is_some()).max_by_key(|check| check.share_of_limit);
+    let check = check.unwrap_or_else(|| check_part((time_ms.clone(), &None)));
+    let counts = series.count_samples();
     Ok(ChargeSegment {
         from: samples.context.range.format_local_time(time_ms.start),
         to: samples.context.range.format_local_time(time_ms.end),
-        terms: terms.clone(),
+        terms: ContractTerms { max_ratio: check.limit, ..terms.clone() },
         interval_count,
         period_interval_count,
         measured_sample_count: counts.measured,
@@ -169,12 +173,32 @@ fn compute_segment(
         billable_bits_per_second: billable_rate,
         in_bytes,
         out_bytes,
-        ratio: ratio.map(|ratio| round_amount(ratio, RATIO_DECIMAL_COUNT)),
-        exceeds_max_ratio: terms
-            .max_ratio
-            .is_some_and(|limit| ratio.map_or(!busier.is_zero(), |ratio| ratio > limit.0)),
+        ratio: check.ratio.map(|ratio| round_amount(ratio, RATIO_DECIMAL_COUNT)),
+        exceeds_max_ratio: check.share_of_limit > Decimal::ONE,
         lines,
     })
+}
+
+/// The traffic ratio of some intervals with one limit.
+struct RatioCheck {
+    ratio: Option<Decimal>,
+    limit: Option<Amount>,
+    /// Above 1 if the limit is exceeded.
+    share_of_limit: Decimal,
+}
+
+impl RatioCheck {
+    fn new(series: &LinkSeries, indexes: Range<usize>, limit: Option<Amount>) -> Self {
+        let mut sums = [Direction::In, Direction::Out].map(|direction| series.sum_bytes(direction, indexes.clone()));
+        sums.sort_unstable();
+        let [other, busier] = sums.map(|bytes| Decimal::try_from_i128_with_scale(bytes, 0).unwrap_or(Decimal::MAX));
+        let ratio = busier.checked_div(other);
+        let share_of_limit = match limit {
+            Some(limit) if !busier.is_zero() => ratio.map_or(Decimal::MAX, |ratio| ratio / limit.0),
+            _ => Decimal::ZERO,
+        };
+        Self { ratio, limit, share_of_limit }
+    }
 }
 
 /// Divides `billable_rate`, or the commit if that is higher, into the bands that have one price each.

@@ -2,7 +2,7 @@
 
 use rust_decimal::Decimal;
 use serde::{Deserialize, Serialize};
-use splitpath_record::Timeline;
+use splitpath_record::{ALL_TIME_MS, Timeline};
 use splitpath_report::EffectivePeriod;
 use splitpath_report::output::parse_rate;
 use splitpath_report::range::{DirectionRule, MissingRule, Percentile, QueryError, find_time_zone};
@@ -75,7 +75,6 @@ impl ContractTerms {
     }
 
     fn check_values(&self) -> Result<(), QueryError> {
-        find_decimal_count(&self.currency)?;
         find_time_zone(Some(&self.billing_zone))?;
         let base = PriceTier {
             above_bits_per_second: self.commit_bits_per_second,
@@ -120,8 +119,8 @@ impl ContractTerms {
     }
 }
 
-/// The terms to change. The others keep the values that they have when the change takes effect.
-#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, ToSchema)]
+/// The terms to change. The others keep their values, at all times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize, ToSchema)]
 #[command(next_help_heading = "Terms (an omitted one stays as it is)", about = None, long_about = None)]
 #[serde(deny_unknown_fields)]
 pub struct ContractChange {
@@ -160,12 +159,77 @@ pub struct ContractChange {
     pub max_ratio: Option<Amount>,
 }
 
+/// Accesses one field of a [`ContractChange`].
+pub(super) struct Term {
+    pub name: &'static str,
+    pub is_set: fn(&ContractChange) -> bool,
+    pub is_equal: fn(&ContractChange, &ContractChange) -> bool,
+    pub copy_value: fn(target: &mut ContractChange, source: &ContractChange),
+}
+
+macro_rules! define_terms {
+    ($($field:ident: $name:literal),*) => {
+        &[$(Term {
+            name: $name,
+            is_set: |change| change.$field.is_some(),
+            is_equal: |left, right| left.$field == right.$field,
+            copy_value: |target, source| target.$field.clone_from(&source.$field),
+        }),*]
+    };
+}
+
+pub(super) const TERMS: &[Term] = define_terms! {
+    currency: "currency",
+    commit_bits_per_second: "commit",
+    price: "price",
+    tiers: "tiers",
+    billing_day: "billing day",
+    billing_zone: "billing zone",
+    direction_rule: "direction rule",
+    percentile: "percentile",
+    framing_bytes: "framing bytes",
+    missing: "rule for unmeasured intervals",
+    max_ratio: "ratio limit"
+};
+
 impl ContractChange {
-    pub(crate) fn apply_to(self, previous: Option<&ContractTerms>) -> Result<ContractTerms, QueryError> {
-        if previous.is_none() && (self.currency.is_none() || self.price.is_none()) {
-            return Err(QueryError("a new contract needs a currency and a price".to_owned()));
+    /// Returns the change that names the terms in which `new` differs from `old`, or all without `old`.
+    pub(super) fn from_difference(old: Option<&ContractTerms>, new: &ContractTerms) -> Self {
+        let mut change = Self {
+            currency: Some(new.currency.clone()),
+            commit_bits_per_second: Some(new.commit_bits_per_second),
+            price: Some(new.price),
+            tiers: Some(new.tiers.clone()),
+            billing_day: Some(new.billing_day),
+            billing_zone: Some(new.billing_zone.clone()),
+            direction_rule: Some(new.direction_rule),
+            percentile: Some(new.percentile),
+            framing_bytes: Some(new.framing_bytes),
+            missing: Some(new.missing),
+            max_ratio: Some(new.max_ratio.unwrap_or_default()),
+        };
+        let old = old.map(|old| Self::from_difference(None, old)).unwrap_or_default();
+        for term in TERMS {
+            if (term.is_equal)(&old, &change) {
+                (term.copy_value)(&mut change, &Self::default());
+            }
         }
-        let previous = previous.cloned().unwrap_or_default();
+        change
+    }
+
+    /// No term's limits depend on another term, so a change is valid on its own.
+    pub(super) fn check_values(&self) -> Result<(), QueryError> {
+        if *self == Self::default() {
+            return Err(QueryError("the change names no term".to_owned()));
+        }
+        let terms = self.clone().apply_to(ContractTerms::default());
+        if self.currency.is_some() {
+            find_decimal_count(&terms.currency)?;
+        }
+        terms.check_values()
+    }
+
+    pub(super) fn apply_to(self, previous: ContractTerms) -> ContractTerms {
         let mut terms = ContractTerms {
             currency: self
                 .currency
@@ -182,7 +246,7 @@ impl ContractChange {
             max_ratio: self.max_ratio.or(previous.max_ratio).filter(|ratio| !ratio.0.is_zero()),
         };
         terms.tiers.sort_by_key(|tier| tier.above_bits_per_second);
-        terms.check_values().map(|()| terms)
+        terms
     }
 }
 
@@ -211,8 +275,20 @@ pub struct DatedContract {
     pub terms: ContractTerms,
 }
 
+impl DatedContract {
+    pub(super) fn list_periods(link: &str, contract: &Contract) -> Vec<Self> {
+        let periods = contract.iter_periods(ALL_TIME_MS).filter_map(|(time_ms, terms)| {
+            Some(Self { link: link.to_owned(), period: time_ms.into(), terms: terms.clone()? })
+        });
+        periods.collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ContractList {
     /// By link and time.
     pub contracts: Vec<DatedContract>,
+    /// Names the links that are billed both alone and in a group.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub warnings: Vec<String>,
 }

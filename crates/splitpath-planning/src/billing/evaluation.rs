@@ -1,80 +1,205 @@
-//! Computes the charges of a period from the archive.
+//! Computes the charges of periods from the archive.
 
-use anyhow::{Result, ensure};
-use splitpath_archive::Archive;
-use splitpath_control::ClusterState;
-use splitpath_report::range::{Coverage, QueryError, SampleRow};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
-use super::bill::IssuedBill;
+use anyhow::Result;
+use parking_lot::Mutex;
+use splitpath_archive::HourChange;
+use splitpath_record::TapId;
+use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_report::range::{Coverage, QueryError, SampleBatchQuery, SampleRow};
+
+use super::bill::{IssuedBill, SampleChange};
 use super::charges::{Charges, compute_charges};
-use super::period::{BillingBasis, parse_month};
-use super::store::{BillingStore, Contracts};
+use super::contract::Contract;
+use super::period::{BillingBasis, BillingPeriod, parse_month};
+use super::store::BillingStore;
+
+/// One pass over a period reads about this many links. Their samples take 40 MB.
+const BATCH_LINK_COUNT: usize = 64;
+const MAX_CACHED_CHARGES_COUNT: usize = 8192;
 
 /// The charges of one basis, with their evidence.
 pub(super) struct Evaluation {
-    pub basis: BillingBasis,
     pub charges: Charges,
     pub samples: Vec<SampleRow>,
     pub coverage: Coverage,
 }
 
-/// Computes charges from one cluster state.
-pub(super) struct Biller<'a> {
-    archive: &'a Archive,
-    pub state: &'a ClusterState,
-    pub contracts: Contracts,
+/// What a period costs with the latest data and terms.
+#[derive(Clone)]
+pub(super) struct LatestCharges {
+    pub basis: BillingBasis,
+    pub charges: Charges,
 }
 
-impl<'a> Biller<'a> {
-    pub fn new(archive: &'a Archive, state: &'a ClusterState) -> Result<Self> {
-        Ok(Self {
-            archive,
-            state,
-            contracts: BillingStore(&state.billing).read_contracts()?,
-        })
+/// Asks for the [`LatestCharges`] of one period.
+#[derive(Clone, Copy)]
+pub(super) struct ChargeRequest<'a> {
+    pub link: &'a str,
+    pub month: &'a str,
+    pub contract: &'a Contract,
+    /// The period's valid bill.
+    pub bill: Option<&'a IssuedBill>,
+}
+
+/// The last charges that this node computed, by link and start of the period.
+#[derive(Default)]
+struct ChargeCache(Mutex<BTreeMap<(String, u64), LatestCharges>>);
+
+/// The changed hours, by the bounds of a range and the two publication numbers that were compared.
+type HourChanges = BTreeMap<[u64; 4], Vec<Arc<HourChange>>>;
+
+impl ChargeCache {
+    fn find_charges(&self, basis: &BillingBasis) -> Option<LatestCharges> {
+        self.0.lock().get(&(basis.link.clone(), basis.period_ms.start)).cloned()
     }
 
-    pub fn build_basis(&self, link: &str, month: &str) -> Result<BillingBasis, QueryError> {
-        let contract = self.contracts.0.get(link).cloned().unwrap_or_default();
-        BillingBasis::new(link, parse_month(month)?, &contract, |range| {
-            self.archive.resolve_context(self.state, range)
-        })
+    fn insert_charges(&self, latest: &LatestCharges) {
+        let mut entries = self.0.lock();
+        if entries.len() >= MAX_CACHED_CHARGES_COUNT {
+            entries.pop_first();
+        }
+        entries.insert((latest.basis.link.clone(), latest.basis.period_ms.start), latest.clone());
+    }
+}
+
+impl LatestCharges {
+    /// Returns these charges if their total differs from the issued one.
+    pub fn into_pending(self, bill: &IssuedBill) -> Result<Option<Self>, QueryError> {
+        let issued = &bill.get_last_issue().charges;
+        if self.charges.currency != issued.currency {
+            return Err(QueryError(format!(
+                "the contract is now in {}, but bill {} is in {}: void it, and issue a new one",
+                self.charges.currency, bill.number, issued.currency
+            )));
+        }
+        Ok((self.charges.total != issued.total).then_some(self))
+    }
+}
+
+impl BillingStore<'_> {
+    pub(super) async fn build_basis(self, link: &str, month: &str, contract: &Contract) -> Result<BillingBasis> {
+        let period = BillingPeriod::new(parse_month(month)?, contract)
+            .ok_or_else(|| QueryError(format!("{link:?} has no contract in {month}: see `splitpath contracts`")))?;
+        let context = self.archive.resolve_context(self.state, &period.to_range())?;
+        Ok(BillingBasis::new(link, period, &context)?)
     }
 
-    pub async fn evaluate_basis(&self, basis: BillingBasis) -> Result<Evaluation> {
-        let sample_set = self.archive.aggregate_range(basis.to_query()).await?;
-        let evaluate = move || {
+    pub(super) async fn evaluate_basis(self, basis: BillingBasis) -> Result<Evaluation> {
+        Ok(self.evaluate_batch(vec![basis], |_, evaluation| evaluation).await?.remove(0)?)
+    }
+
+    /// Evaluates `bases`, which have the same range and versions, in one pass over their hours.
+    async fn evaluate_batch<T: Send + 'static>(
+        self,
+        bases: Vec<BillingBasis>,
+        convert_evaluation: fn(BillingBasis, Evaluation) -> T,
+    ) -> Result<Vec<Result<T, QueryError>>> {
+        let query = SampleBatchQuery {
+            range: bases[0].to_range(),
+            published_until_ms: bases[0].published_until_ms,
+            selections: bases.iter().map(|basis| (basis.link.clone(), basis.links.clone())).collect(),
+        };
+        let sample_sets = self.archive.aggregate_range(query).await?;
+        let evaluations = bases.into_iter().zip(sample_sets).map(move |(basis, sample_set)| {
             let (charges, samples) = compute_charges(&basis, &sample_set)?;
-            Ok(Evaluation {
-                basis,
-                charges,
-                samples,
-                coverage: sample_set.coverage,
-            })
-        };
-        self.archive.run_blocking(evaluate).await
+            Ok(convert_evaluation(basis, Evaluation { charges, samples, coverage: sample_set.coverage }))
+        });
+        Ok(self.archive.run_blocking(|| evaluations.collect()).await)
     }
 
-    /// Returns the latest charges if their total differs from the issued one. The inner error says why the period can
-    /// no longer be billed, which must not hide the issued bill.
-    pub async fn find_pending_charges(&self, bill: &IssuedBill) -> Result<Result<Option<Evaluation>, QueryError>> {
-        let last = bill.get_last_issue();
-        let compare_charges = async {
-            let basis = self.build_basis(&bill.link, &bill.month)?;
-            if basis.is_equivalent(&last.basis) {
-                return Ok(None);
+    /// Answers each of `requests`, and reads samples only where they have changed since the charges were issued or last
+    /// computed. An inner error says why that period cannot be billed.
+    pub(super) async fn compute_latest_charges(
+        self,
+        requests: &[ChargeRequest<'_>],
+    ) -> Result<Vec<Result<LatestCharges, QueryError>>> {
+        let cache = self.archive.get_cache::<ChargeCache>();
+        let mut hour_changes = HourChanges::new();
+        let mut results = BTreeMap::new();
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for (index, request) in requests.iter().enumerate() {
+            tokio::task::consume_budget().await;
+            let basis = match separate_query_error(self.build_basis(request.link, request.month, request.contract).await)? {
+                Ok(basis) => basis,
+                Err(error) => {
+                    results.insert(index, Err(error));
+                    continue;
+                }
+            };
+            let issued = request.bill.map(IssuedBill::get_last_issue).map(|issue| LatestCharges {
+                basis: issue.basis.clone(),
+                charges: issue.charges.clone(),
+            });
+            let candidates = [cache.find_charges(&basis), issued].into_iter().flatten();
+            let known = candidates
+                .filter(|known| known.basis.has_same_settings(&basis) && known.basis.as_of <= basis.as_of)
+                .max_by_key(|known| known.basis.as_of);
+            match known {
+                Some(known) if self.has_same_samples(&basis, known.basis.as_of, &mut hour_changes).await? => {
+                    let charges = Charges { as_of: basis.as_of, ..known.charges };
+                    results.insert(index, Ok(LatestCharges { basis, charges }));
+                }
+                _ => {
+                    let time_ms = basis.get_billed_ms();
+                    let key = (time_ms.start, time_ms.end, basis.time_zone.clone());
+                    batches.entry(key).or_default().push((index, basis));
+                }
             }
-            let latest = self.evaluate_basis(basis).await?;
-            let (currency, expected) = (&latest.charges.currency, &last.charges.currency);
-            ensure!(
-                currency == expected,
-                QueryError(format!(
-                    "the contract is now in {currency}, but the bill is in {expected}"
-                ))
-            );
-            Ok((latest.charges.total != last.charges.total).then_some(latest))
+        }
+
+        for mut remaining in batches.into_values() {
+            while !remaining.is_empty() {
+                let mut link_count = 0;
+                let batch = remaining.extract_if(.., |(_, basis)| {
+                    let has_space = link_count < BATCH_LINK_COUNT;
+                    link_count += basis.list_members().len();
+                    has_space
+                });
+                let (indexes, bases): (Vec<_>, _) = batch.unzip();
+                let keep_charges = |basis, Evaluation { charges, .. }| LatestCharges { basis, charges };
+                let batch_results = self.evaluate_batch(bases, keep_charges).await?;
+                batch_results.iter().flatten().for_each(|latest| cache.insert_charges(latest));
+                results.extend(indexes.into_iter().zip(batch_results));
+            }
+        }
+        Ok(results.into_values().collect())
+    }
+
+    /// Whether the links of `basis` had the same samples as of publication `old_as_of`.
+    async fn has_same_samples(self, basis: &BillingBasis, old_as_of: u64, known: &mut HourChanges) -> Result<bool> {
+        let time_ms = basis.get_billed_ms();
+        let changes = match known.entry([time_ms.start, time_ms.end, old_as_of, basis.as_of]) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.archive.list_hour_changes(time_ms, old_as_of, basis.as_of).await?),
         };
-        separate_query_error(compare_charges.await)
+        let taps = self.find_member_taps(basis);
+        Ok(!changes.iter().any(|change| taps.keys().any(|tap| change.taps.contains(tap))))
+    }
+
+    /// Returns the runs of hours in which the samples of `basis` have changed since publication `old_as_of`.
+    pub(super) async fn list_sample_changes(self, basis: &BillingBasis, old_as_of: u64) -> Result<Vec<SampleChange>> {
+        let taps = self.find_member_taps(basis);
+        let mut runs = Vec::<SampleChange>::new();
+        for change in self.archive.list_hour_changes(basis.get_billed_ms(), old_as_of, basis.as_of).await? {
+            let links: Vec<_> = change.taps.iter().filter_map(|tap| taps.get(tap).cloned()).collect();
+            let [from, to] = [change.hour_start_ms, change.hour_start_ms + HOUR_MS].map(format_time);
+            match runs.last_mut() {
+                _ if links.is_empty() => {}
+                Some(last) if (&last.to, &last.links, &last.reason) == (&from, &links, &change.reason) => last.to = to,
+                _ => runs.push(SampleChange { from, to, links, reason: change.reason.clone() }),
+            }
+        }
+        Ok(runs)
+    }
+
+    fn find_member_taps(self, basis: &BillingBasis) -> BTreeMap<TapId, String> {
+        let members = basis.list_members();
+        let taps = self.state.streams.taps.iter().filter(|(_, tap)| members.contains(tap.name.as_str()));
+        taps.map(|(&id, tap)| (id, tap.name.clone())).collect()
     }
 }
 

@@ -1,18 +1,28 @@
 //! Contracts, the charges that follow from them, and issued bills.
 
-mod actions;
+mod action;
 mod bill;
 mod charges;
 mod contract;
+mod contract_changes;
+mod contract_history;
 mod evaluation;
+mod issuing;
+mod legacy;
+mod outcome;
 mod period;
 mod queries;
+mod statement;
 mod store;
 
-pub use actions::{BillingAction, IssueOptions};
-pub use bill::{Adjustment, Bill, BillList, BillSummary};
+pub use action::{BillingAction, BillingRequest, Confirmation};
+pub use bill::{Adjustment, Bill, BillList, BillSummary, Voiding};
 pub use charges::{ChargeKind, ChargeLine, ChargeSegment, Charges};
 pub use contract::{ContractChange, ContractList, ContractTerms, DatedContract, PriceTier};
 pub(crate) use evaluation::separate_query_error;
+pub use issuing::{IssueOptions, VoidOptions};
+pub use outcome::{BillEffect, BillingOutcome};
 pub use queries::{BillListQuery, BillOptions, BillQuery, ContractListQuery};
+pub use statement::AnnotatedStatementQuery;
+pub(crate) use statement::describe_bill_difference;
 pub(crate) use store::BillingStore;

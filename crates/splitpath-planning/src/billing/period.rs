@@ -7,10 +7,10 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::format_time;
+use splitpath_record::time::{DAY_MS, format_time};
 use splitpath_record::{ALL_TIME_MS, LinkSettings, Timeline};
 use splitpath_report::range::{
-    QueryError, RangeContext, RangeParameters, RangeQuery, SampleQuery, SampleSet, find_time_zone,
+    QueryError, RangeContext, RangeParameters, find_time_zone,
 };
 
 use super::contract::{Contract, ContractTerms};
@@ -25,6 +25,36 @@ pub(super) fn parse_month(text: &str) -> Result<Date, QueryError> {
 
 pub(super) fn format_month(month: Date) -> String {
     month.strftime("%Y-%m").to_string()
+}
+
+/// Returns the months in which a billing period that overlaps `time_ms` can start.
+pub(super) fn iter_months(time_ms: &Range<u64>) -> impl Iterator<Item = Date> + use<> {
+    let [first, last] = [time_ms.start.saturating_sub(32 * DAY_MS), time_ms.end + DAY_MS].map(|time_ms| {
+        let time = jiff::Timestamp::from_millisecond(time_ms.cast_signed()).expect("event times end in 2100");
+        TimeZone::UTC.to_datetime(time).date().first_of_month()
+    });
+    first.series(1.month()).take_while(move |month| *month <= last)
+}
+
+/// Returns the parts of `time_ms` that are priced separately, each with its first terms. The ratio limit has no price,
+/// and the billing day and zone only place a period's bounds, so a change of those starts no new part.
+pub(super) fn merge_priced_periods(contract: &Contract, time_ms: Range<u64>) -> Vec<(Range<u64>, &ContractTerms)> {
+    let periods = contract.iter_periods(time_ms).filter_map(|(time_ms, terms)| Some((time_ms, terms.as_ref()?)));
+    let mut periods: Vec<_> = periods.collect();
+    periods.dedup_by(|(next_ms, next), (time_ms, terms)| {
+        let priced = ContractTerms {
+            max_ratio: terms.max_ratio,
+            billing_day: terms.billing_day,
+            billing_zone: terms.billing_zone.clone(),
+            ..next.clone()
+        };
+        let is_merged = time_ms.end == next_ms.start && priced == **terms;
+        if is_merged {
+            time_ms.end = next_ms.end;
+        }
+        is_merged
+    });
+    periods
 }
 
 /// Returns the terms at `time_ms` or, without any, the last earlier ones or else the first.
@@ -56,6 +86,37 @@ fn find_period_start(contract: &Contract, month: Date) -> Option<(u64, &str)> {
     ))
 }
 
+/// One billing period of one contract.
+#[derive(PartialEq)]
+pub(super) struct BillingPeriod {
+    time_ms: Range<u64>,
+    time_zone: String,
+    /// Only the part within the period.
+    pub contract: Contract,
+}
+
+impl BillingPeriod {
+    /// Returns the period that starts in `month`, if `contract` applies in it.
+    pub fn new(month: Date, contract: &Contract) -> Option<Self> {
+        let (start_ms, time_zone) = find_period_start(contract, month)?;
+        let (end_ms, _) = find_period_start(contract, month + 1.month())?;
+        let period = Self {
+            time_ms: start_ms..end_ms,
+            time_zone: time_zone.to_owned(),
+            contract: clip_timeline(contract, &(start_ms..end_ms)),
+        };
+        (!period.contract.is_empty()).then_some(period)
+    }
+
+    pub fn get_billed_ms(&self) -> Range<u64> {
+        find_bounds(&self.contract)
+    }
+
+    pub fn to_range(&self) -> RangeParameters {
+        build_range(&self.contract, &self.time_zone, None)
+    }
+}
+
 /// Everything but the published hours that one period's charges depend on. An issued bill keeps a copy, so that later
 /// changes of contracts and link settings cannot alter its samples.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,31 +134,11 @@ pub(super) struct BillingBasis {
 }
 
 impl BillingBasis {
-    /// `resolve_context` returns the current versions and link settings of a range.
-    pub fn new(
-        link: &str,
-        month: Date,
-        contract: &Contract,
-        resolve_context: impl FnOnce(&RangeParameters) -> Result<RangeContext, QueryError>,
-    ) -> Result<Self, QueryError> {
-        let create_error = || {
-            QueryError(format!(
-                "{link:?} has no contract in {}: see `splitpath contracts`",
-                format_month(month)
-            ))
-        };
-        let (start_ms, time_zone) = find_period_start(contract, month).ok_or_else(create_error)?;
-        let (end_ms, _) = find_period_start(contract, month + 1.month()).ok_or_else(create_error)?;
-        let period_ms = start_ms..end_ms;
-        let contract = Some(clip_timeline(contract, &period_ms))
-            .filter(|contract| !contract.is_empty())
-            .ok_or_else(create_error)?;
-        let context = resolve_context(&build_range(&contract, time_zone, None))?;
-        let (selection, settings, time_ms) = (
-            context.select_links(Some(link))?,
-            &context.links,
-            &context.range.time_ms,
-        );
+    /// `context` has the current versions and link settings of the range of `period`.
+    pub fn new(link: &str, period: BillingPeriod, context: &RangeContext) -> Result<Self, QueryError> {
+        let selection = context.select_links(Some(link))?;
+        let settings = &context.links;
+        let time_ms = &context.range.time_ms;
         let members = selection
             .iter_periods(time_ms.clone())
             .flat_map(|(_, links)| links)
@@ -110,48 +151,50 @@ impl BillingBasis {
             outages: clip_timelines(&settings.outages, &members, time_ms),
             inactive_periods: clip_timelines(&settings.inactive_periods, &members, time_ms),
         };
-        let (link, time_zone) = (link.to_owned(), time_zone.to_owned());
         Ok(Self {
-            link,
-            period_ms,
-            time_zone,
-            contract,
+            link: link.to_owned(),
+            period_ms: period.time_ms,
+            time_zone: period.time_zone,
+            contract: period.contract,
             links,
             as_of: context.as_of,
             published_until_ms: context.published_ms.end,
         })
     }
 
-    /// Whether both give the same charges for certain.
-    pub fn is_equivalent(&self, other: &Self) -> bool {
-        *self
-            == Self {
-                links: LinkSettings {
-                    version: self.links.version,
-                    ..other.links.clone()
-                },
-                ..other.clone()
-            }
+    /// Whether both give the same charges if their links have the same samples. Capacities have no price.
+    pub fn has_same_settings(&self, other: &Self) -> bool {
+        let links = LinkSettings { version: self.links.version, capacities: self.links.capacities.clone(), ..other.links.clone() };
+        *self == Self { links, as_of: self.as_of, ..other.clone() }
     }
 
-    pub fn to_query(&self) -> BasisQuery {
-        BasisQuery {
-            range: build_range(&self.contract, &self.time_zone, Some(self.as_of)),
-            basis: self.clone(),
+    pub fn get_billed_ms(&self) -> Range<u64> {
+        find_bounds(&self.contract)
+    }
+
+    /// Returns the link itself, or the links that the group has at some time of the period.
+    pub fn list_members(&self) -> BTreeSet<&str> {
+        match self.links.groups.get(&self.link) {
+            Some(members) => members.iter_periods(ALL_TIME_MS).flat_map(|(_, links)| links).map(String::as_str).collect(),
+            None => [self.link.as_str()].into(),
         }
+    }
+
+    /// Published versions never change, so this range always has the same samples.
+    pub fn to_range(&self) -> RangeParameters {
+        build_range(&self.contract, &self.time_zone, Some(self.as_of))
     }
 }
 
-/// Returns the range from the first to the last terms of `contract`, which is clipped to one period.
+/// Returns the time from the first to the last terms of `contract`, which is clipped to one period.
+fn find_bounds(contract: &Contract) -> Range<u64> {
+    let periods_ms = contract.iter_periods(ALL_TIME_MS).map(|(time_ms, _)| time_ms);
+    periods_ms.reduce(|first_ms, last_ms| first_ms.start..last_ms.end).expect("a billing period has terms")
+}
+
 fn build_range(contract: &Contract, time_zone: &str, as_of: Option<u64>) -> RangeParameters {
-    let periods_ms = || contract.iter_periods(ALL_TIME_MS).map(|(time_ms, _)| time_ms);
-    RangeParameters {
-        from: periods_ms().next().map(|time_ms| format_time(time_ms.start)),
-        to: periods_ms().last().map(|time_ms| format_time(time_ms.end)),
-        time_zone: Some(time_zone.to_owned()),
-        as_of,
-        ..RangeParameters::default()
-    }
+    let parameters = RangeParameters { time_zone: Some(time_zone.to_owned()), as_of, ..RangeParameters::default() };
+    parameters.with_bounds(find_bounds(contract))
 }
 
 pub(super) fn clip_timeline<T: Clone + Default + PartialEq>(
@@ -174,29 +217,4 @@ fn clip_timelines<T: Clone + Default + PartialEq>(
         .iter()
         .filter_map(|&name| Some((name.to_owned(), clip_timeline(timelines.get(name)?, time_ms))));
     clipped.filter(|(_, timeline)| !timeline.is_empty()).collect()
-}
-
-/// Asks for the samples of a [`BillingBasis`]. Published versions never change, so the result is always the same.
-pub(super) struct BasisQuery {
-    range: RangeParameters,
-    basis: BillingBasis,
-}
-
-impl RangeQuery for BasisQuery {
-    type Output = SampleSet;
-    type Aggregator = <SampleQuery as RangeQuery>::Aggregator;
-
-    fn get_range(&self) -> &RangeParameters {
-        &self.range
-    }
-
-    fn create_aggregator(self, mut context: RangeContext) -> Result<Self::Aggregator, QueryError> {
-        (context.links, context.published_ms.end) = (self.basis.links.into(), self.basis.published_until_ms);
-        SampleQuery {
-            range: self.range,
-            link: Some(self.basis.link),
-            has_packets: true,
-        }
-        .create_aggregator(context)
-    }
 }

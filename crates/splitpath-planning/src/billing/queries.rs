@@ -3,13 +3,15 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, define_query};
-use splitpath_record::ALL_TIME_MS;
+use splitpath_record::time::format_time;
 use splitpath_report::range::QueryError;
 use utoipa::IntoParams;
 
-use super::bill::{Bill, BillList};
-use super::contract::{ContractList, DatedContract};
-use super::evaluation::Biller;
+use super::bill::{Adjustment, Bill, BillList, IssuedBill, IssuedCharges, compute_draft_digest, describe_changes};
+use super::contract::{Contract, ContractList, DatedContract};
+use super::contract_changes::describe_double_billing;
+use super::evaluation::{ChargeRequest, LatestCharges};
+use crate::money::Amount;
 use super::period::{format_month, parse_month};
 use super::store::BillingStore;
 
@@ -35,9 +37,13 @@ pub struct BillOptions {
     #[arg(long)]
     #[serde(default)]
     pub samples: bool,
-    /// Give the samples and versions of this adjustment, instead of those of the bill as issued
+    /// Give the lines, samples and versions of this adjustment, instead of those of the bill as issued
     #[arg(long, value_name = "NUMBER")]
     pub adjustment: Option<usize>,
+    /// Show the period's bill with this number, which can be void. Default: its valid bill, or else its draft
+    #[arg(long)]
+    #[serde(default, with = "splitpath_record::since_v3")]
+    pub number: Option<u64>,
 }
 
 /// Asks for a [`Bill`].
@@ -53,89 +59,133 @@ define_query!(BillListQuery => BillList, list_bills, method = 431, timeout_secon
 define_query!(BillQuery => Bill, compute_bill, method = 432, timeout_seconds = 60);
 
 async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<ContractList> {
-    let contracts = BillingStore(&archive.synchronize_catalog().await?.billing)
-        .read_contracts()?
-        .0;
-    let selected = contracts
-        .iter()
-        .filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
-    let dated = selected.flat_map(|(link, contract)| {
-        contract.iter_periods(ALL_TIME_MS).filter_map(|(time_ms, terms)| {
-            Some(DatedContract {
-                link: link.clone(),
-                period: time_ms.into(),
-                terms: terms.clone()?,
-            })
-        })
-    });
+    let state = archive.synchronize_catalog().await?;
+    let contracts = BillingStore { archive, state: &state }.list_contracts().await?;
+    let selected = contracts.iter().filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
     Ok(ContractList {
-        contracts: dated.collect(),
+        contracts: selected.flat_map(|(link, contract)| DatedContract::list_periods(link, contract)).collect(),
+        warnings: describe_double_billing(&state.links.get_current(), &contracts, query.link.as_deref()),
     })
 }
 
 async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> Result<BillList> {
     let state = archive.synchronize_catalog().await?;
-    let (biller, mut bills) = (Biller::new(archive, &state)?, Vec::new());
-    for bill in BillingStore(&state.billing).list_bills()? {
-        if filter.link.as_ref().is_none_or(|link| *link == bill.link) {
-            let pending = biller.find_pending_charges(&bill).await?.ok().flatten();
-            bills.push(bill.to_summary(pending.as_ref().map(|pending| &pending.charges)));
-        }
+    let store = BillingStore { archive, state: &state };
+    let contracts = store.list_contracts().await?;
+    let bills = store.list_bills(filter.link.as_deref()).await?;
+    let (valid, void): (Vec<_>, Vec<_>) = bills.iter().partition(|bill| bill.voiding.is_none());
+    let no_contract = Contract::default();
+    let requests = valid.iter().map(|&bill| ChargeRequest {
+        link: &bill.link,
+        month: &bill.month,
+        contract: contracts.get(&bill.link).unwrap_or(&no_contract),
+        bill: Some(bill),
+    });
+    let requests: Vec<_> = requests.collect();
+    let mut summaries: Vec<_> = void.iter().map(|bill| bill.to_summary(None)).collect();
+    for (latest, bill) in store.compute_latest_charges(&requests).await?.into_iter().zip(valid) {
+        // A period that can no longer be billed must not hide its issued bill.
+        let pending = latest.and_then(|latest| latest.into_pending(bill)).ok().flatten();
+        summaries.push(bill.to_summary(pending.as_ref().map(|pending| &pending.charges)));
     }
-    bills.sort_by_key(|bill| bill.number);
-    Ok(BillList { bills })
+    summaries.sort_by_key(|bill| bill.number);
+    Ok(BillList { bills: summaries })
 }
 
 async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: BillQuery) -> Result<Bill> {
-    let (state, month) = (archive.synchronize_catalog().await?, format_month(parse_month(&month)?));
-    let (biller, issued) = (
-        Biller::new(archive, &state)?,
-        BillingStore(&state.billing).read_bill(&link, &month)?,
-    );
-    let (unissued, adjustment_error) = match &issued {
-        Some(bill) => biller
-            .find_pending_charges(bill)
-            .await?
-            .map_or_else(|error| (None, Some(error.0)), |pending| (pending, None)),
-        None => (
-            Some(biller.evaluate_basis(biller.build_basis(&link, &month)?).await?),
-            None,
-        ),
+    let month = format_month(parse_month(&month)?);
+    let state = archive.synchronize_catalog().await?;
+    let store = BillingStore { archive, state: &state };
+    let contract = store.read_contract(&link).await?;
+    let bills = store.read_period_bills(&link, &month).await?;
+    let find_bill = |number| {
+        let bill = bills.0.iter().find(|bill| bill.number == number);
+        bill.ok_or_else(|| QueryError(format!("{link:?} has no bill {number} for {month}")))
     };
-    let pending = unissued.as_ref().map(|pending| (&pending.basis, &pending.charges));
-    let adjustments = issued
-        .as_ref()
-        .map(|bill| bill.list_adjustments(pending))
-        .unwrap_or_default();
-    let (issues, index) = (
-        issued.as_ref().map_or(&[][..], |bill| &bill.issues),
-        options.adjustment.unwrap_or(0),
-    );
-    let selected = match (issues.get(index), unissued) {
-        (Some(issue), _) => {
-            let evaluation = biller.evaluate_basis(issue.basis.clone()).await?;
-            let (digest, expected) = (&evaluation.charges.samples_digest, &issue.charges.samples_digest);
-            ensure!(
-                digest == expected,
-                "the issued samples have digest {digest}, expected {expected}"
-            );
-            evaluation
-        }
-        (None, Some(unissued)) if index == issues.len() => unissued,
-        _ => Err(QueryError(format!("the bill has no adjustment {index}")))?,
+    let mut bill = match options.number.map(find_bill).transpose()?.or(bills.find_valid_bill()) {
+        Some(issued) => compute_issued_bill(store, issued, &contract, options.adjustment.unwrap_or(0) as u64).await?,
+        None if options.adjustment > Some(0) => Err(QueryError("a draft has no adjustment".to_owned()))?,
+        None => compute_draft(store, link, month, &contract).await?,
     };
+    bill.samples.take_if(|_| !options.samples);
+    bill.void_numbers.extend(bills.0.iter().filter(|bill| bill.voiding.is_some()).map(|bill| bill.number));
+    Ok(bill)
+}
+
+async fn compute_draft(store: BillingStore<'_>, link: String, month: String, contract: &Contract) -> Result<Bill> {
+    let draft = store.evaluate_basis(store.build_basis(&link, &month, contract).await?).await?;
     Ok(Bill {
+        draft_digest: Some(compute_draft_digest(&link, None, &draft.charges)),
         link,
         month,
-        number: issued.as_ref().map(|bill| bill.number),
-        issued_at: issued.as_ref().map(|bill| bill.to_summary(None).issued_at),
-        adjusted_total: issues
-            .last()
-            .map_or(selected.charges.total, |issue| issue.charges.total),
-        charges: issues.first().map_or(selected.charges, |issue| issue.charges.clone()),
+        number: None,
+        issued_at: None,
+        adjusted_total: draft.charges.total,
+        charges: draft.charges,
+        adjustments: Vec::new(),
+        adjustment_error: None,
+        samples: Some(draft.samples),
+        range: draft.coverage,
+        selected_adjustment: None,
+        voiding: None,
+        void_numbers: Vec::new(),
+    })
+}
+
+/// Returns `bill` with the samples of its adjustment `adjustment_number`, or with its own for 0.
+async fn compute_issued_bill(store: BillingStore<'_>, bill: &IssuedBill, contract: &Contract, adjustment_number: u64) -> Result<Bill> {
+    let pending = match bill.voiding {
+        Some(_) => Ok(None),
+        None => {
+            let request = ChargeRequest { link: &bill.link, month: &bill.month, contract, bill: Some(bill) };
+            let latest = store.compute_latest_charges(&[request]).await?.remove(0);
+            latest.and_then(|latest| latest.into_pending(bill))
+        }
+    };
+    let adjustment_error = pending.as_ref().err().map(ToString::to_string);
+    let last = bill.get_last_issue();
+    let pending = pending.ok().flatten().map(|LatestCharges { basis, charges }| IssuedCharges {
+        adjustment_number: store.compute_next_number(last.adjustment_number),
+        issued_at_ms: 0,
+        basis,
+        charges,
+    });
+    let issues: Vec<_> = bill.issues.iter().chain(&pending).collect();
+    let selected = issues.iter().find(|issue| issue.adjustment_number == adjustment_number);
+    let selected = selected.ok_or_else(|| QueryError(format!("the bill has no adjustment {adjustment_number}")))?;
+    let evaluation = store.evaluate_basis(selected.basis.clone()).await?;
+    ensure!(
+        evaluation.charges.samples_digest == selected.charges.samples_digest,
+        "the issued samples have digest {}, expected {}",
+        evaluation.charges.samples_digest,
+        selected.charges.samples_digest
+    );
+
+    let mut adjustments = Vec::new();
+    for [previous, issue] in issues.array_windows() {
+        adjustments.push(Adjustment {
+            number: issue.adjustment_number,
+            issued_at: (issue.adjustment_number <= last.adjustment_number).then(|| format_time(issue.issued_at_ms)),
+            amount: Amount(issue.charges.total.0 - previous.charges.total.0),
+            reason: describe_changes(&previous.basis, &issue.basis),
+            charges: issue.charges.clone(),
+            sample_changes: store.list_sample_changes(&issue.basis, previous.basis.as_of).await?,
+        });
+    }
+    Ok(Bill {
+        link: bill.link.clone(),
+        month: bill.month.clone(),
+        number: Some(bill.number),
+        issued_at: Some(format_time(issues[0].issued_at_ms)),
+        charges: issues[0].charges.clone(),
         adjustments,
+        adjusted_total: bill.get_adjusted_total(),
         adjustment_error,
-        samples: options.samples.then_some(selected.samples),
-        range: selected.coverage,
+        samples: Some(evaluation.samples),
+        range: evaluation.coverage,
+        selected_adjustment: Some(adjustment_number).filter(|&number| number > 0),
+        draft_digest: pending.as_ref().map(|pending| compute_draft_digest(&bill.link, Some(last), &pending.charges)),
+        voiding: bill.voiding.clone(),
+        void_numbers: Vec::new(),
     })
 }

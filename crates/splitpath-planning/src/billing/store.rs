@@ -1,89 +1,140 @@
-//! Contracts and issued bills, as versioned documents in the replicated control state.
+//! Contracts and issued bills, as versioned documents of the archive.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_control::Command;
-use splitpath_control::state::billing::{BillingState, BillingWrite};
-use splitpath_report::{Versioned, decode_versioned, encode_versioned};
+use splitpath_archive::Archive;
+use splitpath_control::ClusterState;
+use splitpath_report::{DecodeError, Versioned, decode_body, decode_versioned, encode_versioned};
 
 use super::bill::IssuedBill;
-use super::contract::{Contract, ContractTerms};
+use super::contract::Contract;
+use super::contract_history::ContractHistory;
+use super::legacy::{ContractsV1, IssuedBillV1, LEGACY_BILLING_FORMAT_VERSION};
 
-const BILLING_FORMAT_VERSION: u8 = 1;
-const CONTRACTS_KEY: &str = "contracts";
+const BILLING_FORMAT_VERSION: u8 = 2;
+/// A link's own document replaces its entry in this one.
+const LEGACY_CONTRACTS_KEY: &str = "contracts";
+const CONTRACT_KEY_PREFIX: &str = "contract/";
 const BILL_KEY_PREFIX: &str = "bill/";
+const LAST_NUMBER_KEY: &str = "last-bill-number";
 
-/// By link or group.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Contracts(pub BTreeMap<String, Contract>);
+/// A key and its new content.
+pub(super) type BillingDocument = (String, Bytes);
 
-impl Versioned for Contracts {
+/// The bills of one link and month, oldest first. All but the last are void.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct PeriodBills(pub Vec<IssuedBill>);
+
+#[derive(Serialize, Deserialize)]
+struct LastBillNumber(u64);
+
+impl Versioned for ContractHistory {
     const FORMAT_VERSION: u8 = BILLING_FORMAT_VERSION;
 }
 
-impl Versioned for IssuedBill {
+impl Versioned for LastBillNumber {
     const FORMAT_VERSION: u8 = BILLING_FORMAT_VERSION;
 }
 
-/// Reads one version of the documents, and prepares writes that fail if it is no longer the newest.
-pub(crate) struct BillingStore<'a>(pub &'a BillingState);
+impl Versioned for PeriodBills {
+    const FORMAT_VERSION: u8 = BILLING_FORMAT_VERSION;
+
+    fn decode_legacy(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        match version {
+            LEGACY_BILLING_FORMAT_VERSION => Ok(Self(vec![decode_body::<IssuedBillV1>(body)?.into()])),
+            _ => Err(DecodeError::UnsupportedVersion(version)),
+        }
+    }
+}
+
+impl PeriodBills {
+    /// Returns the bill that is not void.
+    pub fn find_valid_bill(&self) -> Option<&IssuedBill> {
+        self.0.last().filter(|bill| bill.voiding.is_none())
+    }
+
+    pub fn to_document(&self) -> BillingDocument {
+        (format_bill_key(&self.0[0].link, &self.0[0].month), encode_versioned(self).into())
+    }
+}
+
+pub(super) fn build_contract_document(link: &str, history: &ContractHistory) -> BillingDocument {
+    (format!("{CONTRACT_KEY_PREFIX}{link}"), encode_versioned(history).into())
+}
+
+pub(super) fn build_last_number_document(number: u64) -> BillingDocument {
+    (LAST_NUMBER_KEY.to_owned(), encode_versioned(&LastBillNumber(number)).into())
+}
+
+/// Reads the documents as of one cluster state.
+#[derive(Clone, Copy)]
+pub(crate) struct BillingStore<'a> {
+    pub archive: &'a Archive,
+    pub state: &'a ClusterState,
+}
 
 impl BillingStore<'_> {
-    pub(super) fn read_contracts(&self) -> Result<Contracts> {
-        Ok(self.read_document(CONTRACTS_KEY)?.unwrap_or_default())
+    /// By link or group.
+    pub(super) async fn list_contracts(self) -> Result<BTreeMap<String, Contract>> {
+        let mut contracts = self.read_legacy_contracts().await?;
+        let histories = self.read_documents::<ContractHistory>(CONTRACT_KEY_PREFIX).await?;
+        contracts.extend(histories.into_iter().map(|(link, history)| (link, history.to_contract())));
+        contracts.retain(|_, contract| !contract.is_empty());
+        Ok(contracts)
     }
 
-    pub(crate) fn find_terms(&self, link: &str, time_ms: u64) -> Result<Option<ContractTerms>> {
-        Ok(self
-            .read_contracts()?
-            .0
-            .get(link)
-            .and_then(|contract| contract.get_value(time_ms)?.clone()))
+    pub(crate) async fn read_contract(self, link: &str) -> Result<Contract> {
+        Ok(self.read_contract_history(link).await?.to_contract())
     }
 
-    pub(super) fn read_bill(&self, link: &str, month: &str) -> Result<Option<IssuedBill>> {
-        self.read_document(&format_bill_key(link, month))
+    pub(super) async fn read_contract_history(self, link: &str) -> Result<ContractHistory> {
+        if let Some(history) = self.read_document(&format!("{CONTRACT_KEY_PREFIX}{link}")).await? {
+            return Ok(history);
+        }
+        let contracts = self.read_legacy_contracts().await?;
+        Ok(contracts.get(link).map(ContractHistory::from_contract).unwrap_or_default())
     }
 
-    pub(super) fn list_bills(&self) -> Result<Vec<IssuedBill>> {
-        let documents = self
-            .0
-            .documents
-            .iter()
-            .filter(|(key, _)| key.starts_with(BILL_KEY_PREFIX));
-        Ok(documents
-            .map(|(_, content)| decode_versioned(content))
-            .collect::<Result<_, _>>()?)
+    pub(super) async fn read_period_bills(self, link: &str, month: &str) -> Result<PeriodBills> {
+        Ok(self.read_document(&format_bill_key(link, month)).await?.unwrap_or_default())
     }
 
-    pub(super) fn write_contracts(&self, contracts: &Contracts) -> Command {
-        self.write_document(CONTRACTS_KEY.to_owned(), contracts)
+    /// Returns the bills of `link`, or of all links, by number. The void ones are included.
+    pub(super) async fn list_bills(self, link: Option<&str>) -> Result<Vec<IssuedBill>> {
+        let periods = self.read_documents::<PeriodBills>(BILL_KEY_PREFIX).await?;
+        let mut bills: Vec<_> = periods.into_iter().flat_map(|(_, bills)| bills.0).collect();
+        bills.retain(|bill| link.is_none_or(|link| link == bill.link));
+        bills.sort_by_key(|bill| bill.number);
+        Ok(bills)
     }
 
-    pub(super) fn write_bill(&self, bill: &IssuedBill) -> Command {
-        self.write_document(format_bill_key(&bill.link, &bill.month), bill)
+    pub(super) async fn read_last_bill_number(self) -> Result<u64> {
+        match self.read_document(LAST_NUMBER_KEY).await? {
+            Some(LastBillNumber(number)) => Ok(number),
+            None => Ok(self.list_bills(None).await?.last().map_or(0, |bill| bill.number)),
+        }
     }
 
-    fn read_document<T: Versioned>(&self, key: &str) -> Result<Option<T>> {
-        Ok(self
-            .0
-            .documents
-            .get(key)
-            .map(|content| decode_versioned(content))
-            .transpose()?)
+    /// Returns the number of the bill or adjustment after `last_number`.
+    pub(super) fn compute_next_number(self, last_number: u64) -> u64 {
+        last_number + 1
     }
 
-    fn write_document(&self, key: String, value: &impl Versioned) -> Command {
-        Command::WriteBilling(BillingWrite {
-            expected_version: self.0.version,
-            key,
-            content: encode_versioned(value).into(),
-        })
+    async fn read_legacy_contracts(self) -> Result<BTreeMap<String, Contract>> {
+        Ok(self.read_document::<ContractsV1>(LEGACY_CONTRACTS_KEY).await?.unwrap_or_default().0)
     }
-}
 
-fn format_bill_key(link: &str, month: &str) -> String {
-    format!("{BILL_KEY_PREFIX}{month}/{link}")
+    async fn read_document<T: Versioned>(self, key: &str) -> Result<Option<T>> {
+        let content = self.state.billing.documents.get(key).cloned();
+        Ok(content.map(|content| decode_versioned(&content)).transpose()?)
+    }
+
+    /// Returns each document whose key starts with `prefix`, with the rest of its key.
+    async fn read_documents<T: Versioned>(self, prefix: &str) -> Result<Vec<(String, T)>> {
+        let documents = self.state.billing.documents.iter().filter(|(key, _)| key.starts_with(prefix));
+        documents.map(|(key, content)| Ok((key[prefix.len()..].to_owned(), decode_versioned(content)?))).collect()
+    }
 }

@@ -1,11 +1,22 @@
 //! Renderings of contracts and bills.
 
 use splitpath_report::output::{Report, Sheet, Value, format_line, format_rate, format_variant};
-use splitpath_report::range::{Coverage, SampleRow};
+use splitpath_report::range::SampleRow;
 
 use super::{build_sheet, convert_rate, convert_text};
 use crate::Amount;
-use crate::billing::{Bill, BillList, ChargeSegment, Charges, ContractList, ContractTerms};
+use crate::billing::{Adjustment, Bill, BillList, BillingOutcome, ChargeSegment, Charges, ContractList, ContractTerms};
+
+/// The reason of an adjustment names this many runs of hours.
+const LISTED_CHANGE_COUNT: usize = 5;
+
+fn convert_number(number: Option<u64>) -> Value {
+    number.map_or(Value::Empty, |number| Value::Count(number.into()))
+}
+
+fn format_warnings(warnings: &[String]) -> String {
+    warnings.iter().map(|warning| format_line(&format!("Warning: {warning}"))).collect()
+}
 
 fn convert_amount(amount: Option<Amount>) -> Value {
     amount.map_or(Value::Empty, Amount::to_value)
@@ -57,7 +68,7 @@ impl Report for ContractList {
     fn to_text(&self) -> String {
         match self.contracts.is_empty() {
             true => format_line("No contract. Create one with `splitpath contracts set`."),
-            false => self.to_sheets()[0].to_text() + "Prices are per Mbit/s and month.\n",
+            false => self.to_sheets()[0].to_text() + "Prices are per Mbit/s and month.\n" + &format_warnings(&self.warnings),
         }
     }
 }
@@ -78,6 +89,8 @@ impl Report for BillList {
                 ("adjusted_total", |bill| bill.adjusted_total.to_value()),
                 ("pending_adjustment", |bill| convert_amount(bill.pending_adjustment)),
                 ("is_complete", |bill| bill.is_complete.to_string().into()),
+                ("voided_at", |bill| bill.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.voided_at))),
+                ("void_reason", |bill| bill.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.reason))),
             ],
         )]
     }
@@ -90,10 +103,105 @@ impl Report for BillList {
     }
 }
 
+impl Report for BillingOutcome {
+    fn to_sheets(&self) -> Vec<Sheet> {
+        vec![build_sheet(
+            "Effects",
+            &self.effects,
+            &[
+                ("link", |effect| Value::from(&effect.link)),
+                ("month", |effect| Value::from(&effect.month)),
+                ("bill", |effect| effect.bill_number.map_or_else(|| "draft".into(), |number| Value::Count(number.into()))),
+                ("adjustment", |effect| convert_number(effect.adjustment_number)),
+                ("old_total", |effect| convert_amount(effect.old_total)),
+                ("old_currency", |effect| convert_text(&effect.old_currency)),
+                ("new_total", |effect| convert_amount(effect.new_total)),
+                ("new_currency", |effect| convert_text(&effect.new_currency)),
+                ("error", |effect| convert_text(&effect.error)),
+            ],
+        )]
+    }
+
+    fn to_text(&self) -> String {
+        let mut text = format_line(&self.message);
+        if !self.effects.is_empty() {
+            text += &self.to_sheets()[0].to_text();
+        }
+        text += &format_warnings(&self.warnings);
+        if self.is_dry_run {
+            text += &format!("Nothing is stored yet. --expected-digest {} stores exactly this.\n", self.digest);
+        }
+        text
+    }
+}
+
+impl Adjustment {
+    fn describe_causes(&self) -> String {
+        let changes = self.sample_changes.iter().take(LISTED_CHANGE_COUNT);
+        let changes = changes.map(|change| format!("; {} from {} to {}: {}", change.links.join(", "), change.from, change.to, change.reason));
+        let mut text = self.reason.clone() + &String::from_iter(changes);
+        if self.sample_changes.len() > LISTED_CHANGE_COUNT {
+            text += "; the table `changes` has the others";
+        }
+        text
+    }
+}
+
 impl Bill {
+    fn find_selected_adjustment(&self) -> Option<&Adjustment> {
+        self.adjustments.iter().find(|adjustment| Some(adjustment.number) == self.selected_adjustment)
+    }
+
+    /// Returns the charges that `samples` and `range` belong to.
+    fn get_selected_charges(&self) -> &Charges {
+        self.find_selected_adjustment().map_or(&self.charges, |adjustment| &adjustment.charges)
+    }
+
+    fn get_selected_issue_time(&self) -> &Option<String> {
+        self.find_selected_adjustment().map_or(&self.issued_at, |adjustment| &adjustment.issued_at)
+    }
+
+    fn get_status(&self) -> &'static str {
+        match (self.number, self.get_selected_issue_time()) {
+            _ if self.voiding.is_some() => "void",
+            (None, _) => "draft",
+            (Some(_), None) => "pending",
+            (Some(_), Some(_)) => "issued",
+        }
+    }
+
+    fn format_title(&self) -> String {
+        let Some(number) = self.number else {
+            return "DRAFT bill".to_owned();
+        };
+        let subject = match self.selected_adjustment {
+            Some(adjustment) => format!("Adjustment {adjustment} of bill {number}"),
+            None => format!("Bill {number}"),
+        };
+        match self.get_selected_issue_time() {
+            Some(issued_at) => format!("{subject}, issued at {issued_at},"),
+            None => format!("{subject}, PENDING,"),
+        }
+    }
+
+    fn build_change_sheet(&self) -> Sheet {
+        let changes = self.adjustments.iter().flat_map(|adjustment| adjustment.sample_changes.iter().map(|change| (adjustment.number, change)));
+        build_sheet(
+            "Changes",
+            changes,
+            &[
+                ("adjustment", |&(number, _)| Value::Count(number.into())),
+                ("from", |(_, change)| Value::from(&change.from)),
+                ("to", |(_, change)| Value::from(&change.to)),
+                ("links", |(_, change)| change.links.join(", ").into()),
+                ("reason", |(_, change)| Value::from(&change.reason)),
+            ],
+        )
+    }
+
     fn build_line_sheet(&self) -> Sheet {
         let lines = self
-            .charges
+            .get_selected_charges()
             .segments
             .iter()
             .flat_map(|segment| segment.lines.iter().map(move |line| (segment, line)));
@@ -121,7 +229,7 @@ impl Bill {
     fn build_segment_sheet(&self) -> Sheet {
         let mut sheet = build_sheet(
             "Segments",
-            &self.charges.segments,
+            &self.get_selected_charges().segments,
             &[
                 ("from", |segment| Value::from(&segment.from)),
                 ("to", |segment| Value::from(&segment.to)),
@@ -146,7 +254,7 @@ impl Bill {
             ],
         );
         sheet.append_columns(build_terms_sheet(
-            self.charges.segments.iter().map(|segment| &segment.terms),
+            self.get_selected_charges().segments.iter().map(|segment| &segment.terms),
         ));
         sheet
     }
@@ -171,7 +279,8 @@ impl Bill {
                     adjustment.charges.is_complete.to_string().into()
                 }),
                 ("as_of", |adjustment| Value::Count(adjustment.charges.as_of.into())),
-                ("reason", |adjustment| Value::from(&adjustment.reason)),
+                ("reason", |adjustment| adjustment.describe_causes().into()),
+("samples_digest", |adjustment| Value::from(&adjustment.charges.samples_digest)),
             ],
         )
     }
@@ -209,6 +318,7 @@ fn describe_segment(segment: &ChargeSegment) -> String {
 
 impl Report for Bill {
     fn to_sheets(&self) -> Vec<Sheet> {
+        let charges = self.get_selected_charges();
         let properties = vec![
             (
                 "bill_number",
@@ -217,9 +327,9 @@ impl Report for Bill {
             ),
             ("link", Value::from(&self.link)),
             ("month", Value::from(&self.month)),
-            ("issued_at", convert_text(&self.issued_at)),
-            ("currency", Value::from(&self.charges.currency)),
-            ("total", self.charges.total.to_value()),
+            ("issued_at", convert_text(self.get_selected_issue_time())),
+            ("currency", Value::from(&charges.currency)),
+            ("total", charges.total.to_value()),
             ("adjusted_total", self.adjusted_total.to_value()),
             (
                 "pending_adjustment",
@@ -231,26 +341,22 @@ impl Report for Bill {
                 ),
             ),
             ("adjustment_error", convert_text(&self.adjustment_error)),
-            ("samples_digest", Value::from(&self.charges.samples_digest)),
+            ("samples_digest", Value::from(&charges.samples_digest)),
+            ("status", self.get_status().into()),
+            ("adjustment", convert_number(self.selected_adjustment)),
+            ("adjustment_amount", convert_amount(self.find_selected_adjustment().map(|adjustment| adjustment.amount))),
+            ("void_reason", self.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.reason))),
         ];
-        let csv_constants = properties
-            .iter()
-            .map(|(name, value)| ((*name).to_owned(), value.clone()))
-            .collect();
-        let sheets = [
-            Sheet {
-                csv_constants,
-                ..self.build_line_sheet()
-            },
-            self.build_segment_sheet(),
-            self.build_adjustment_sheet(),
-        ];
-        let samples = self.samples.as_deref().map(SampleRow::build_sheet);
+        let mut lines = self.build_line_sheet();
+        lines.add_csv_constants(properties.clone());
+        let mut sheets = vec![lines, self.build_segment_sheet()];
+        sheets.extend(self.range.build_sheets(properties));
+        sheets.extend(self.samples.as_deref().map(SampleRow::build_sheet));
+        // Each adjustment has its own versions, so only the other tables get the provenance of `range`.
+        sheets.iter_mut().for_each(|sheet| sheet.add_csv_constants(self.range.list_provenance()));
+        sheets.insert(2, self.build_adjustment_sheet());
+        sheets.push(self.build_change_sheet());
         sheets
-            .into_iter()
-            .chain(self.range.build_sheets(properties))
-            .chain(samples)
-            .collect()
     }
 
     fn to_text(&self) -> String {
@@ -260,16 +366,13 @@ impl Report for Bill {
             is_complete,
             segments,
             ..
-        } = &self.charges;
-        let title = match (self.number, &self.issued_at) {
-            (Some(number), Some(issued_at)) => format!("Bill {number}, issued at {issued_at},"),
-            _ => "DRAFT bill".to_owned(),
-        };
-        let mut text = format_line(&format!(
-            "{title} for {} from {}",
-            self.link,
-            self.range.format_period()
-        ));
+        } = self.get_selected_charges();
+        let mut text = format_line(&format!("{} for {} from {}", self.format_title(), self.link, self.range.format_period()));
+        if let Some(voiding) = &self.voiding {
+            text += &format_line(&format!("VOID since {}: {}", voiding.voided_at, voiding.reason));
+        } else if let Some(number) = self.void_numbers.last() {
+            text += &format!("It replaces the void bill {number}.\n");
+        }
         text.extend(segments.iter().map(describe_segment));
         text += &self.build_line_sheet().to_text();
         let completeness = if *is_complete {
@@ -285,8 +388,9 @@ impl Report for Bill {
                 self.adjusted_total
             );
         }
-        if self.adjustments.last().is_some_and(|last| last.issued_at.is_none()) {
-            text += "`splitpath bills issue` issues the pending adjustment.\n";
+        if let Some(digest) = &self.draft_digest {
+            let subject = if self.number.is_some() { "the pending adjustment" } else { "this draft" };
+            text += &format!("`splitpath bills issue` with --expected-digest {digest} issues {subject}, unless it changes.\n");
         }
         text.extend(
             self.adjustment_error
@@ -296,19 +400,16 @@ impl Report for Bill {
         text + &self.range.format_versions() + &self.range.format_warnings()
     }
 
-    fn get_coverage(&self) -> Option<&Coverage> {
-        Some(&self.range)
-    }
-
     fn list_name_parts(&self) -> Vec<String> {
         let number = self
             .number
             .map_or_else(|| "draft".to_owned(), |number| number.to_string());
-        vec![
-            number,
-            self.link.clone(),
-            self.month.clone(),
-            format!("as-of-{}", self.range.as_of),
-        ]
+        let mut parts = vec![number, self.link.clone(), self.month.clone()];
+        parts.extend(self.selected_adjustment.map(|number| format!("adjustment-{number}")));
+        if matches!(self.get_status(), "pending" | "void") {
+            parts.push(self.get_status().to_owned());
+        }
+        parts.push(format!("as-of-{}", self.range.as_of));
+        parts
     }
 }

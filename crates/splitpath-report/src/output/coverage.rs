@@ -48,7 +48,7 @@ impl Coverage {
     }
 
     /// The columns that a CSV file repeats on every row.
-    pub(super) fn list_provenance(&self) -> Vec<(&'static str, Value)> {
+    pub fn list_provenance(&self) -> Vec<(&'static str, Value)> {
         let digests: String = self
             .versions
             .iter()

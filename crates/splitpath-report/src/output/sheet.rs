@@ -87,6 +87,10 @@ impl Sheet {
             .for_each(|(row, values)| row.extend(values));
     }
 
+    pub fn add_csv_constants(&mut self, constants: Vec<(&str, Value)>) {
+        self.csv_constants.extend(constants.into_iter().map(|(name, value)| (name.to_owned(), value)));
+    }
+
     /// Appends columns that have the same value in every row.
     pub(super) fn append_constants(&mut self, constants: impl IntoIterator<Item = (&'static str, Value)>) {
         for (name, value) in constants {

@@ -146,7 +146,7 @@ impl Report for Statement {
             ("undirected", Value::from(format_variant(&self.undirected))),
         ];
         usage.append_constants([missing.clone(), undirected.clone()]);
-        let coverage_sheets = self.range.build_sheets(vec![
+        let mut properties = vec![
             ("total_bytes", Value::Bytes(self.total_bytes)),
             direction_rule,
             byte_definition,
@@ -158,7 +158,9 @@ impl Report for Statement {
             missing,
             undirected,
             ("link", self.link.as_ref().map_or(Value::Empty, Value::from)),
-        ]);
+        ];
+        properties.extend(self.bill_notes.iter().map(|note| ("note", Value::from(note))));
+        let coverage_sheets = self.range.build_sheets(properties);
         let sheets = [usage, self.build_application_sheet(usize::MAX)]
             .into_iter()
             .chain(coverage_sheets);

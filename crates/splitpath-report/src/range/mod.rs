@@ -4,6 +4,7 @@ mod calendar;
 mod context;
 mod coverage;
 mod error;
+mod hour_samples;
 mod samples;
 mod series;
 mod statement;
@@ -15,7 +16,8 @@ pub use calendar::{RangeParameters, Step, TimeRange, find_time_zone, parse_time,
 pub use context::{RangeContext, RegisteredTap};
 pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
 pub use error::QueryError;
-pub use samples::{SampleQuery, SampleSet, UsageKind};
+pub use hour_samples::HourSamples;
+pub use samples::{SampleBatchQuery, SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
 pub use statement::{BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule};
 pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};

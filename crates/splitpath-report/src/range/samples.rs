@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Direction, GroupMembers, TapId, Timeline};
+use splitpath_record::{Direction, GroupMembers, LinkSettings, TapId, Timeline};
 use utoipa::ToSchema;
 
 use super::coverage::CoverageCollector;
 use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
-use crate::plausibility::{ImplausibleTraffic, SERIES_SECTION};
-use crate::version::{CellSection, decode_section, read_tap_counters};
-use crate::{SectionKind, SectionReader};
+use super::hour_samples::{HourSamples, SAMPLE_SECTIONS};
+use crate::plausibility::ImplausibleTraffic;
+use crate::{SectionKind, SectionReader, VersionHeader};
 
 /// Intervals times links. In two directions that is 256 MiB of byte counts: three years of 24 links.
 const MAX_SAMPLE_COUNT: usize = 1 << 23;
@@ -123,7 +123,11 @@ impl RangeQuery for SampleQuery {
 
     fn create_aggregator(self, context: RangeContext) -> Result<SampleAggregator, QueryError> {
         let collector = CoverageCollector::new(context, self.link.as_deref())?;
+        let periods = collector.selection.iter_periods(collector.context.range.time_ms.clone());
+        let names: BTreeSet<_> = periods.flat_map(|(_, links)| links).collect();
+        let taps = collector.context.taps.iter().filter(|(_, tap)| names.contains(&tap.name));
         Ok(SampleAggregator {
+            taps: taps.map(|(&id, _)| id).collect(),
             collector,
             has_packets: self.has_packets,
             links: BTreeMap::new(),
@@ -133,12 +137,31 @@ impl RangeQuery for SampleQuery {
 
 pub struct SampleAggregator {
     pub(super) collector: CoverageCollector,
+    /// Those that are selected at some time of the range.
+    taps: BTreeSet<TapId>,
     has_packets: bool,
     /// Their coverage is set at the end.
     links: BTreeMap<TapId, LinkSeries>,
 }
 
 impl SampleAggregator {
+    fn add_samples(&mut self, header: &VersionHeader, samples: &HourSamples) {
+        self.collector.add_version(header, &samples.collect_counters(&self.taps));
+        let interval_count = self.collector.context.count_intervals();
+        for &tap in &self.taps {
+            for traffic in samples.get_traffic(tap) {
+                let index = self.collector.find_selected_index(tap, traffic.interval.start_ms());
+                let Some(index) = index.filter(|_| !self.is_over_limit()) else {
+                    continue;
+                };
+                let create_series = || LinkSeries::new(vec![SampleCoverage::Inactive; interval_count]);
+                let packets = if self.has_packets { traffic.packets } else { 0 };
+                let link = self.links.entry(tap).or_insert_with(create_series);
+                link.add_traffic(traffic.direction, index, traffic.bytes, packets);
+            }
+        }
+    }
+
     fn is_over_limit(&self) -> bool {
         self.links.len() * self.collector.context.count_intervals() * (1 + usize::from(self.has_packets))
             > MAX_SAMPLE_COUNT
@@ -149,38 +172,13 @@ impl Aggregator for SampleAggregator {
     type Output = SampleSet;
 
     fn list_sections(&self, _hour_start_ms: u64) -> Vec<SectionKind> {
-        vec![SectionKind::TapCounters, SERIES_SECTION]
+        SAMPLE_SECTIONS.into()
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
-        if self.is_over_limit() {
-            return Ok(());
-        }
-        let (_, table): CellSection = decode_section(version, SERIES_SECTION)?;
-        let table = table
-            .unpack_runs(|(interval, tap, _)| self.collector.find_selected_index(tap, interval.start_ms()).is_some())?;
-        self.collector
-            .add_version(version.get_header(), &read_tap_counters(version)?);
-        let interval_count = self.collector.context.count_intervals();
-        for (key, counters) in table.cells {
-            let Some(index) = self
-                .collector
-                .context
-                .find_index(key.interval.start_ms())
-                .filter(|_| !self.is_over_limit())
-            else {
-                continue;
-            };
-            let link = self
-                .links
-                .entry(key.tap)
-                .or_insert_with(|| LinkSeries::new(vec![SampleCoverage::Inactive; interval_count]));
-            link.add_traffic(
-                key.direction,
-                index,
-                counters.bytes,
-                if self.has_packets { counters.packets } else { 0 },
-            );
+        if !self.is_over_limit() {
+            let samples = HourSamples::read_version(version, |tap| self.taps.contains(&tap))?;
+            self.add_samples(version.get_header(), &samples);
         }
         Ok(())
     }
@@ -210,5 +208,61 @@ impl Aggregator for SampleAggregator {
             selection: self.collector.selection,
             links,
         })
+    }
+}
+
+/// Asks for one [`SampleSet`] with packets for each selection. Each hour is decoded once for all of them.
+pub struct SampleBatchQuery {
+    pub range: RangeParameters,
+    /// Later intervals count as unpublished.
+    pub published_until_ms: u64,
+    /// A link or group, and the settings that replace the cluster's for it.
+    pub selections: Vec<(String, LinkSettings)>,
+}
+
+pub struct SampleBatchAggregator {
+    aggregators: Vec<SampleAggregator>,
+    taps: BTreeSet<TapId>,
+}
+
+impl RangeQuery for SampleBatchQuery {
+    type Output = Vec<SampleSet>;
+    type Aggregator = SampleBatchAggregator;
+
+    fn get_range(&self) -> &RangeParameters {
+        &self.range
+    }
+
+    fn create_aggregator(self, mut context: RangeContext) -> Result<SampleBatchAggregator, QueryError> {
+        context.published_ms.end = self.published_until_ms;
+        let create_aggregator = |(link, settings): (String, LinkSettings)| {
+            let query = SampleQuery { range: self.range.clone(), link: Some(link), has_packets: true };
+            query.create_aggregator(RangeContext { links: settings.into(), ..context.clone() })
+        };
+        let aggregators: Vec<_> = self.selections.into_iter().map(create_aggregator).collect::<Result<_, _>>()?;
+        Ok(SampleBatchAggregator {
+            taps: aggregators.iter().flat_map(|aggregator| &aggregator.taps).copied().collect(),
+            aggregators,
+        })
+    }
+}
+
+impl Aggregator for SampleBatchAggregator {
+    type Output = Vec<SampleSet>;
+
+    fn list_sections(&self, _hour_start_ms: u64) -> Vec<SectionKind> {
+        SAMPLE_SECTIONS.into()
+    }
+
+    fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
+        let samples = HourSamples::read_version(version, |tap| self.taps.contains(&tap))?;
+        for aggregator in &mut self.aggregators {
+            aggregator.add_samples(version.get_header(), &samples);
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Vec<SampleSet>, QueryError> {
+        self.aggregators.into_iter().map(Aggregator::finish).collect()
     }
 }

@@ -91,6 +91,9 @@ pub struct Statement {
     /// The intervals of the last row of `usage`, if they were asked for.
     pub samples: Option<Vec<SampleRow>>,
     pub range: Coverage,
+    /// Why the bill of a link or group with a contract can have another billable rate.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub bill_notes: Vec<String>,
 }
 
 /// The traffic of one direction.
@@ -266,6 +269,7 @@ impl Aggregator for StatementAggregator {
             applications: applications.rows,
             samples: sample_rows,
             range: applications.range,
+            bill_notes: Vec::new(),
         })
     }
 }

@@ -1,9 +1,13 @@
 //! `splitpath contracts` and `splitpath bills`.
 
-use anyhow::Result;
+use std::io::IsTerminal;
+
+use anyhow::{Result, ensure};
+use splitpath_control::ControlClient;
+use splitpath_report::output::Report;
 use splitpath_archive::fetch_result;
 use splitpath_planning::billing::{
-    BillListQuery, BillOptions, BillQuery, BillingAction, ContractChange, ContractListQuery, IssueOptions,
+    BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation, VoidOptions, ContractChange, ContractListQuery, IssueOptions,
 };
 use splitpath_report::DateParameters;
 
@@ -20,7 +24,36 @@ pub struct ListArguments {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Without --time-zone, the effective dates are in the contract's billing zone.")]
+pub struct ConfirmationArguments {
+    #[command(flatten)]
+    confirmation: Confirmation,
+    /// Do not ask. Only a terminal is asked, and only if a bill or draft is affected
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl ConfirmationArguments {
+    /// Runs `action`. In a terminal, this first shows its effect, and then stores exactly that or nothing.
+    async fn run_action(self, client: &ControlClient, action: BillingAction) -> Result<BillingOutcome> {
+        let is_decided = self.yes || self.confirmation.dry_run || self.confirmation.expected_digest.is_some();
+        let mut request = BillingRequest { action, confirmation: self.confirmation };
+        if !is_decided && std::io::stdin().is_terminal() && std::io::stderr().is_terminal() {
+            request.confirmation.dry_run = true;
+            let preview = request.send_to(client).await?;
+            if !preview.effects.is_empty() || !preview.warnings.is_empty() {
+                eprint!("{}Continue? [y/N] ", preview.to_text());
+                let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+                ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was stored");
+            }
+            request.confirmation = Confirmation { dry_run: false, expected_digest: Some(preview.digest) };
+        }
+        request.send_to(client).await
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Without --time-zone, the effective dates are in the contract's billing zone. Without --to, \
+    each given term applies until its own next change. --to 2099-12-31 replaces those changes too.")]
 pub struct ContractArguments {
     /// A link or group
     link: String,
@@ -28,6 +61,8 @@ pub struct ContractArguments {
     cluster: ClusterArguments,
     #[command(flatten)]
     dates: DateParameters,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
 }
 
 #[derive(clap::Subcommand)]
@@ -46,9 +81,7 @@ pub enum ContractCommand {
 }
 
 #[derive(clap::Args)]
-pub struct BillArguments {
-    /// A link or group with a contract
-    link: String,
+pub struct PeriodArguments {
     /// The month in which the billing period starts, such as 2027-01
     #[arg(long)]
     month: String,
@@ -64,63 +97,99 @@ pub enum BillCommand {
     List(ListArguments),
     /// Print a period's issued bill with its adjustments, or else its draft
     Show {
+        /// A link or group with a contract
+        link: String,
         #[command(flatten)]
-        bill: BillArguments,
+        period: PeriodArguments,
         #[command(flatten)]
         options: BillOptions,
     },
     /// Freeze a period's bill or, if it is issued, its pending adjustment
-    Issue {
+    Issue(IssueArguments),
+    /// Cancel an issued bill with its adjustments. It stays on record, and the period can be issued again
+    Void {
+        /// A link or group with a contract
+        link: String,
         #[command(flatten)]
-        bill: BillArguments,
+        period: PeriodArguments,
         #[command(flatten)]
-        options: IssueOptions,
+        options: VoidOptions,
+        #[command(flatten)]
+        confirmation: ConfirmationArguments,
     },
 }
 
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    /// A link or group with a contract
+    #[arg(required_unless_present = "all")]
+    link: Option<String>,
+    /// Issue the period of every contract. Those that cannot be issued are listed, and make the command fail
+    #[arg(long, conflicts_with = "link")]
+    all: bool,
+    #[command(flatten)]
+    period: PeriodArguments,
+    #[command(flatten)]
+    options: IssueOptions,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
+}
+
 pub async fn run_contract_command(command: ContractCommand) -> Result<()> {
-    let (cluster, action) = match command {
+    let (arguments, change) = match command {
         ContractCommand::List(ListArguments { cluster, query, output }) => {
             return output.write_report(&fetch_result(&cluster.connect()?, query).await?);
         }
-        ContractCommand::Set {
-            contract: ContractArguments { link, cluster, dates },
-            change,
-        } => (cluster, BillingAction::SetContract { link, dates, change }),
-        ContractCommand::End(ContractArguments { link, cluster, dates }) => {
-            (cluster, BillingAction::EndContract { link, dates })
-        }
+        ContractCommand::Set { contract, change } => (contract, Some(change)),
+        ContractCommand::End(contract) => (contract, None),
     };
-    eprintln!("{}", action.send_to(&cluster.connect()?).await?);
+    let ContractArguments { link, cluster, dates, confirmation } = arguments;
+    let action = match change {
+        Some(change) => BillingAction::SetContract { link, dates, change },
+        None => BillingAction::EndContract { link, dates },
+    };
+    eprint!("{}", confirmation.run_action(&cluster.connect()?, action).await?.to_text());
     Ok(())
 }
 
 pub async fn run_bill_command(command: BillCommand) -> Result<()> {
-    let (
-        BillArguments {
-            link,
-            month,
-            cluster,
-            output,
-        },
-        mut options,
-        issue_options,
-    ) = match command {
+    match command {
         BillCommand::List(ListArguments { cluster, query, output }) => {
-            return output.write_report(&fetch_result(&cluster.connect()?, BillListQuery(query)).await?);
+            output.write_report(&fetch_result(&cluster.connect()?, BillListQuery(query)).await?)
         }
-        BillCommand::Show { bill, options } => (bill, options, None),
-        BillCommand::Issue { bill, options } => (bill, BillOptions::default(), Some(options)),
-    };
-    let client = cluster.connect()?;
-    if let Some(options) = issue_options {
-        let action = BillingAction::IssueBill {
-            link: link.clone(),
-            month: month.clone(),
-            options,
-        };
-        eprintln!("{}", action.send_to(&client).await?);
+        BillCommand::Show { link, period, options } => print_bill(&period.cluster.connect()?, link, period, options).await,
+        BillCommand::Issue(arguments) => issue_bills(arguments).await,
+        BillCommand::Void { link, period, options, confirmation } => {
+            let action = BillingAction::VoidBill { link, month: period.month, options };
+            period.output.write_report(&confirmation.run_action(&period.cluster.connect()?, action).await?)
+        }
     }
+}
+
+async fn issue_bills(IssueArguments { link, period, options, confirmation, .. }: IssueArguments) -> Result<()> {
+    let client = period.cluster.connect()?;
+    let month = period.month.clone();
+    let action = match link.clone() {
+        Some(link) => BillingAction::IssueBill { link, month, options },
+        None => BillingAction::IssueAllBills { month, options },
+    };
+    let outcome = confirmation.run_action(&client, action).await?;
+    if let Some(link) = link.filter(|_| !outcome.is_dry_run) {
+        eprintln!("{}", outcome.message);
+        let options = BillOptions {
+            samples: false,
+            adjustment: outcome.effects[0].adjustment_number.map(|number| number as usize),
+            number: outcome.effects[0].bill_number,
+        };
+        return print_bill(&client, link, period, options).await;
+    }
+    period.output.write_report(&outcome)?;
+    let skipped_count = outcome.effects.iter().filter(|effect| effect.error.is_some()).count();
+    ensure!(skipped_count == 0 || outcome.is_dry_run, "{skipped_count} of the period's bills cannot be issued");
+    Ok(())
+}
+
+async fn print_bill(client: &ControlClient, link: String, PeriodArguments { month, output, .. }: PeriodArguments, mut options: BillOptions) -> Result<()> {
     options.samples |= output.needs_all_tables();
-    output.write_report(&fetch_result(&client, BillQuery { link, month, options }).await?)
+    output.write_report(&fetch_result(client, BillQuery { link, month, options }).await?)
 }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
 use splitpath_breakdown::BreakdownOptions;
 use splitpath_engine::BreakdownQuery;
+use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
@@ -63,7 +64,7 @@ pub async fn print_statement(
     }: StatementArguments,
 ) -> Result<()> {
     options.samples |= output.needs_all_tables();
-    output.write_report(&fetch_result(&cluster.connect()?, StatementQuery { range, options }).await?)
+    output.write_report(&fetch_result(&cluster.connect()?, AnnotatedStatementQuery(StatementQuery { range, options })).await?)
 }
 
 pub async fn print_capacity(

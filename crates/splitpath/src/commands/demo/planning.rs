@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
 use splitpath_control::ControlClient;
 use splitpath_deployment::local::LocalCluster;
-use splitpath_planning::billing::{BillQuery, BillingAction, ContractChange, PriceTier};
+use splitpath_planning::billing::{BillQuery, BillingAction, BillingRequest, ContractChange, PriceTier};
 use splitpath_planning::capacity::CapacityQuery;
 use splitpath_planning::comparison::ComparisonQuery;
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery};
@@ -113,11 +113,11 @@ pub async fn issue_bills(client: &ControlClient) -> Result<()> {
             from: from.map(str::to_owned),
             ..DateParameters::default()
         };
-        BillingAction::SetContract {
+        BillingRequest::from(BillingAction::SetContract {
             link: link.to_owned(),
             dates,
             change: change.into(),
-        }
+        })
         .send_to(client)
         .await?;
     }
@@ -126,11 +126,11 @@ pub async fn issue_bills(client: &ControlClient) -> Result<()> {
         ("transit-west", "2026-11"),
         (BILLED_GROUP, BILLED_MONTH),
     ] {
-        BillingAction::IssueBill {
+        BillingRequest::from(BillingAction::IssueBill {
             link: link.to_owned(),
             month: month.to_owned(),
             options: Default::default(),
-        }
+        })
         .send_to(client)
         .await?;
     }

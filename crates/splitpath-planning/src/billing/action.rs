@@ -1,0 +1,131 @@
+//! The request that changes contracts or bills: it is planned, compared with what the client saw, and stored.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use splitpath_archive::Archive;
+use splitpath_control::state::billing::BillingWrite;
+use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
+use splitpath_report::DateParameters;
+use splitpath_report::range::QueryError;
+use splitpath_runtime::{Access, Lane, Rpc};
+use utoipa::IntoParams;
+
+use super::contract::ContractChange;
+use super::issuing::{IssueOptions, VoidOptions};
+use super::outcome::{ActionPlan, BillingOutcome};
+use super::store::BillingStore;
+
+const ACTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// An action is repeated if another one was committed while it was prepared.
+const MAX_ATTEMPT_COUNT: usize = 50;
+
+/// A change of the contracts or bills. Repeating one has no further effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BillingAction {
+    SetContract { link: String, dates: DateParameters, change: Box<ContractChange> },
+    EndContract { link: String, dates: DateParameters },
+    /// Issues the bill or, if it is issued, its pending adjustment.
+    IssueBill { link: String, month: String, options: IssueOptions },
+    /// Does the same for every contract of the period, and skips those that cannot be issued.
+    IssueAllBills { month: String, options: IssueOptions },
+    VoidBill { link: String, month: String, options: VoidOptions },
+}
+
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
+#[command(next_help_heading = "Confirmation", about = None, long_about = None)]
+#[into_params(parameter_in = Query)]
+pub struct Confirmation {
+    /// Show the effect and its digest, and store nothing
+    #[arg(long)]
+    #[serde(default)]
+    pub dry_run: bool,
+    /// The digest of the draft or dry run that you saw. If the effect would now differ, nothing is stored
+    #[arg(long, value_name = "DIGEST")]
+    pub expected_digest: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BillingRequest {
+    pub action: BillingAction,
+    pub confirmation: Confirmation,
+}
+
+impl Rpc for BillingRequest {
+    const METHOD: u16 = 1500;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Admin;
+    type Response = Result<BillingOutcome, QueryError>;
+
+    fn describe_action(&self) -> String {
+        format!("{self:?}")
+    }
+}
+
+impl From<BillingAction> for BillingRequest {
+    fn from(action: BillingAction) -> Self {
+        Self { action, confirmation: Confirmation::default() }
+    }
+}
+
+/// Nodes of cluster version 2 cannot read the documents of this release.
+fn check_cluster_version(state: &ClusterState) -> Result<()> {
+    ensure!(
+        state.cluster_version >= 3,
+        QueryError("contracts and bills cannot change during an upgrade: run `splitpath nodes finish-upgrade`".to_owned())
+    );
+    Ok(())
+}
+
+impl BillingRequest {
+    /// Makes any node run this request.
+    pub async fn send_to(&self, client: &ControlClient) -> Result<BillingOutcome> {
+        check_cluster_version(&*client.fetch_state().await?)?;
+        splitpath_archive::find_responsive_node(client).await?;
+        Ok(client.call_any(self, ACTION_TIMEOUT).await??)
+    }
+
+    /// Runs this request on the node of `archive`. An invalid one fails with a [`QueryError`].
+    pub async fn run_on(&self, archive: &Archive) -> Result<BillingOutcome> {
+        let _permit = archive.acquire_query_permit().await?;
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let state = archive.synchronize_catalog().await?;
+            check_cluster_version(&state)?;
+            let ActionPlan { mut outcome, mut documents } = self.plan_action(BillingStore { archive, state: &state }).await?;
+            if let Some(expected) = &self.confirmation.expected_digest {
+                ensure!(
+                    *expected == outcome.digest,
+                    QueryError(format!(
+                        "the terms or the data have changed since you saw them (digest {}, expected {expected}), so \
+                         nothing was stored: check them again",
+                        outcome.digest
+                    ))
+                );
+            }
+            outcome.is_dry_run = self.confirmation.dry_run;
+            let Some((key, content)) = documents.pop().filter(|_| !outcome.is_dry_run) else {
+                return Ok(outcome);
+            };
+            let write = BillingWrite { expected_version: state.billing.version, key, content, more_documents: documents };
+            let result = archive.get_control().propose(Command::WriteBilling(write)).await;
+            let may_retry = matches!(result, Err(ControlError::Rejected(_))) && attempt_count < MAX_ATTEMPT_COUNT;
+            if !may_retry || archive.synchronize_catalog().await?.billing.version == state.billing.version {
+                return Ok(result.map(|_| outcome)?);
+            }
+        }
+    }
+
+    async fn plan_action(&self, store: BillingStore<'_>) -> Result<ActionPlan> {
+        let is_dry_run = self.confirmation.dry_run;
+        match &self.action {
+            BillingAction::SetContract { link, dates, change } => store.plan_contract_change(link, dates, Some(change)).await,
+            BillingAction::EndContract { link, dates } => store.plan_contract_change(link, dates, None).await,
+            BillingAction::IssueBill { link, month, options } => store.plan_issue(link, month, options, is_dry_run).await,
+            BillingAction::IssueAllBills { month, options } => store.plan_all_issues(month, options, is_dry_run).await,
+            BillingAction::VoidBill { link, month, options } => store.plan_voiding(link, month, options, is_dry_run).await,
+        }
+    }
+}

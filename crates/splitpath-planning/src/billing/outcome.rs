@@ -1,0 +1,46 @@
+//! What a change of contracts or bills does, as it is shown before and after it is stored.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::contract::DatedContract;
+use super::store::BillingDocument;
+use crate::money::Amount;
+
+/// The effect on one period of one link or group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BillEffect {
+    pub link: String,
+    pub month: String,
+    /// Null for a draft.
+    pub bill_number: Option<u64>,
+    /// The adjustment that is issued, or that becomes pending.
+    pub adjustment_number: Option<u64>,
+    pub old_total: Option<Amount>,
+    pub old_currency: Option<String>,
+    pub new_total: Option<Amount>,
+    pub new_currency: Option<String>,
+    /// Why the period cannot be issued.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BillingOutcome {
+    /// What is done.
+    pub message: String,
+    /// True if nothing was stored.
+    pub is_dry_run: bool,
+    /// As `expected_digest`, this makes the same request fail unless it still has this effect.
+    pub digest: String,
+    pub effects: Vec<BillEffect>,
+    pub warnings: Vec<String>,
+    /// The periods of a changed contract, after the change.
+    pub contracts: Vec<DatedContract>,
+}
+
+/// An outcome, and the documents that make it true.
+pub(super) struct ActionPlan {
+    pub outcome: BillingOutcome,
+    pub documents: Vec<BillingDocument>,
+}
+
