@@ -67,16 +67,25 @@ fn has_loopback_host(headers: &HeaderMap) -> bool {
     })
 }
 
+fn describe_remedy(role: &str) -> String {
+    format!("an administrator creates a token with `splitpath credential token --role {role} --name NAME`")
+}
+
 async fn check_request(State(policy): State<AccessPolicy>, request: Request, next: Next) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD) || request.uri().path() == DISPUTE_PATH;
     if !(is_read && PUBLIC_PATHS.contains(&request.uri().path())) {
         let Some(peer) = policy.authenticate_request(request.headers()) else {
-            let error = ApiError::new(StatusCode::UNAUTHORIZED, "the token is missing, unknown or revoked");
-            return ([(header::WWW_AUTHENTICATE, "Basic realm=\"splitpath\"")], error).into_response();
+            // A Basic challenge opens the browser's sign-in box, whose token only serves for reading.
+            let (challenge, role) = match is_read {
+                true => ("Basic realm=\"splitpath\"", "reader"),
+                false => ("Bearer realm=\"splitpath\"", "admin"),
+            };
+            let cause = format!("the token is missing, unknown or revoked; {}", describe_remedy(role));
+            return ([(header::WWW_AUTHENTICATE, challenge)], ApiError::new(StatusCode::UNAUTHORIZED, cause)).into_response();
         };
         if !is_read {
             if let Err(error) = peer.authorize_access(Access::Admin) {
-                return ApiError::new(StatusCode::FORBIDDEN, error).into_response();
+                return ApiError::new(StatusCode::FORBIDDEN, format!("{error}; {}", describe_remedy("admin"))).into_response();
             }
             (policy.audit_sink)(&peer, &format!("{} {}", request.method(), request.uri().path()));
         }

@@ -4,6 +4,9 @@ const COUNTER_KEY = /(^|_)(bytes|packets|flows)$/;
 /** Longer than the node's own timeout of a request, whose error names the cause. */
 const DEFAULT_TIMEOUT_MS = 125_000;
 
+/** A refusal that repeating the same request does not cure. */
+export class InvalidRequestError extends Error {}
+
 /** Authorizes changes. It is kept in memory only. */
 export const adminCredential = { token: "" };
 
@@ -42,7 +45,8 @@ async function sendRequest({ path, parameters = {}, method = "GET", body }, time
   const content = await response.blob().catch(throwNetworkError);
   if (response.ok) return { content, headers: response.headers };
   const isFromNode = content.type === "application/json";
-  throw new Error(isFromNode ? JSON.parse(await content.text()).error : `HTTP status ${response.status}`);
+  const cause = isFromNode ? JSON.parse(await content.text()).error : `HTTP status ${response.status}`;
+  throw response.status < 500 ? new InvalidRequestError(cause) : new Error(cause);
 }
 
 /** @type {<T>(request: ApiRequest, timeoutMs?: number) => Promise<T>} */

@@ -1,7 +1,7 @@
 // A chart of rates over time, which answers mouse, touch and keyboard.
 
 import { createGroup, createLegendEntry } from "./dom.js";
-import { formatRate } from "./format.js";
+import { formatBillableRate, formatRate } from "./format.js";
 import { DAY_MS, formatTime, getTimeZone } from "./time.js";
 import { Component, createElement, createRef } from "./vendor/preact.js";
 
@@ -9,7 +9,8 @@ import { Component, createElement, createRef } from "./vendor/preact.js";
  * @typedef {{startMs: number, endMs: number}} Period
  * @typedef {{name: string, color: string, values: (number | null)[], isDashed?: boolean}} Series
  *   One value per period, in bits per second, or null where there is no sample.
- * @typedef {{name: string, color: string, value: number | null}} Threshold A horizontal line, unless its value is null.
+ * @typedef {{name: string, color: string, value: number | null} & Partial<TimeRange>} Threshold
+ *   A horizontal line over its time range or the whole chart, unless its value is null.
  * @typedef {{name: string, color: string, periods: Period[]}} Highlight
  * @typedef {{fromMs: number, toMs: number, periods: Period[], series: Series[]}} ChartData
  * @typedef {{isStacked?: boolean, thresholds?: Threshold[], highlights?: Highlight[]}} ChartOptions
@@ -62,10 +63,13 @@ function drawAnnotations(plot, { thresholds = [], highlights = [] }) {
   }
   context.lineWidth = 1.5 * devicePixelRatio;
   context.setLineDash([6 * devicePixelRatio, 4 * devicePixelRatio]);
-  for (const { color, value } of thresholds) {
+  for (const { color, value, from, to } of thresholds) {
     if (value === null) continue;
     context.strokeStyle = color;
-    context.stroke(new Path2D(`M${area.left} ${plot.valToPos(value, "y", true)}h${area.width}`));
+    const left = from ? plot.valToPos(Date.parse(from), "x", true) : area.left;
+    const right = Math.min(to ? plot.valToPos(Date.parse(to), "x", true) : Infinity, area.left + area.width);
+    if (left < right)
+      context.stroke(new Path2D(`M${Math.max(left, area.left)} ${plot.valToPos(value, "y", true)}H${right}`));
   }
   context.restore();
 }
@@ -206,7 +210,7 @@ class Chart extends Component {
       ...series,
       ...thresholds
         .filter(({ value }) => value !== null)
-        .map(({ name, color, value }) => ({ name: `${name} ${formatRate(value)}`, color })),
+        .map(({ name, color, value }) => ({ name: `${name} ${formatBillableRate(value)}`, color })),
       ...highlights.filter(({ periods }) => periods.length > 0),
     ];
     const legend = entries.map(({ name, color }) => createLegendEntry(color, name));

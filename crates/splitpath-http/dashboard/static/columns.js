@@ -3,8 +3,7 @@
 /** @import {Column} from "./dom.js" */
 import { createBadge, createBar, createCaption, createLink, createSection, createTable } from "./dom.js";
 import { computePercent, formatBytes, formatCount, formatShare, sumBytes } from "./format.js";
-import { buildPageUrl, getRoute } from "./route.js";
-import { formatTime } from "./time.js";
+import { buildPageUrl } from "./route.js";
 
 /** @type {<Row extends Counters>(totals: ReportTotals, getColor: (row: Row) => string) => Column<Row>[]} */
 export function listCounterColumns(totals, getColor) {
@@ -57,12 +56,14 @@ export function describeVolume(report) {
   return ["Total volume", formatBytes(report.total_bytes), `${formatCount(report.total_bytes)} bytes`];
 }
 
-/** Lists the links behind the label unclassified-overload. @type {(links: {name: string, outcomes: Outcomes}[]) => Child} */
-export function createOverloadSection(links) {
+/**
+ * Lists the links behind the label unclassified-overload. `selection` has their range, versions and filters.
+ * @type {(links: {name: string, outcomes: Outcomes}[], selection: QueryParameters) => Child}
+ */
+export function createOverloadSection(links, selection) {
   const rows = links.filter(({ outcomes }) => outcomes.bypassed_bytes + outcomes.shed_bytes > 0);
-  const { as_of, links_version } = getRoute().parameters;
   /** @type {(link: string) => string} */
-  const buildUrl = (link) => buildPageUrl("traffic", { as_of, links_version, link, label: "unclassified-overload" });
+  const buildUrl = (link) => buildPageUrl("traffic", { ...selection, link, label: "unclassified-overload" });
   const table = createTable(rows, [
     { title: "Link", isText: true, render: ({ name }) => createLink(name, buildUrl(name)) },
     { title: "Bypassed at source", render: ({ outcomes }) => formatBytes(outcomes.bypassed_bytes) },
@@ -87,8 +88,14 @@ export function createUtilisationBar(percent) {
   return createBar([{ percent, color }]);
 }
 
-/** @type {Column<{period: EffectivePeriod}>[]} */
-export const EFFECTIVE_PERIOD_COLUMNS = [
-  { title: "From", isText: true, render: ({ period }) => (period.from ? formatTime(period.from) : "the beginning") },
-  { title: "To", isText: true, render: ({ period }) => formatTime(period.to) },
-];
+/** @type {<Row extends {period: EffectivePeriod}>(formatBound: (time: string, row: Row) => string) => Column<Row>[]} */
+export function listEffectivePeriodColumns(formatBound) {
+  return [
+    {
+      title: "From",
+      isText: true,
+      render: (row) => (row.period.from ? formatBound(row.period.from, row) : "the beginning"),
+    },
+    { title: "To", isText: true, render: (row) => (row.period.to ? formatBound(row.period.to, row) : "–") },
+  ];
+}

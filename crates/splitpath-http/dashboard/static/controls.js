@@ -1,5 +1,6 @@
 // Controls that edit the route's parameters.
 
+import { createFieldError } from "./dom.js";
 import { changeParameters, getRoute } from "./route.js";
 import { Component, createElement } from "./vendor/preact.js";
 
@@ -32,22 +33,42 @@ export function createParameterSelect(title, name, options) {
   return createSelect(title, options, value, (selected) => changeParameters({ [name]: selected }));
 }
 
-/** @typedef {{title: string, name: string, type: string, value: string}} InputProperties */
+/** Firefox and Safari show these input types as plain text fields. @type {Record<string, {pattern: RegExp, example: string}>} */
+const PERIOD_FORMATS = {
+  week: { pattern: /^\d{4}-W\d\d$/, example: "2027-W01" },
+  month: { pattern: /^\d{4}-\d\d$/, example: "2027-01" },
+};
+
+/**
+ * `parse` converts a text that is not empty, and its error is shown beside the input. A change also applies `cleared`.
+ * @typedef {{parse?: (text: string) => string | number, isOptional?: boolean, cleared?: QueryParameters}} InputOptions
+ * @typedef {{title: string, name: string, type: string, value: string} & InputOptions} InputProperties
+ */
 
 /**
  * Typing fires "change" for every digit, so a typed value applies on Enter or when the focus leaves.
- * @extends {Component<InputProperties>}
+ * @extends {Component<InputProperties, {error?: string}>}
  */
 class ParameterInput extends Component {
   /** The value that is being typed, which a redraw must not replace. @type {string | null} */
   typedValue = null;
 
   /** @type {(input: HTMLInputElement) => void} */
-  applyValue({ value }) {
-    this.typedValue = null;
-    // An unfinished date is empty too.
-    if ((value || this.props.type === "text") && value !== this.props.value)
-      changeParameters({ [this.props.name]: value });
+  applyValue({ value, validity }) {
+    const { name, type, parse = String, isOptional = type === "text" } = this.props;
+    const format = PERIOD_FORMATS[type];
+    try {
+      if (value && format && !format.pattern.test(value)) throw new Error(`Write it as ${format.example}.`);
+      const parsed = value && parse(value);
+      this.typedValue = null;
+      if (this.state.error) this.setState({ error: undefined });
+      // An unfinished date is empty too.
+      if ((value || (isOptional && !validity.badInput)) && value !== this.props.value)
+        changeParameters({ ...this.props.cleared, [name]: parsed });
+    } catch (error) {
+      this.typedValue = value;
+      this.setState({ error: /** @type {Error} */ (error).message });
+    }
   }
 
   /** @type {(event: Event) => void} */
@@ -62,12 +83,19 @@ class ParameterInput extends Component {
   render() {
     const { title, type, value } = this.props;
     const handlers = { onKeyDown: this.handleEvent, onInput: this.handleEvent, onBlur: this.handleEvent };
-    const attributes = { type, value: this.typedValue ?? value, "aria-label": title, ...handlers };
-    return createElement("label", {}, title, createElement("input", /** @type {object} */ (attributes)));
+    const placeholder = PERIOD_FORMATS[type]?.example;
+    const attributes = { type, placeholder, value: this.typedValue ?? value, "aria-label": title, ...handlers };
+    return createElement(
+      "label",
+      {},
+      title,
+      createElement("input", /** @type {object} */ (attributes)),
+      createFieldError(this.state.error),
+    );
   }
 }
 
-/** @type {(title: string, name: string, type: string, value: string) => Child} */
-export function createParameterInput(title, name, type, value) {
-  return createElement(ParameterInput, { key: name, title, name, type, value });
+/** @type {(title: string, name: string, type: string, value: string, options?: InputOptions) => Child} */
+export function createParameterInput(title, name, type, value, options) {
+  return createElement(ParameterInput, { key: name, title, name, type, value, ...options });
 }

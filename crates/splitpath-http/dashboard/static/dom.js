@@ -43,6 +43,11 @@ export function createNotice(text, severity, action) {
   return createElement("p", { class: `notice ${severity}`, role }, localizeTimes(text), action && " ", action);
 }
 
+/** @type {(text?: string) => Child} */
+export function createFieldError(text) {
+  return text && createElement("span", { class: "field-error", role: "alert" }, text);
+}
+
 /** @type {(text: string, severity: Severity) => Child} */
 export function createBadge(text, severity) {
   return createElement("span", { class: `badge ${severity}` }, text);
@@ -63,8 +68,15 @@ export function createBar(parts) {
 
 /**
  * @template Row
- * @typedef {{title: string, render: (row: Row) => Child, isText?: boolean, total?: string}} Column
+ * @typedef {{title: string, render: (row: Row) => Child, isText?: boolean, isProse?: boolean, total?: string}} Column
+ *   A column is right-aligned unless it `isText`, or `isProse` and so wraps at any width.
  */
+
+/** @type {(column: {isText?: boolean, isProse?: boolean}) => string} */
+function getCellClass({ isText, isProse }) {
+  if (isProse) return "prose";
+  return isText ? "" : "number";
+}
 
 /**
  * With `getKey`, a row keeps its elements, and so the focus, when other rows come and go.
@@ -73,9 +85,7 @@ export function createBar(parts) {
 export function createTable(rows, columns, { selected, getKey } = {}) {
   /** @type {(tag: "th" | "td", className: string, getContent: (column: (typeof columns)[0]) => Child, key?: string) => Child} */
   const createRow = (tag, className, getContent, key) => {
-    const cells = columns.map((column) =>
-      createElement(tag, { class: column.isText ? "" : "number" }, getContent(column)),
-    );
+    const cells = columns.map((column) => createElement(tag, { class: getCellClass(column) }, getContent(column)));
     return createElement("tr", { key, class: className }, cells);
   };
   const header = createRow("th", "", (column) => column.title);

@@ -1,10 +1,10 @@
-// Forms that send a request and show its outcome.
+// Forms that show the effect of a change, ask for a confirmation, and then send it.
 
 /** @import {SelectOptions} from "./controls.js" */
 import { adminCredential, requestJson } from "./api.js";
-import { createGroup, createNotice } from "./dom.js";
+import { createFieldError, createGroup, createNotice } from "./dom.js";
 import { reloadRoute } from "./route.js";
-import { Component, createElement } from "./vendor/preact.js";
+import { Component, createElement, createRef } from "./vendor/preact.js";
 
 /**
  * @typedef {object} Field
@@ -15,53 +15,142 @@ import { Component, createElement } from "./vendor/preact.js";
  * @property {string} [placeholder]
  * @property {boolean} [required]
  * @property {SelectOptions} [options] Makes the field a select.
+ * @property {(text: string) => unknown} [parse] Converts a text that is not empty. Its error is shown beside the field.
+ */
+
+/**
+ * @typedef {object} FormInput
+ * @property {Record<string, string>} texts The fields that are not empty.
+ * @property {Record<string, unknown>} values The same fields, parsed.
+ * @property {Set<string>} editedNames The fields that the user has edited.
+ */
+
+/**
+ * @typedef {object} PreparedChange
+ * @property {ApiRequest} request
+ * @property {Child} [effect] What the user must confirm. Without it, the request is sent at once.
  */
 
 /**
  * @typedef {object} FormProperties
  * @property {string} action The text of the button.
  * @property {Field[]} fields
- * @property {(values: Record<string, string>, data: FormData) => Promise<Child>} submit Returns what to show.
+ * @property {(input: FormInput) => Promise<PreparedChange>} prepare
  */
 
-/** @type {(field: Field) => Child} */
-function createField({ title, options, ...attributes }) {
+/** @type {(field: Field, error?: string) => Child} */
+function createField({ title, options, parse: _parse, ...attributes }, error) {
   const optionElements = options?.map(([value, text]) =>
     createElement(
       "option",
-      /** @type {object} */ ({ value, defaultSelected: value === attributes.defaultValue }),
+      /** @type {object} */ ({ key: value, value, defaultSelected: value === attributes.defaultValue }),
       text,
     ),
   );
+  const common = { name: attributes.name, required: attributes.required, "aria-label": title };
   const control = options
-    ? createElement("select", { name: attributes.name, "aria-label": title }, optionElements)
-    : createElement("input", /** @type {object} */ (attributes));
-  return createElement("label", {}, title, control);
+    ? createElement("select", common, optionElements)
+    : createElement("input", /** @type {object} */ ({ ...common, ...attributes, "aria-invalid": Boolean(error) }));
+  return createElement("label", { key: attributes.name }, title, control, createFieldError(error));
 }
 
-/** @typedef {{isPending: boolean, outcome: Child}} FormState */
+/** @type {(form: HTMLFormElement, fields: Field[]) => Omit<FormInput, "editedNames"> & {errors: Record<string, string>}} */
+function readFields(form, fields) {
+  const data = new FormData(form);
+  /** @type {ReturnType<typeof readFields>} */
+  const result = { texts: {}, values: {}, errors: {} };
+  for (const { name, parse = String } of fields) {
+    const text = String(data.get(name) ?? "").trim();
+    if (!text) continue;
+    result.texts[name] = text;
+    try {
+      result.values[name] = parse(text);
+    } catch (error) {
+      result.errors[name] = /** @type {Error} */ (error).message;
+    }
+  }
+  return result;
+}
+
+/** @typedef {{isPending: boolean, outcome: Child, errors?: Record<string, string>, unconfirmed?: PreparedChange}} FormState */
 
 /** @extends {Component<FormProperties, FormState>} */
 class Form extends Component {
-  /** @type {(event: Event) => Promise<void>} */
-  handleSubmit = async (event) => {
-    event.preventDefault();
-    if (this.state.isPending) return;
-    const data = new FormData(/** @type {HTMLFormElement} */ (event.currentTarget));
-    const entries = [...data].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
-    this.setState({ isPending: true });
-    const outcome = await this.props
-      .submit(Object.fromEntries(entries), data)
-      .catch((error) => createNotice(`${this.props.action} failed: ${error.message}`, "bad"));
-    this.setState({ isPending: false, outcome });
+  element = createRef();
+  /** @type {Set<string>} */
+  editedNames = new Set();
+  /** An effect that arrives after a further edit no longer describes the fields. */
+  editCount = 0;
+
+  /** @type {(event: Event) => void} */
+  handleInput = ({ target }) => {
+    this.editedNames.add(/** @type {HTMLInputElement} */ (target).name);
+    this.editCount += 1;
+    this.cancelChange();
   };
+
+  cancelChange = () => this.setState({ unconfirmed: undefined });
+
+  /** @type {(event: Event) => void} */
+  handleSubmit = (event) => {
+    event.preventDefault();
+    const { errors, ...input } = readFields(this.element.current, this.props.fields);
+    const { editCount, editedNames } = this;
+    this.setState({ errors, outcome: null });
+    if (Object.keys(errors).length > 0) return;
+    this.runStep(async () => {
+      const change = await this.props.prepare({ ...input, editedNames });
+      if (!change.effect) await this.sendChange(change);
+      else if (editCount === this.editCount) this.setState({ unconfirmed: change });
+    });
+  };
+
+  /** @type {(step: () => Promise<void>) => Promise<void>} */
+  async runStep(step) {
+    if (this.state.isPending) return;
+    this.setState({ isPending: true, unconfirmed: undefined });
+    await step().catch((error) => {
+      this.setState({ outcome: createNotice(`${this.props.action} failed: ${error.message}`, "bad") });
+    });
+    this.setState({ isPending: false });
+  }
+
+  /** @type {(change: PreparedChange) => Promise<void>} */
+  async sendChange({ request }) {
+    /** @type {{message: string} | null} */
+    const response = await requestJson(request);
+    this.element.current?.reset();
+    this.editedNames.clear();
+    this.setState({ outcome: createNotice(response?.message ?? "Saved.", "good") });
+    reloadRoute();
+  }
+
+  /** @type {(change: PreparedChange) => Child} */
+  renderConfirmation(change) {
+    /** The second click of a double click confirms nothing. @type {(event: MouseEvent) => unknown} */
+    const onClick = ({ detail }) => detail < 2 && this.runStep(() => this.sendChange(change));
+    const buttons = [
+      createElement("button", { class: "button primary", onClick }, "Confirm"),
+      createElement("button", { class: "button", onClick: this.cancelChange }, "Cancel"),
+    ];
+    const attributes = { class: "confirmation", role: "alertdialog", "aria-label": this.props.action, tabIndex: -1 };
+    return createElement("div", { ...attributes, ref: focusElement }, change.effect, createGroup("controls", buttons));
+  }
 
   render() {
     const { action, fields } = this.props;
-    const button = createElement("button", { class: "button primary", "aria-busy": this.state.isPending }, action);
-    const attributes = { class: "controls", "aria-label": action, onSubmit: this.handleSubmit };
-    return createGroup("form", createElement("form", attributes, fields.map(createField), button), this.state.outcome);
+    const { isPending, errors, unconfirmed, outcome } = this.state;
+    const button = createElement("button", { class: "button primary", "aria-busy": isPending }, action);
+    const handlers = { ref: this.element, onSubmit: this.handleSubmit, onInput: this.handleInput };
+    const controls = fields.map((field) => createField(field, errors?.[field.name]));
+    const form = createElement("form", { class: "controls", "aria-label": action, ...handlers }, controls, button);
+    return createGroup("form", form, unconfirmed && this.renderConfirmation(unconfirmed), outcome);
   }
+}
+
+/** @type {(element: HTMLElement | null) => void} */
+function focusElement(element) {
+  element?.focus();
 }
 
 /** A form with another `key` starts again from its default values. @type {(properties: FormProperties & {key?: string}) => Child} */
@@ -91,12 +180,4 @@ export function listPeriodFields(required) {
     { name: "from", title: `From${suffix}`, type: "datetime-local", required },
     { name: "to", title: `To${suffix}`, type: "datetime-local", required },
   ];
-}
-
-/** Sends a change, and loads the page again. @type {(request: ApiRequest) => Promise<Child>} */
-export async function submitChange(request) {
-  /** @type {{message: string} | null} */
-  const response = await requestJson(request);
-  reloadRoute();
-  return createNotice(response?.message ?? "Saved.", "good");
 }

@@ -17,12 +17,12 @@ export function formatChange(change) {
   return `${change > 0 ? "+" : ""}${formatCount(change)}`;
 }
 
-/** @type {(value: number, unit: string) => string} */
-function formatWithPrefix(value, unit) {
+/** @type {(value: number, unit: string, digitCount?: number) => string} */
+function formatWithPrefix(value, unit, digitCount = 3) {
   // Rounding comes first, because it can carry into the next prefix.
-  const rounded = Number(value.toPrecision(3));
+  const rounded = Number(value.toPrecision(digitCount));
   const exponent = Math.min(Math.floor(Math.log10(Math.max(Math.abs(rounded), 1)) / 3), PREFIXES.length - 1);
-  return `${Number((rounded / 1000 ** exponent).toPrecision(3))} ${PREFIXES[exponent]}${unit}`;
+  return `${Number((rounded / 1000 ** exponent).toPrecision(digitCount))} ${PREFIXES[exponent]}${unit}`;
 }
 
 /** @type {(bytes: bigint) => string} */
@@ -33,6 +33,16 @@ export function formatBytes(bytes) {
 /** @type {(bitsPerSecond: number | null) => string} */
 export function formatRate(bitsPerSecond) {
   return bitsPerSecond === null ? "–" : formatWithPrefix(bitsPerSecond, "bit/s");
+}
+
+/** For a measured rate that money depends on. @type {(bitsPerSecond: number | null) => string} */
+export function formatBillableRate(bitsPerSecond) {
+  return bitsPerSecond === null ? "–" : formatWithPrefix(bitsPerSecond, "bit/s", 5);
+}
+
+/** For a rate that a user has entered. @type {(bitsPerSecond: number | null) => string} */
+export function formatExactRate(bitsPerSecond) {
+  return bitsPerSecond === null ? "–" : formatWithPrefix(bitsPerSecond, "bit/s", 15);
 }
 
 /** @type {(percent: number | null) => string} */
@@ -75,10 +85,4 @@ export function formatPercentChange(percent, digitCount = 2) {
 /** Groups the digits of a decimal string, which never passes through a float. @type {(amount: string, currency: string) => string} */
 export function formatMoney(amount, currency) {
   return `${amount.replace(/\d+/, (units) => formatCount(BigInt(units)))} ${currency}`;
-}
-
-/** Converts a number of Gbit/s to bit/s. @type {(text: string) => number} */
-export function parseGigabits(text) {
-  if (!/^\d+(\.\d+)?$/.test(text)) throw new Error(`"${text}" is not a number of Gbit/s, such as 2.5`);
-  return Math.round(Number(text) * 1e9);
 }

@@ -24,5 +24,8 @@ export async function fetchLinks() {
   /** @type {[LinkSettings, ClusterStatus]} */
   const [settings, status] = await Promise.all([fetchJson("links"), fetchJson("status")]);
   const links = status.taps.map((tap) => tap.name);
-  return { settings, status, links, options: listOptions([...Object.keys(settings.groups), ...links]) };
+  const options = listOptions([...Object.keys(settings.groups), ...links]);
+  const ended = settings.history.filter(({ kind, name }) => kind === "group" && !Object.hasOwn(settings.groups, name));
+  for (const name of new Set(ended.map((row) => row.name))) options.push([name, `${name} (not current)`]);
+  return { settings, status, links, options };
 }

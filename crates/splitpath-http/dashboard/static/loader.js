@@ -1,6 +1,6 @@
 // Loads the data of the page that the route names, and keeps it current.
 
-import { downloadFile } from "./api.js";
+import { downloadFile, InvalidRequestError } from "./api.js";
 import { health } from "./health.js";
 import { findPage } from "./pages.js";
 import { getRoute } from "./route.js";
@@ -44,9 +44,8 @@ export function loadPage() {
 /** Whether loading the same route again can give another result. @returns {boolean} */
 export function isStale() {
   if (pendingLoad) return false;
-  return Boolean(
-    findPage().showsStatus || (!health.error && (loaded.error || loadedDataVersions !== getDataVersions())),
-  );
+  const canRetry = loaded.error && !(loaded.error instanceof InvalidRequestError);
+  return Boolean(findPage().showsStatus || (!health.error && (canRetry || loadedDataVersions !== getDataVersions())));
 }
 
 /** @type {(name: string, format: string) => Promise<void>} */

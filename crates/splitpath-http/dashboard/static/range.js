@@ -28,6 +28,12 @@ export function pinRange({ from, to, time_zone, as_of, links_version }) {
   return { from, to, time_zone, as_of, links_version };
 }
 
+/** Returns the parameters of a link to `range`, with the versions that the route selects. @type {(range: Coverage) => QueryParameters} */
+export function replacePeriod({ from, to }) {
+  const { as_of, links_version } = getRoute().parameters;
+  return { ...NO_PERIOD, from, to, as_of, links_version };
+}
+
 /** Converts "2027-01-04" to "2027-W01". @type {(date: string) => string} */
 function findIsoWeek(date) {
   const thursday = new Date(date);

@@ -7,7 +7,7 @@ export const INTERVAL_MS = 300_000;
 export const HOUR_MS = 3_600_000;
 export const DAY_MS = 86_400_000;
 /** @type {Intl.DateTimeFormatOptions} */
-const WITH_MINUTES = { dateStyle: "medium", timeStyle: "short" };
+export const WITH_MINUTES = { dateStyle: "medium", timeStyle: "short" };
 /** @type {Intl.DateTimeFormatOptions} */
 export const WITH_SECONDS = { dateStyle: "medium", timeStyle: "medium" };
 /** A UTC time that is not the value of a command's option, which must stay as the command accepts it. */
@@ -16,9 +16,12 @@ const TIME_IN_TEXT = /(?<!--[\w-]+[ =])\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g
 /** Creating a formatter takes far longer than using it. @type {Map<string, Intl.DateTimeFormat>} */
 const formatters = new Map();
 
+/** By URL fragment, for the pages that show one contract or bill. @type {Map<string, string>} */
+export const billingZones = new Map();
+
 /** @returns {string} */
 export function getTimeZone() {
-  return getRoute().parameters.time_zone ?? "UTC";
+  return billingZones.get(location.hash) ?? getRoute().parameters.time_zone ?? "UTC";
 }
 
 /** @type {(timeZone: string) => boolean} */
@@ -41,9 +44,9 @@ function getFormatter(options, locale = "en-GB") {
   return formatter;
 }
 
-/** @type {(timeMs: number) => string} */
-function formatOffset(timeMs) {
-  return getFormatter({ timeZoneName: "shortOffset" }).formatToParts(timeMs).at(-1)?.value ?? "";
+/** @type {(timeMs: number, timeZone: string) => string} */
+function formatOffset(timeMs, timeZone) {
+  return getFormatter({ timeZone, timeZoneName: "shortOffset" }).formatToParts(timeMs).at(-1)?.value ?? "";
 }
 
 /**
@@ -53,8 +56,10 @@ function formatOffset(timeMs) {
 export function formatTime(time, options = WITH_MINUTES) {
   if (time === null) return "–";
   const timeMs = new Date(time).getTime();
-  const isNearChange = options.timeStyle && formatOffset(timeMs - HOUR_MS) !== formatOffset(timeMs + HOUR_MS);
-  return getFormatter(options).format(timeMs) + (isNearChange ? ` ${formatOffset(timeMs)}` : "");
+  const { timeZone = getFormatter(options).resolvedOptions().timeZone } = options;
+  const isNearChange =
+    options.timeStyle && formatOffset(timeMs - HOUR_MS, timeZone) !== formatOffset(timeMs + HOUR_MS, timeZone);
+  return getFormatter(options).format(timeMs) + (isNearChange ? ` ${formatOffset(timeMs, timeZone)}` : "");
 }
 
 /** Converts the times in a node's message to the selected zone. @type {(text: string) => string} */

@@ -20,7 +20,25 @@ interface DatedContract {
   terms: ContractTerms;
 }
 
+type Voiding = { voided_at: string; reason: string } | null;
+
+interface BillEffect extends Record<`${"old" | "new"}_${"total" | "currency"}` | "error", string | null> {
+  link: string;
+  month: string;
+  bill_number: number | null;
+  adjustment_number: number | null;
+}
+
+interface BillingOutcome {
+  message: string;
+  digest: string;
+  effects: BillEffect[];
+  warnings: string[];
+  contracts: DatedContract[];
+}
+
 interface BillSummary {
+  voiding: Voiding;
   number: number;
   link: string;
   month: string;
@@ -46,6 +64,7 @@ interface Charges {
   currency: string;
   total: string;
   is_complete: boolean;
+  as_of: number;
   samples_digest: string;
   segments: ChargeSegment[];
 }
@@ -54,7 +73,17 @@ interface Bill {
   number: number | null;
   issued_at: string | null;
   charges: Charges;
-  adjustments: { number: number; issued_at: string | null; amount: string; reason: string; charges: Charges }[];
+  adjustments: {
+    number: number;
+    issued_at: string | null;
+    amount: string;
+    reason: string;
+    charges: Charges;
+    sample_changes: (TimeRange & { links: string[]; reason: string })[];
+  }[];
+  draft_digest: string | null;
+  voiding: Voiding;
+  void_numbers: number[];
   adjusted_total: string;
   adjustment_error: string | null;
   samples: { time: string; in_bits_per_second: number | null; out_bits_per_second: number | null }[];
@@ -66,6 +95,7 @@ type RatePair = [inbound: number, outbound: number] | null;
 interface Dispute extends Record<`${"own" | "peer" | "difference" | "unexplained"}_bits_per_second`, number> {
   difference_percent: number;
   unexplained_percent: number;
+  unexplained_description: string | null;
   causes: { cause: string; description: string; bits_per_second: number; percent: number }[];
   notes: string[];
   differing_ranges: (TimeRange & { agreement: string; interval_count: number })[];

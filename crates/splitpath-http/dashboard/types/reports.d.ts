@@ -66,6 +66,7 @@ interface LinkUsage extends SampleCounts, Record<"inbound" | "outbound" | "unkno
   sample_count: number;
   busy_hour: { start: string; direction: string; bits_per_second: number } | null;
   capacity_bits_per_second: number | null;
+  capacity_periods: (TimeRange & { bits_per_second: number })[];
   outcomes: Outcomes;
 }
 
@@ -77,6 +78,7 @@ interface Statement {
   sample_count: number;
   discarded_sample_count: number;
   usage: LinkUsage[];
+  bill_notes: string[];
   range: Coverage;
 }
 

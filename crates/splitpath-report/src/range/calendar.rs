@@ -29,7 +29,7 @@ pub struct RangeParameters {
     /// A calendar year, such as 2027
     #[arg(long)]
     pub year: Option<String>,
-    /// Start of a free range, on a 5-minute boundary: a date, a local time, RFC 3339 or Unix time
+    /// Start of a free range: a date, a local time, RFC 3339 or Unix time. Both bounds are rounded to the nearest 5 minutes
     #[arg(long, value_name = "TIME")]
     pub from: Option<String>,
     /// Exclusive end of a free range
@@ -63,7 +63,11 @@ impl RangeParameters {
                 ));
             }
             (None, None, None) => stored_ms.start.max(stored_ms.end.saturating_sub(DAY_MS))..stored_ms.end,
-            (None, from_ms, to_ms) => from_ms.unwrap_or(stored_ms.start)..to_ms.unwrap_or(stored_ms.end),
+            // Rounding both bounds alike keeps a length of whole intervals, and adjacent ranges never overlap.
+            (None, from_ms, to_ms) => {
+                let round_bound = |time_ms: u64| align_down(time_ms + INTERVAL_MS / 2, INTERVAL_MS);
+                from_ms.map_or(stored_ms.start, round_bound)..to_ms.map_or(stored_ms.end, round_bound)
+            }
         };
         let range = TimeRange { time_ms, zone };
         range.check_limits()?;

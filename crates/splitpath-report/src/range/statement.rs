@@ -8,10 +8,10 @@ use splitpath_record::{Direction, GroupMembers, TapId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::samples::SampleAggregator;
-use super::traffic::TrafficGroups;
+use super::traffic::{TrafficGroups, compute_fill_share};
 use super::{
     Aggregator, Coverage, Dimension, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeContext,
-    RangeParameters, RangeQuery, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow, UsageKind,
+    RangeParameters, RangeQuery, SampleCounts, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow, UsageKind,
 };
 use crate::units::{compute_percent, compute_rate, describe_variant};
 use crate::version::{OutcomeSection, decode_section};
@@ -155,6 +155,18 @@ pub struct LinkUsage {
     /// The highest direction's `peak_utilisation_percent`.
     pub peak_utilisation_percent: Option<f64>,
     pub outcomes: OutcomeBytes,
+    /// The capacities that the utilisations refer to, oldest first.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub capacity_periods: Vec<CapacityPeriod>,
+}
+
+/// Consecutive published intervals with the same capacity in each direction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CapacityPeriod {
+    pub from: String,
+    /// Exclusive.
+    pub to: String,
+    pub bits_per_second: u64,
 }
 
 impl RangeQuery for StatementQuery {
@@ -254,7 +266,16 @@ impl Aggregator for StatementAggregator {
                 .list_sample_rows(&samples.context, options.missing)
         };
         let sample_rows = options.samples.then(list_samples);
-        let applications = self.applications.finish(&samples.context, samples.coverage)?;
+        let links = usage.iter().filter(|usage| usage.kind == UsageKind::Link).map(|usage| {
+            let counts = SampleCounts {
+                measured: usage.measured_sample_count,
+                partial: usage.partial_sample_count,
+                unmeasured: if options.missing == MissingRule::Zero { 0 } else { usage.unmeasured_sample_count },
+            };
+            (usage.bytes as f64, counts)
+        });
+        let fill_share = compute_fill_share(links);
+        let applications = self.applications.finish(&samples.context, samples.coverage, |_, _| fill_share)?;
         Ok(Statement {
             direction_rule: options.direction_rule,
             direction_rule_description: describe_variant(&options.direction_rule),
@@ -339,7 +360,18 @@ impl UsageInput<'_> {
             p95_utilisation_percent: find_highest(|usage| usage.p95_utilisation_percent),
             peak_utilisation_percent: find_highest(|usage| usage.peak_utilisation_percent),
             outcomes: self.sum_outcomes(members),
+            capacity_periods: self.list_capacity_periods(&capacities),
         }
+    }
+
+    fn list_capacity_periods(&self, capacities: &[Option<u64>]) -> Vec<CapacityPeriod> {
+        let mut end_index = 0;
+        let periods = capacities.chunk_by(Option::eq).filter_map(|run| {
+            end_index += run.len();
+            let [from, to] = [end_index - run.len(), end_index].map(|index| self.samples.context.format_start(index));
+            Some(CapacityPeriod { from, to, bits_per_second: run[0]? })
+        });
+        periods.collect()
     }
 
     fn compute_direction_usage(

@@ -15,10 +15,10 @@ use splitpath_record::{Direction, TapId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::coverage::CoverageCollector;
-use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, Step};
+use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCounts, Step};
 use crate::table::{CellTable, RunKey};
 use crate::units::{compute_rate, format_variant};
-use crate::version::{CellSection, decode_section, read_tap_counters};
+use crate::version::{CellSection, TapCounterSection, decode_section, read_tap_counters};
 use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, SectionKind, SectionReader};
 
 /// Enough for a month of 5-minute rates of 24 links in both directions.
@@ -100,7 +100,8 @@ pub struct TrafficRow {
     pub bytes: i128,
     pub packets: i128,
     pub flows: i128,
-    /// Mean over the published part of the period or range.
+    /// Mean over the published part of the period or range. A link's unmeasured intervals count at the mean of its
+    /// measured ones.
     pub bits_per_second: i128,
 }
 
@@ -117,6 +118,7 @@ impl RangeQuery for TrafficQuery {
         Ok(TrafficAggregator {
             groups: TrafficGroups::new(self.options, &collector.context),
             collector,
+            link_bytes: BTreeMap::new(),
         })
     }
 }
@@ -136,6 +138,54 @@ type GroupClass = (Option<Arc<str>>, Option<Arc<str>>);
 pub struct TrafficAggregator {
     collector: CoverageCollector,
     groups: TrafficGroups,
+    /// The bytes of each link in each period. Empty if a period is one interval, which is never partly measured.
+    link_bytes: BTreeMap<TapId, Vec<f64>>,
+}
+
+/// Returns the share by which the bytes of `links` grow if each link's unmeasured intervals get the mean of its others.
+pub(super) fn compute_fill_share(links: impl Iterator<Item = (f64, SampleCounts)>) -> f64 {
+    let mut total_bytes = 0.0;
+    let mut added_bytes = 0.0;
+    for (bytes, counts) in links {
+        total_bytes += bytes;
+        added_bytes += bytes * counts.unmeasured as f64 / (counts.measured + counts.partial).max(1) as f64;
+    }
+    added_bytes / f64::max(total_bytes, 1.0)
+}
+
+impl TrafficAggregator {
+    fn add_link_bytes(&mut self, (counters, ..): &TapCounterSection) {
+        if self.groups.options.step == Some(Step::Interval) {
+            return;
+        }
+        for (&(interval, tap), counters) in counters {
+            let selected_index = self.collector.find_selected_index(tap, interval.start_ms());
+            if let Some(period_index) = selected_index.and_then(|_| self.groups.find_period_index(interval.start_ms())) {
+                let create_sums = || vec![0.0; self.groups.period_starts_ms.len()];
+                self.link_bytes.entry(tap).or_insert_with(create_sums)[period_index as usize] += counters.bytes as f64;
+            }
+        }
+    }
+
+    /// Returns each result of [`compute_fill_share`] that is not 0, by period index and link. `None` is all links.
+    fn compute_fill_shares(&self) -> BTreeMap<(usize, Option<TapId>), f64> {
+        let links = self.collector.iter_links();
+        let mut links: Vec<_> = links.filter_map(|(tap, link)| Some((tap, self.link_bytes.get(&tap)?, link.iter_coverage()))).collect();
+        let starts_ms = &self.groups.period_starts_ms;
+        let mut shares = BTreeMap::new();
+        for (index, (&start_ms, &end_ms)) in starts_ms.iter().zip(starts_ms[1..].iter().chain([&u64::MAX])).enumerate() {
+            let interval_count = self.collector.context.to_indexes(start_ms..end_ms).len();
+            let samples = links.iter_mut().map(|(tap, bytes, coverage)| (*tap, (bytes[index], coverage.take(interval_count).collect())));
+            let samples: Vec<_> = samples.collect();
+            let total_share = compute_fill_share(samples.iter().map(|&(_, link)| link));
+            if total_share > 0.0 {
+                shares.insert((index, None), total_share);
+                let link_shares = samples.into_iter().map(|(tap, link)| ((index, Some(tap)), compute_fill_share([link].into_iter())));
+                shares.extend(link_shares.filter(|&(_, share)| share > 0.0 && self.groups.options.is_grouped_by(Dimension::Link)));
+            }
+        }
+        shares
+    }
 }
 
 /// The running sums of a traffic report.
@@ -270,7 +320,7 @@ impl TrafficGroups {
         Some(self.classes.insert_full((label, application)).0 as u32)
     }
 
-    fn build_rows(&self, context: &RangeContext) -> Vec<TrafficRow> {
+    fn build_rows(&self, context: &RangeContext, get_fill_share: impl Fn(usize, Option<TapId>) -> f64) -> Vec<TrafficRow> {
         let options = &self.options;
         let link_names: BTreeMap<_, Arc<str>> = context
             .taps
@@ -298,9 +348,10 @@ impl TrafficGroups {
                     .is_grouped_by(Dimension::Link)
                     .then(|| link_names[&key.tap].clone());
                 let direction = options.is_grouped_by(Dimension::Direction).then_some(key.direction);
-                let (time, bits_per_second) = (time.clone(), compute_rate(bytes, end_ms - start_ms));
+                let added_bytes = bytes as f64 * get_fill_share(period_index, link.as_ref().map(|_| key.tap));
+                let bits_per_second = compute_rate(bytes + added_bytes.round() as i128, end_ms - start_ms);
                 TrafficRow {
-                    time,
+                    time: time.clone(),
                     label,
                     application,
                     link,
@@ -344,7 +395,8 @@ impl TrafficGroups {
         }
     }
 
-    pub fn finish(mut self, context: &RangeContext, coverage: Coverage) -> Result<TrafficReport, QueryError> {
+    /// `get_fill_share` returns the result of [`compute_fill_share`] for a period index and one link or all.
+    pub fn finish(mut self, context: &RangeContext, coverage: Coverage, get_fill_share: impl Fn(usize, Option<TapId>) -> f64) -> Result<TrafficReport, QueryError> {
         if self.groups.len() > MAX_ROW_COUNT {
             return Err(QueryError(format!(
                 "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
@@ -358,7 +410,7 @@ impl TrafficGroups {
             total_bytes: total.bytes,
             total_packets: total.packets,
             total_flows: total.flows,
-            rows: self.build_rows(context),
+            rows: self.build_rows(context, get_fill_share),
             step: self.options.step,
             group_by: self.options.group_by,
             range: coverage,
@@ -379,7 +431,9 @@ impl Aggregator for TrafficAggregator {
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.groups.groups.len() <= MAX_ROW_COUNT {
             let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
-            self.collector.add_version(header, &read_tap_counters(version)?);
+            let counters = read_tap_counters(version)?;
+            self.collector.add_version(header, &counters);
+            self.add_link_bytes(&counters);
             cells
                 .into_iter()
                 .for_each(|table| self.groups.add_cells(header.hour_start_ms, table));
@@ -388,8 +442,9 @@ impl Aggregator for TrafficAggregator {
     }
 
     fn finish(self) -> Result<TrafficReport, QueryError> {
-        self.groups
-            .finish(&self.collector.context, self.collector.to_coverage())
+        let shares = self.compute_fill_shares();
+        let get_fill_share = |period_index, tap| shares.get(&(period_index, tap)).copied().unwrap_or(0.0);
+        self.groups.finish(&self.collector.context, self.collector.to_coverage(), get_fill_share)
     }
 }
 

@@ -1,6 +1,7 @@
 // One bill or its draft, with its samples and adjustments.
 
 import { encodeJson, fetchJson } from "../api.js";
+import { prepareBillingChange } from "../billing-change.js";
 import { createChart } from "../chart.js";
 import { assignColors, THRESHOLD_COLOR } from "../colors.js";
 import { createParameterInput } from "../controls.js";
@@ -15,13 +16,14 @@ import {
   createSection,
   createTable,
 } from "../dom.js";
-import { createForm, createTokenInput, submitChange } from "../form.js";
-import { formatCount, formatMoney, formatQuantity, formatRate } from "../format.js";
-import { createTimeZoneSelect } from "../range.js";
-import { buildChangedUrl, getRoute } from "../route.js";
+import { createForm, createTokenInput } from "../form.js";
+import { formatBillableRate, formatCount, formatExactRate, formatMoney, formatQuantity } from "../format.js";
+import { buildChangedUrl, buildPageUrl, getRoute, NO_PERIOD } from "../route.js";
 import { buildSampleChart, listGapHighlights } from "../series.js";
-import { formatTime, formatTimeRange, getTimeZone, localizeTimes } from "../time.js";
+import { billingZones, formatTime, formatTimeRange, localizeTimes } from "../time.js";
 import { describeMeasurement } from "./contracts.js";
+
+const LISTED_CHANGE_COUNT = 10;
 
 /** @type {(segment: ChargeSegment) => Child} */
 function createChargeSection(segment) {
@@ -30,7 +32,7 @@ function createChargeSection(segment) {
     {
       title: "Item",
       isText: true,
-      render: (line) => (line.kind === "commit" ? "Commit" : `Above ${formatRate(line.above_bits_per_second)}`),
+      render: (line) => (line.kind === "commit" ? "Commit" : `Above ${formatExactRate(line.above_bits_per_second)}`),
     },
     { title: "Amount", render: (line) => formatMoney(line.amount, terms.currency) },
     { title: "Bit/s", render: (line) => formatCount(line.bits_per_second) },
@@ -41,13 +43,27 @@ function createChargeSection(segment) {
     segment.exceeds_max_ratio && createNotice(`The peering ratio exceeds its limit of ${terms.max_ratio}.`, "warning"),
     table,
     createCaption(
-      `Billable rate ${formatRate(segment.billable_bits_per_second)}: ${describeMeasurement(terms)}. `,
+      `Billable rate ${formatBillableRate(segment.billable_bits_per_second)}: ${describeMeasurement(terms)}. `,
       segment.ratio && `The ratio of the directions is ${segment.ratio}. `,
       `Samples: ${formatCount(segment.measured_sample_count)} measured, ${formatCount(segment.partial_sample_count)} partial, ${formatCount(segment.unmeasured_sample_count)} unmeasured. `,
       interval_count < period_interval_count &&
         `The amounts are prorated to ${formatCount(interval_count)} of the period's ${formatCount(period_interval_count)} intervals.`,
     ),
   );
+}
+
+/** @type {(adjustment: Bill["adjustments"][0]) => Child} */
+function renderReason({ reason, sample_changes: changes, charges: { as_of } }) {
+  const rows = changes.slice(0, LISTED_CHANGE_COUNT).map((change) => {
+    const url = buildPageUrl("hours", { ...NO_PERIOD, from: change.from, to: change.to, as_of });
+    return createGroup(
+      "muted",
+      `${change.links.join(", ")}, `,
+      createLink(formatTimeRange(change), url),
+      `: ${localizeTimes(change.reason)}`,
+    );
+  });
+  return [reason, rows, changes.length > rows.length && createCaption("The Excel export lists the other hours.")];
 }
 
 /** @type {(bill: Bill, selected?: Bill["adjustments"][0]) => Child} */
@@ -66,7 +82,7 @@ function createAdjustmentSection({ adjustments, charges: { currency } }, selecte
         title: "Issued",
         render: (row) => (row.issued_at ? formatTime(row.issued_at) : createBadge("pending", "warning")),
       },
-      { title: "Reason", isText: true, render: (row) => localizeTimes(row.reason) },
+      { title: "Reason", isProse: true, render: renderReason },
     ],
     { selected },
   );
@@ -74,28 +90,68 @@ function createAdjustmentSection({ adjustments, charges: { currency } }, selecte
 }
 
 /** @type {(bill: Bill, path: string) => Child} */
-function createIssueSection(bill, path) {
+function createIssueForm(bill, path) {
   const pending = bill.number === null ? bill : bill.adjustments.find((row) => row.issued_at === null);
   if (!pending) return null;
-  const action = pending === bill ? "Issue bill" : "Issue adjustment";
-  const form = createForm({
-    action,
+  return createForm({
+    // Another period starts without the tick, and without an open confirmation.
+    key: `issue ${path}`,
+    action: pending === bill ? "Issue bill" : "Issue adjustment",
     fields: pending.charges.is_complete
       ? []
       : [{ name: "allow", title: "Issue although incomplete", type: "checkbox" }],
-    submit: ({ allow }) =>
-      submitChange({ path, method: "POST", body: encodeJson({ allow_incomplete: Boolean(allow) }) }),
+    prepare: ({ texts }) =>
+      prepareBillingChange({
+        path,
+        method: "POST",
+        parameters: { expected_digest: bill.draft_digest },
+        body: encodeJson({ allow_incomplete: Boolean(texts.allow) }),
+      }),
   });
-  return createGroup("controls", createTokenInput(), form);
+}
+
+/** @type {(bill: Bill, path: string) => Child} */
+function createVoidForm({ number }, path) {
+  return createForm({
+    key: `void ${number}`,
+    action: "Void bill",
+    fields: [{ name: "reason", title: "Reason", required: true }],
+    prepare: ({ texts: { reason } }) =>
+      prepareBillingChange({ path: `${path}/void`, method: "POST", body: encodeJson({ reason, number }) }),
+  });
+}
+
+/** @type {(bill: Bill) => Child} */
+function createVoidNotices({ voiding, void_numbers: numbers }) {
+  /** @type {(text: string, number: number | null) => Child} */
+  const createBillLink = (text, number) => createLink(text, buildChangedUrl({ number, adjustment: null }));
+  return voiding
+    ? createNotice(
+        `Void since ${voiding.voided_at}: ${voiding.reason}`,
+        "bad",
+        createBillLink("Show its replacement", null),
+      )
+    : numbers.map((number) =>
+        createNotice(`Bill ${number} of this period is void.`, "", createBillLink("Show it", number)),
+      );
+}
+
+/** @type {(bill: Bill, selected?: Bill["adjustments"][0]) => string} */
+function describeStatus(bill, selected) {
+  const { issued_at } = selected ?? bill;
+  if (issued_at) return `${bill.voiding ? "Void. " : ""}Issued ${formatTime(issued_at)}`;
+  return selected ? "Pending: it follows the latest data" : "A draft follows the latest data";
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadBill({ link, period, adjustment }) {
+export async function loadBill({ link, period, adjustment, number }) {
+  const { hash } = location;
   const path = `bills/${encodeURIComponent(link)}/${encodeURIComponent(period)}`;
   /** @type {Bill} */
-  const bill = await fetchJson(path, { adjustment, samples: "true" });
+  const bill = await fetchJson(path, { adjustment, number, samples: "true" });
   const { range, samples } = bill;
-  const selected = bill.adjustments.find(({ number }) => number === Number(adjustment));
+  billingZones.set(hash, range.time_zone);
+  const selected = bill.adjustments.find((row) => row.number === Number(adjustment));
   const { charges } = selected ?? bill;
   const getColor = assignColors("direction", []);
   const chart = buildSampleChart(samples, [
@@ -103,20 +159,28 @@ export async function loadBill({ link, period, adjustment }) {
     { name: "out", color: getColor("out"), values: samples.map((sample) => sample.out_bits_per_second) },
   ]);
   const rates = charges.segments.map((segment) => segment.billable_bits_per_second);
-  const thresholds = rates.map((value) => ({ name: "Billable rate", color: THRESHOLD_COLOR, value }));
+  const thresholds = charges.segments.map(({ from, to, billable_bits_per_second: value }) => ({
+    name: "Billable rate",
+    color: THRESHOLD_COLOR,
+    value,
+    from,
+    to,
+  }));
   const issuedCount = bill.adjustments.filter((row) => row.issued_at).length;
   return {
     title: `${bill.number === null ? "Draft bill" : `Bill ${bill.number}`} for ${link}, ${period}`,
-    subtitle: `${formatTimeRange(range)} (${getTimeZone()})`,
+    subtitle: `${formatTimeRange(range)} (${range.time_zone})`,
     exports: {
-      Export: { path, parameters: { adjustment } },
-      "5-minute": { path, parameters: { adjustment, table: "samples", format: "csv" } },
+      Export: { path, parameters: { adjustment, number } },
+      "5-minute": { path, parameters: { adjustment, number, table: "samples", format: "csv" } },
     },
     createControls: () => [
-      createParameterInput("Month", "period", "month", getRoute().parameters.period),
-      createTimeZoneSelect(),
+      createParameterInput("Month", "period", "month", getRoute().parameters.period, {
+        cleared: { adjustment: null, number: null },
+      }),
     ],
     content: [
+      createVoidNotices(bill),
       selected &&
         createNotice(
           `These are the charges after adjustment ${selected.number}.`,
@@ -126,11 +190,7 @@ export async function loadBill({ link, period, adjustment }) {
       bill.adjustment_error && createNotice(bill.adjustment_error, "warning"),
       createRangeNotices(range),
       createFigures([
-        [
-          "Total",
-          formatMoney(charges.total, charges.currency),
-          bill.issued_at ? `Issued ${formatTime(bill.issued_at)}` : "A draft follows the latest data",
-        ],
+        ["Total", formatMoney(charges.total, charges.currency), describeStatus(bill, selected)],
         [
           "With adjustments",
           formatMoney(bill.adjusted_total, charges.currency),
@@ -138,13 +198,19 @@ export async function loadBill({ link, period, adjustment }) {
         ],
         [
           "Billable rate",
-          rates.map(formatRate).join(", then "),
+          rates.map(formatBillableRate).join(", then "),
           charges.is_complete ? "From complete data" : "From incomplete data",
         ],
       ]),
       charges.segments.map(createChargeSection),
       createAdjustmentSection(bill, selected),
-      createIssueSection(bill, path),
+      !bill.voiding &&
+        createGroup(
+          "actions",
+          createGroup("controls", createTokenInput()),
+          createIssueForm(bill, path),
+          bill.number !== null && createVoidForm(bill, path),
+        ),
       samples.length > 0 &&
         createSection(
           "Samples, with framing",

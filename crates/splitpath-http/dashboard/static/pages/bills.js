@@ -1,22 +1,34 @@
 // The issued bills, and the way to each contract's current draft.
 
-import { fetchJson } from "../api.js";
+import { encodeJson, fetchJson } from "../api.js";
+import { prepareBillingChange } from "../billing-change.js";
 import { createParameterSelect } from "../controls.js";
-import { createBadge, createCaption, createLink, createSection, createTable } from "../dom.js";
+import { createBadge, createCaption, createLink, createNotice, createSection, createTable } from "../dom.js";
+import { createForm, createTokenInput } from "../form.js";
 import { formatMoney } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
 import { buildPageUrl } from "../route.js";
 import { addMonths, formatTime } from "../time.js";
 
-/** @type {(link: string, month: string) => Child} */
-function createBillLink(link, month) {
-  return createLink(month, buildPageUrl("bill", { link, period: month }));
+/** @type {(link: string, month: string, number?: number | null) => Child} */
+function createBillLink(link, month, number) {
+  return createLink(month, buildPageUrl("bill", { link, period: month, number }));
+}
+
+/** @type {(defaultMonth: string) => Child} */
+function createIssueAllForm(defaultMonth) {
+  return createForm({
+    action: "Issue all bills",
+    fields: [{ name: "month", title: "Month", type: "month", required: true, defaultValue: defaultMonth }],
+    prepare: ({ texts: { month } }) =>
+      prepareBillingChange({ path: "bills", method: "POST", parameters: { month }, body: encodeJson({}) }),
+  });
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
 export async function loadBills({ link }) {
-  /** @type {[{bills: BillSummary[]}, {contracts: DatedContract[]}]} */
-  const [{ bills }, { contracts }] = await Promise.all([
+  /** @type {[{bills: BillSummary[]}, {contracts: DatedContract[], warnings: string[]}]} */
+  const [{ bills }, { contracts, warnings }] = await Promise.all([
     fetchJson("bills", { link }),
     fetchJson("contracts", { link }),
   ]);
@@ -24,7 +36,11 @@ export async function loadBills({ link }) {
   const latestMonth = (status.published_until ?? new Date().toISOString()).slice(0, 7);
   const issued = createTable(bills.toReversed(), [
     { title: "Link or group", isText: true, render: (bill) => bill.link },
-    { title: "Period", isText: true, render: (bill) => createBillLink(bill.link, bill.month) },
+    {
+      title: "Period",
+      isText: true,
+      render: (bill) => createBillLink(bill.link, bill.month, bill.voiding && bill.number),
+    },
     { title: "With adjustments", render: (bill) => formatMoney(bill.adjusted_total, bill.currency) },
     { title: "As issued", render: (bill) => formatMoney(bill.total, bill.currency) },
     {
@@ -32,7 +48,7 @@ export async function loadBills({ link }) {
       render: (bill) =>
         bill.pending_adjustment && createBadge(formatMoney(bill.pending_adjustment, bill.currency), "warning"),
     },
-    { title: "Number", render: (bill) => bill.number },
+    { title: "Number", render: (bill) => [bill.voiding && [createBadge("void", "bad"), " "], bill.number] },
     { title: "Issued", render: (bill) => formatTime(bill.issued_at) },
     {
       title: "Data",
@@ -56,12 +72,17 @@ export async function loadBills({ link }) {
     subtitle: "An issued bill never changes. A later correction becomes a numbered adjustment.",
     actions: createLink("Edit contracts", buildPageUrl("contracts", { link }), "button"),
     exports: { Export: { path: "bills", parameters: { link } } },
-    createControls: () => [createParameterSelect("Link or group", "link", [["", "All links"], ...options])],
+    createControls: () => [
+      createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
+      !link && createTokenInput(),
+    ],
     content: [
+      warnings.map((warning) => createNotice(warning, "warning")),
       createSection("Issued bills", bills.length > 0 ? issued : createCaption("No bill is issued yet.")),
       createSection(
         "Recent periods",
         contracts.length > 0 ? periods : createCaption("A bill needs a contract, and there is none yet."),
+        !link && contracts.length > 0 && createIssueAllForm(addMonths(latestMonth, -1)),
       ),
     ],
   };

@@ -3,9 +3,9 @@
 import { fetchJson } from "../api.js";
 import { createParameterInput, createParameterSelect } from "../controls.js";
 import { createRangeNotices, formatPeriod } from "../coverage.js";
-import { createCaption, createFigures, createSection, createTable } from "../dom.js";
+import { createCaption, createFigures, createNotice, createSection, createTable } from "../dom.js";
 import { formatBytes, formatCount, formatShare } from "../format.js";
-import { formatInputTime } from "../time.js";
+import { formatInputTime, formatTimeRange } from "../time.js";
 import { createElement } from "../vendor/preact.js";
 
 /** @type {(title: string, entries: BreakdownEntry[], totalBytes: bigint) => Child} */
@@ -19,7 +19,7 @@ function createEntrySection(title, entries, totalBytes) {
       { title: "Share", render: (entry) => formatShare(entry.bytes, totalBytes) },
       {
         title: "Rule",
-        isText: true,
+        isProse: true,
         render: ({ rule }) =>
           createElement("details", {}, createElement("summary", {}, "Show"), createElement("pre", {}, rule)),
       },
@@ -33,9 +33,40 @@ function addMinutes(time, minuteCount) {
   return sum.toISOString().slice(0, 16) + time.slice(16);
 }
 
+/** Says what of the linking page's selection `range` does not keep. @type {(range: Coverage, selection: Record<string, string>) => Child[]} */
+function createSelectionNotices(range, { from, to, link, direction }) {
+  const filters = [link && `link ${link}`, direction && `direction ${direction}`].filter(Boolean).join(" and ");
+  const isSameRange = Date.parse(from) === Date.parse(range.from) && Date.parse(to) === Date.parse(range.to);
+  return [
+    from &&
+      to &&
+      !isSameRange &&
+      createNotice(
+        `Top servers cover at most one hour: ${formatTimeRange(range)}, not the selected ${formatTimeRange({ from, to })}.`,
+        "warning",
+      ),
+    filters && createNotice(`Top servers cover all links and directions, not only ${filters}.`, "warning"),
+  ];
+}
+
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadBreakdown({ label = "other", application, start, minutes = "60", time_zone }) {
-  const parameters = { label, application, time_zone, from: start, to: start && addMinutes(start, Number(minutes)) };
+export async function loadBreakdown({
+  label = "other",
+  application,
+  start,
+  minutes = "60",
+  time_zone,
+  as_of,
+  ...selection
+}) {
+  const parameters = {
+    label,
+    application,
+    time_zone,
+    as_of,
+    from: start,
+    to: start && addMinutes(start, Number(minutes)),
+  };
   /** @type {Breakdown} */
   const { report_bytes, servers, range } = await fetchJson("breakdown", parameters);
   const method = servers.is_sampled ? "estimated from a sample of" : "counted from all";
@@ -54,6 +85,7 @@ export async function loadBreakdown({ label = "other", application, start, minut
       createParameterInput("Application", "application", "text", application ?? ""),
     ],
     content: [
+      createSelectionNotices(range, selection),
       createRangeNotices(range),
       createFigures([
         ["In the reports", formatBytes(report_bytes), "exact"],

@@ -7,9 +7,10 @@ import { CAPACITY_COLOR, REMAINDER_COLOR, THRESHOLD_COLOR } from "../colors.js";
 import { createUtilisationBar } from "../columns.js";
 import { createParameterInput, createParameterSelect } from "../controls.js";
 import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
-import { createCaption, createLink, createSection, createTable } from "../dom.js";
-import { formatPercent, formatPercentChange, formatRate } from "../format.js";
+import { createBadge, createCaption, createLink, createSection, createTable } from "../dom.js";
+import { formatExactRate, formatPercent, formatPercentChange, formatRate } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
+import { parseInteger } from "../parse.js";
 import { createTimeZoneSelect, pinRange } from "../range.js";
 import { buildChangedUrl, getRoute } from "../route.js";
 import { DAY_MS, formatTime } from "../time.js";
@@ -73,14 +74,41 @@ function createTrendSection({ name, weeks, trend, capacity_bits_per_second: capa
   return createSection(`Weekly 95th percentile of ${name}`, createChart(chart, { thresholds }));
 }
 
-/** @type {(outlooks: LinkOutlook[]) => Child} */
-function createFailureSection(outlooks) {
-  const rows = outlooks.flatMap(({ name, failures }) => failures.map((failure) => ({ group: name, ...failure })));
+/** Sorts the earliest date first, and a missing one last. @type {(left: CrossingDates, right: CrossingDates) => number} */
+function compareDates(left, right) {
+  return (left.expected ?? "9").localeCompare(right.expected ?? "9");
+}
+
+/** @typedef {LinkOutlook["failures"][0] & {group: string, isOverloaded: boolean}} FailureRow */
+
+/** Returns the most urgent failure first. @type {(outlooks: LinkOutlook[]) => FailureRow[]} */
+function listFailures(outlooks) {
+  const rows = outlooks.flatMap(({ name, failures }) =>
+    failures.map((failure) => ({
+      ...failure,
+      group: name,
+      isOverloaded: (failure.utilisation_percent ?? 0) > 100 || failure.remaining_capacity_bits_per_second === 0,
+    })),
+  );
+  return rows.sort(
+    (left, right) =>
+      Number(right.isOverloaded) - Number(left.isOverloaded) ||
+      (left.isOverloaded ? 0 : compareDates(left.overload, right.overload)) ||
+      (right.utilisation_percent ?? 0) - (left.utilisation_percent ?? 0),
+  );
+}
+
+/** @type {(rows: FailureRow[]) => Child} */
+function createFailureSection(rows) {
   const table = createTable(rows, [
     { title: "Group", isText: true, render: (row) => `${row.group} without ${row.failed_link}` },
     { title: "Load on the rest", render: (row) => formatPercent(row.utilisation_percent) },
-    { title: "", render: (row) => createUtilisationBar(row.utilisation_percent) },
-    { title: "Remaining capacity", render: (row) => formatRate(row.remaining_capacity_bits_per_second) },
+    {
+      title: "",
+      render: (row) =>
+        row.isOverloaded ? createBadge("overloaded today", "bad") : createUtilisationBar(row.utilisation_percent),
+    },
+    { title: "Remaining capacity", render: (row) => formatExactRate(row.remaining_capacity_bits_per_second) },
     { title: "Overloaded from", render: (row) => formatDate(row.overload.expected) },
     { title: "Likely range", render: (row) => formatUncertainty(row.overload) },
   ]);
@@ -88,22 +116,25 @@ function createFailureSection(outlooks) {
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadCapacity({ link, threshold, time_zone, as_of, links_version }) {
+export async function loadCapacity({ link, threshold, history_start, time_zone, as_of, links_version }) {
   /** @type {CapacityPlan} */
   const { outlooks, range, threshold_percent } = await fetchJson("capacity", {
-    link,
+    from: history_start,
     threshold,
     time_zone,
     as_of,
     links_version,
   });
   const { options } = await fetchLinks();
-  const byUrgency = outlooks.toSorted((left, right) =>
-    (left.upgrade.expected ?? "9").localeCompare(right.upgrade.expected ?? "9"),
+  const byUrgency = outlooks.toSorted(
+    (left, right) =>
+      compareDates(left.upgrade, right.upgrade) || (right.utilisation_percent ?? 0) - (left.utilisation_percent ?? 0),
   );
+  const failures = listFailures(outlooks);
+  const failsToday = failures.some((failure) => failure.isOverloaded);
   const selected = outlooks.find(({ name }) => name === link) ?? byUrgency.at(0);
   const table = createTable(
-    outlooks,
+    byUrgency,
     [
       { title: "Link or group", isText: true, render: ({ name }) => createLink(name, buildChangedUrl({ link: name })) },
       { title: `Reaches ${threshold_percent}%`, render: (row) => formatDate(row.upgrade.expected) },
@@ -112,7 +143,7 @@ export async function loadCapacity({ link, threshold, time_zone, as_of, links_ve
       { title: "Likely range", render: (row) => formatUncertainty(row.upgrade) },
       { title: "Growth per year", render: (row) => formatPercentChange(row.trend?.growth_percent_per_year ?? null, 0) },
       { title: "Last week's 95th", render: (row) => formatRate(row.p95_bits_per_second) },
-      { title: "Capacity", render: (row) => formatRate(row.capacity_bits_per_second) },
+      { title: "Capacity", render: (row) => formatExactRate(row.capacity_bits_per_second) },
     ],
     { selected, getKey: (row) => row.name },
   );
@@ -126,22 +157,31 @@ export async function loadCapacity({ link, threshold, time_zone, as_of, links_ve
   return {
     title: "Capacity",
     subtitle: `From the history of ${formatPeriod(range)}`,
-    exports: { Export: { path: "capacity", parameters: { ...pinRange(range), link, threshold } } },
+    exports: { Export: { path: "capacity", parameters: { ...pinRange(range), threshold } } },
     createControls: () => [
-      createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
+      createParameterSelect("Link or group", "link", [["", "Most urgent"], ...options]),
       createParameterInput(
         "Upgrade at, in percent",
         "threshold",
         "number",
         getRoute().parameters.threshold ?? `${threshold_percent}`,
+        { parse: (text) => parseInteger(text, 1, 100) },
+      ),
+      createParameterInput(
+        "History from",
+        "history_start",
+        "date",
+        getRoute().parameters.history_start ?? range.from.slice(0, 10),
+        { isOptional: true },
       ),
       createTimeZoneSelect(),
     ],
     content: [
       createRangeNotices(range),
+      failsToday && createFailureSection(failures),
       selected && selected.weeks.length > 0 && createTrendSection(selected, threshold_percent),
       createSection("Upgrades", table, captions),
-      createFailureSection(outlooks),
+      !failsToday && createFailureSection(failures),
       createRangeFooter(range),
     ],
   };

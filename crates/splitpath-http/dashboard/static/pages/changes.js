@@ -14,15 +14,15 @@ import {
 } from "../dom.js";
 import { formatCount, formatPercentChange, formatRate, formatRateChange } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
-import { createRangeControls } from "../range.js";
+import { createRangeControls, replacePeriod } from "../range.js";
 import { buildPageUrl, getRoute, getSelectionParameters } from "../route.js";
 import { formatTimeRange } from "../time.js";
 
 const LISTED_CHANGE_COUNT = 25;
 const [INCREASE_COLOR, DECREASE_COLOR] = ["#2f6fde", "#f0a62b"];
 
-/** @type {(title: string, dimension: Dimension, changes: RateChange[]) => Child} */
-function createChangeSection(title, dimension, changes) {
+/** @type {(title: string, dimension: Dimension, changes: RateChange[], range: Coverage) => Child} */
+function createChangeSection(title, dimension, changes, range) {
   const maxChange = Math.max(1, ...changes.map((row) => Math.abs(row.change_bits_per_second)));
   const { link } = getRoute().parameters;
   /** @type {(row: RateChange) => Child} */
@@ -32,7 +32,8 @@ function createChangeSection(title, dimension, changes) {
     {
       title: "Name",
       isText: true,
-      render: ({ name, label }) => createLink(name, buildPageUrl("traffic", { link, label, [dimension]: name })),
+      render: ({ name, label }) =>
+        createLink(name, buildPageUrl("traffic", { ...replacePeriod(range), link, label, [dimension]: name })),
     },
     { title: "Change", render: (row) => formatRateChange(row.change_bits_per_second) },
     { title: "", render: renderBar },
@@ -81,9 +82,9 @@ export async function loadChanges({ link, baseline: baselineText }) {
             ["Mean rate after", formatRate(total.bits_per_second), formatTimeRange(range)],
             ["Change", formatPercentChange(total.change_percent, 1), formatRateChange(total.change_bits_per_second)],
           ]),
-      createChangeSection("Applications", "application", applications),
-      createChangeSection("Links", "link", links),
-      createChangeSection("Labels", "label", labels),
+      createChangeSection("Applications", "application", applications, range),
+      createChangeSection("Links", "link", links, range),
+      createChangeSection("Labels", "label", labels, range),
       createRangeFooter(range),
     ],
   };

@@ -1,17 +1,21 @@
 // The contracts of links and groups, and the form that changes one.
 
-/** @import {Field} from "../form.js" */
+/** @import {Field, FormInput, PreparedChange} from "../form.js" */
 import { encodeJson, fetchJson } from "../api.js";
-import { EFFECTIVE_PERIOD_COLUMNS } from "../columns.js";
+import { prepareBillingChange } from "../billing-change.js";
+import { listEffectivePeriodColumns } from "../columns.js";
 import { createParameterSelect, listOptions } from "../controls.js";
-import { createCaption, createLink, createSection, createTable } from "../dom.js";
-import { createForm, createTokenInput, listPeriodFields, submitChange } from "../form.js";
-import { formatRate, parseGigabits } from "../format.js";
+import { createCaption, createLink, createNotice, createSection, createTable } from "../dom.js";
+import { createForm, createTokenInput, listPeriodFields } from "../form.js";
+import { formatExactRate } from "../format.js";
 import { DIRECTION_RULES, fetchLinks, MISSING_RULES } from "../link-settings.js";
-import { createTimeZoneSelect } from "../range.js";
+import { parseDecimal, parseGigabits, parseInteger } from "../parse.js";
 import { buildPageUrl } from "../route.js";
-import { getTimeZone } from "../time.js";
+import { billingZones, formatInputTime, formatTime, WITH_MINUTES } from "../time.js";
 import { TIME_ZONES } from "../time-zones.js";
+
+/** What an emptied field sets its term to. @type {Record<string, unknown>} */
+const EMPTY_VALUES = { tiers: [], max_ratio: "0", billing_day: 1, percentile: "95", framing_bytes: 0 };
 
 /** @type {(terms: ContractTerms) => string} */
 export function describeMeasurement(terms) {
@@ -23,25 +27,39 @@ export function describeMeasurement(terms) {
 function describePrices({ currency, price, tiers }) {
   return [
     `${price} ${currency}`,
-    ...tiers.map((tier) => `${tier.price} above ${formatRate(tier.above_bits_per_second)}`),
+    ...tiers.map((tier) => `${tier.price} above ${formatExactRate(tier.above_bits_per_second)}`),
   ].join(", ");
 }
 
-/** An empty field keeps the term, or takes the node's default. @type {(terms?: ContractTerms) => Field[]} */
+/** @type {(terms?: ContractTerms) => Field[]} */
 function listTermFields(terms) {
   const tiers = terms?.tiers.map((tier) => `${tier.above_bits_per_second / 1e9}=${tier.price}`).join(", ");
   return [
     { name: "currency", title: "Currency", placeholder: "USD", required: true, defaultValue: terms?.currency },
     {
-      name: "commit",
+      name: "commit_bits_per_second",
+      parse: parseGigabits,
       title: "Commit in Gbit/s",
       required: true,
       defaultValue: `${(terms?.commit_bits_per_second ?? 0) / 1e9}`,
     },
-    { name: "price", title: "Price per Mbit/s and month", required: true, defaultValue: terms?.price },
-    { name: "tiers", title: "Tiers, as Gbit/s=price", placeholder: "100=0.30, 150=0.25", defaultValue: tiers },
+    {
+      name: "price",
+      parse: parseDecimal,
+      title: "Price per Mbit/s and month",
+      required: true,
+      defaultValue: terms?.price,
+    },
+    {
+      name: "tiers",
+      parse: parseTiers,
+      title: "Tiers, as Gbit/s=price",
+      placeholder: "100=0.30, 150=0.25",
+      defaultValue: tiers,
+    },
     {
       name: "billing_day",
+      parse: (text) => parseInteger(text, 1, 31),
       title: "Billing day",
       type: "number",
       placeholder: "1",
@@ -50,93 +68,133 @@ function listTermFields(terms) {
     {
       name: "billing_zone",
       title: "Billing zone",
-      options: listOptions([...new Set([terms?.billing_zone ?? "UTC", ...TIME_ZONES])]),
+      options: listOptions([...new Set([...TIME_ZONES, terms?.billing_zone ?? "UTC"])]),
+      defaultValue: terms?.billing_zone,
     },
     { name: "direction_rule", title: "Direction rule", options: DIRECTION_RULES, defaultValue: terms?.direction_rule },
-    { name: "percentile", title: "Percentile", placeholder: "95", defaultValue: terms?.percentile },
+    {
+      name: "percentile",
+      parse: (text) => parseDecimal(text.replace(/\s*(%|th)$/, "")),
+      title: "Percentile",
+      placeholder: "95",
+      defaultValue: terms?.percentile,
+    },
     {
       name: "framing_bytes",
+      parse: (text) => parseInteger(text, 0, 200),
       title: "Framing bytes per packet",
       type: "number",
       placeholder: "0",
       defaultValue: terms?.framing_bytes.toString(),
     },
     { name: "missing", title: "Unmeasured intervals", options: MISSING_RULES, defaultValue: terms?.missing },
-    { name: "max_ratio", title: "Peering ratio limit", placeholder: "none", defaultValue: terms?.max_ratio ?? "" },
+    {
+      name: "max_ratio",
+      parse: (text) => parseDecimal(text.replace(/\s*:\s*1$/, "")),
+      title: "Peering ratio limit",
+      placeholder: "none",
+      defaultValue: terms?.max_ratio ?? "",
+    },
   ];
 }
 
-/** @type {(text: string) => ContractTerms["tiers"][0]} */
-function parseTier(text) {
-  const parts = text.split("=").map((part) => part.trim());
-  if (parts.length !== 2) throw new Error(`tier "${text}" is not of the form 100=0.30`);
-  return { above_bits_per_second: parseGigabits(parts[0]), price: parts[1] };
-}
-
-/** @type {(link: string, terms?: ContractTerms) => Child} */
-function createEditor(link, terms) {
-  /** @type {(values: Record<string, string>) => ApiRequest} */
-  const buildRequest = ({ from, to }) => ({
-    path: `contracts/${encodeURIComponent(link)}`,
-    parameters: { from, to, time_zone: getTimeZone() },
+/** @type {(text: string) => ContractTerms["tiers"]} */
+function parseTiers(text) {
+  // A comma separates tiers only before the next rate and its "=". Any other is a decimal comma.
+  return text.split(/;|,\s|,(?=[\d.]+G?=)/).map((tier) => {
+    const parts = tier.split("=").map((part) => part.trim());
+    if (parts.length !== 2) throw new Error(`Tier "${tier.trim()}" is not of the form 100=0.30.`);
+    return { above_bits_per_second: parseGigabits(parts[0]), price: parseDecimal(parts[1]) };
   });
-  /** @type {(values: Record<string, string>) => Promise<Child>} */
-  const saveTerms = async ({ from, to, commit, tiers, billing_day, framing_bytes, max_ratio = "0", ...text }) => {
-    const change = {
-      ...text,
-      max_ratio,
-      commit_bits_per_second: parseGigabits(commit),
-      tiers: tiers?.split(",").map(parseTier) ?? [],
-      billing_day: billing_day && Number(billing_day),
-      framing_bytes: framing_bytes && Number(framing_bytes),
-    };
-    return submitChange({ ...buildRequest({ from, to }), method: "PUT", body: encodeJson(change) });
-  };
-  /** @type {(values: Record<string, string>) => Promise<Child>} */
-  const endContract = (values) => submitChange({ ...buildRequest(values), method: "DELETE" });
-  return createSection(
-    `Terms of ${link}`,
-    createForm({
-      key: `terms ${link}`,
-      action: "Save contract",
-      fields: [...listTermFields(terms), ...listPeriodFields(false)],
-      submit: saveTerms,
-    }),
-    terms && createForm({ action: "End contract", fields: listPeriodFields(false), submit: endContract }),
-    createCaption("Without a time, a change applies from now, and a first contract also covers the past."),
-  );
 }
 
-/** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadContracts({ link }) {
-  /** @type {{contracts: DatedContract[]}} */
-  const { contracts } = await fetchJson("contracts", { link });
-  const { options } = await fetchLinks();
+/** @type {(contracts: DatedContract[]) => Child} */
+function createContractTable(contracts) {
+  /** @type {(time: string, row: DatedContract) => string} */
+  const formatBound = (time, { terms }) => formatTime(time, { ...WITH_MINUTES, timeZone: terms.billing_zone });
   const table = createTable(contracts, [
     {
       title: "Link or group",
       isText: true,
       render: (row) => createLink(row.link, buildPageUrl("contracts", { link: row.link })),
     },
-    ...EFFECTIVE_PERIOD_COLUMNS,
-    { title: "Commit", render: ({ terms }) => formatRate(terms.commit_bits_per_second) },
+    ...listEffectivePeriodColumns(formatBound),
+    { title: "Commit", render: ({ terms }) => formatExactRate(terms.commit_bits_per_second) },
     { title: "Per Mbit/s and month", isText: true, render: ({ terms }) => describePrices(terms) },
     { title: "Billing day", isText: true, render: ({ terms }) => `${terms.billing_day}, ${terms.billing_zone}` },
     { title: "Measurement", isText: true, render: ({ terms }) => describeMeasurement(terms) },
   ]);
+  return contracts.length > 0 ? table : createCaption("No contract.");
+}
+
+/** `from` is a local time in the billing zone. @type {(contract: DatedContract, from?: string) => boolean} */
+function hasEndedAt({ period }, from = formatInputTime(new Date().toISOString())) {
+  return period.to !== null && formatInputTime(period.to) <= from;
+}
+
+/** `terms` fill the fields. @type {(link: string, terms: ContractTerms | undefined, contracts: DatedContract[]) => Child} */
+function createEditor(link, terms, contracts) {
+  /** Without a zone, the node reads the times in the billing zone. @type {(texts: Record<string, string>, request: Omit<ApiRequest, "path">) => Promise<PreparedChange>} */
+  const prepareChange = ({ from, to }, request) =>
+    prepareBillingChange(
+      { path: `contracts/${encodeURIComponent(link)}`, parameters: { from, to }, ...request },
+      (outcome) => createContractTable(outcome.contracts),
+    );
+  const fields = listTermFields(terms);
+  /** @type {(input: FormInput) => Promise<PreparedChange>} */
+  const prepareTerms = ({ texts, values, editedNames }) => {
+    // After the last contract, the change starts a new one, which needs all fields.
+    const isNew = contracts.every((contract) => hasEndedAt(contract, texts.from));
+    const names = fields.map(({ name }) => name).filter((name) => isNew || editedNames.has(name));
+    const change = Object.fromEntries(names.map((name) => [name, values[name] ?? EMPTY_VALUES[name]]));
+    return prepareChange(texts, { method: "PUT", body: encodeJson(change) });
+  };
+  return createSection(
+    `Terms of ${link}`,
+    createCaption(
+      terms
+        ? "The fields show the current terms. Only those that you edit change: from now or From, until To or the term's next change. "
+        : "Without From, a first contract covers the past too. ",
+      "Times are in the billing zone.",
+    ),
+    createForm({
+      key: `terms ${link}`,
+      action: "Save contract",
+      fields: [...fields, ...listPeriodFields(false)],
+      prepare: prepareTerms,
+    }),
+    terms &&
+      createForm({
+        key: `end ${link}`,
+        action: "End contract",
+        fields: listPeriodFields(false),
+        prepare: ({ texts }) => prepareChange(texts, { method: "DELETE" }),
+      }),
+  );
+}
+
+/** @type {(parameters: Record<string, string>) => Promise<View>} */
+export async function loadContracts({ link }) {
+  const { hash } = location;
+  /** @type {{contracts: DatedContract[], warnings: string[]}} */
+  const { contracts, warnings } = await fetchJson("contracts", { link });
+  const { options } = await fetchLinks();
+  const nearest =
+    contracts.findLast(({ period }) => !period.from || Date.parse(period.from) <= Date.now()) ?? contracts.at(0);
+  if (link && nearest) billingZones.set(hash, nearest.terms.billing_zone);
   return {
     title: "Contracts",
-    subtitle: "Select a link or group to add or change its contract.",
+    subtitle: "Select a link or group to add or change its contract. Times are in each contract's billing zone.",
     actions: createLink("‹ Bills", buildPageUrl("bills", { link }), "button"),
     exports: { Export: { path: "contracts", parameters: { link } } },
     createControls: () => [
       createParameterSelect("Link or group", "link", [["", "All links"], ...options]),
-      createTimeZoneSelect(),
       createTokenInput(),
     ],
     content: [
-      createSection("Contracts", contracts.length > 0 ? table : createCaption("None.")),
-      link && createEditor(link, contracts.at(-1)?.terms),
+      warnings.map((warning) => createNotice(warning, "warning")),
+      createSection("Contracts", createContractTable(contracts)),
+      link && createEditor(link, nearest?.terms, contracts),
     ],
   };
 }

@@ -4,9 +4,10 @@ import { requestJson } from "../api.js";
 import { createChart } from "../chart.js";
 import { createParameterInput, createParameterSelect, listOptions } from "../controls.js";
 import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
-import { createCaption, createFigures, createNotice, createSection, createTable } from "../dom.js";
-import { formatCount, formatPercentChange, formatRate, formatRateChange } from "../format.js";
+import { createCaption, createFieldError, createFigures, createNotice, createSection, createTable } from "../dom.js";
+import { formatBillableRate, formatCount, formatPercentChange, formatRateChange } from "../format.js";
 import { DIRECTION_RULES, fetchLinks } from "../link-settings.js";
+import { parseRate } from "../parse.js";
 import { createTimeZoneSelect } from "../range.js";
 import { getRoute, reloadRoute } from "../route.js";
 import { buildSampleChart } from "../series.js";
@@ -29,18 +30,30 @@ const AGREEMENTS = {
   own_missing: { name: "We have no sample", color: "#7a879b38" },
 };
 const LISTED_RANGE_COUNT = 200;
+const MAX_FILE_MEBIBYTES = 8;
 
 /** The peer's file is too large for the URL, so it lasts only as long as the browser's page. @type {File | undefined} */
 let peerFile;
+/** Why the chosen file is not used. */
+let fileError = "";
 
 /** @returns {Child} */
 function createFileInput() {
   /** @type {(event: Event) => void} */
   const onChange = (event) => {
-    peerFile = /** @type {HTMLInputElement} */ (event.currentTarget).files?.[0];
+    const file = /** @type {HTMLInputElement} */ (event.currentTarget).files?.[0];
+    const isTooLarge = file && file.size > MAX_FILE_MEBIBYTES * 2 ** 20;
+    fileError = isTooLarge ? `The file exceeds ${MAX_FILE_MEBIBYTES} MiB. Export one link and one month.` : "";
+    peerFile = isTooLarge ? undefined : file;
     reloadRoute();
   };
-  return createElement("label", { key: "file" }, "Peer's samples", createElement("input", { type: "file", onChange }));
+  return createElement(
+    "label",
+    { key: "file" },
+    "Peer's samples",
+    createElement("input", { type: "file", onChange }),
+    createFieldError(fileError),
+  );
 }
 
 /** @type {(dispute: Dispute, directionIndex: number) => Child} */
@@ -61,7 +74,7 @@ function createResults(dispute) {
   const { range, differing_ranges: ranges } = dispute;
   const unexplained = {
     cause: "unexplained",
-    description: "",
+    description: dispute.unexplained_description ?? "",
     bits_per_second: dispute.unexplained_bits_per_second,
     percent: dispute.unexplained_percent,
   };
@@ -79,7 +92,7 @@ function createResults(dispute) {
         render: (row) => formatRateChange(row.bits_per_second),
         total: formatRateChange(dispute.difference_bits_per_second),
       },
-      { title: "Explanation", isText: true, render: (row) => localizeTimes(row.description) },
+      { title: "Explanation", isProse: true, render: (row) => localizeTimes(row.description) },
     ],
   );
   const rangeTable = createTable(ranges.slice(0, LISTED_RANGE_COUNT), [
@@ -95,8 +108,16 @@ function createResults(dispute) {
     createRangeNotices(range),
     dispute.notes.map((note) => createNotice(note, "")),
     createFigures([
-      ["Our rate", formatRate(dispute.own_bits_per_second), `${formatCount(dispute.own_bits_per_second)} bit/s`],
-      ["Peer's rate", formatRate(dispute.peer_bits_per_second), `${formatCount(dispute.peer_bits_per_second)} bit/s`],
+      [
+        "Our rate",
+        formatBillableRate(dispute.own_bits_per_second),
+        `${formatCount(dispute.own_bits_per_second)} bit/s`,
+      ],
+      [
+        "Peer's rate",
+        formatBillableRate(dispute.peer_bits_per_second),
+        `${formatCount(dispute.peer_bits_per_second)} bit/s`,
+      ],
       [
         "Difference",
         formatPercentChange(dispute.difference_percent),
@@ -118,19 +139,31 @@ function createResults(dispute) {
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadDispute({ link, time_zone, unit, peer_direction_rule, ...others }) {
+export async function loadDispute({ link, period, time_zone, unit, peer_direction_rule, ...others }) {
   const { options } = await fetchLinks();
   const textOptions = Object.fromEntries(Object.keys(TEXT_OPTIONS).map((name) => [name, others[name]]));
-  const parameters = { link: link ?? options[0]?.[0], time_zone, unit, peer_direction_rule, ...textOptions };
+  const parameters = {
+    link: link ?? options[0]?.[0],
+    month: period,
+    time_zone,
+    unit,
+    peer_direction_rule,
+    ...textOptions,
+  };
   /** @returns {Child[]} */
   const createControls = () => [
     createParameterSelect("Link or group", "link", options),
     createFileInput(),
+    createParameterInput("Month, if not the file's", "period", "month", getRoute().parameters.period ?? "", {
+      isOptional: true,
+    }),
     createTimeZoneSelect(),
     createParameterSelect("Unit", "unit", [["", "From the header"], ...listOptions(UNITS)]),
     createParameterSelect("Peer's direction rule", "peer_direction_rule", [["", "Infer"], ...DIRECTION_RULES]),
     Object.entries(TEXT_OPTIONS).map(([name, title]) =>
-      createParameterInput(title, name, "text", getRoute().parameters[name] ?? ""),
+      createParameterInput(title, name, "text", getRoute().parameters[name] ?? "", {
+        parse: name === "invoiced_rate" ? parseRate : String,
+      }),
     ),
   ];
   if (!peerFile) {

@@ -29,13 +29,13 @@ export function createVersionSection(versions, shownVersion) {
         isText: true,
         render: ({ version }) => createLink(`Version ${version}`, buildChangedUrl({ version, old_version: null })),
       },
-      { title: "Reason", isText: true, render: (info) => info.reason },
+      { title: "Reason", isProse: true, render: (info) => info.reason },
       { title: "Published", isText: true, render: (info) => formatTime(info.published_at) },
       { title: "Rules", isText: true, render: (info) => renderDigests(info.rules_digests) },
       { title: "Digest", isText: true, render: (info) => renderDigests([info.digest]) },
       { title: "", render: renderComparison },
     ],
-    { selected: versions[shownVersion - 1] },
+    { selected: versions.find(({ version }) => version === shownVersion) },
   );
   return createSection("Version history", table);
 }

@@ -22,7 +22,7 @@ import {
   createTable,
 } from "../dom.js";
 import { formatBytes, formatCount, formatQuantity, formatShare, formatSourceQuality, sumBytes } from "../format.js";
-import { buildChangedUrl, buildPageUrl } from "../route.js";
+import { buildChangedUrl, buildPageUrl, NO_PERIOD } from "../route.js";
 import { formatTime, getTimeZone, HOUR_MS } from "../time.js";
 import { createDiffSection, createVersionSection } from "./hour-versions.js";
 
@@ -40,6 +40,8 @@ export async function loadHour({ hour, version, old_version, label }) {
   const [versions, status] = await Promise.all([fetchJson(`${path}/versions`), fetchJson("status")]);
   const diffRequest = { path: `${path}/diff`, parameters: { old_version, new_version: report.version } };
   const hasDiff = report.version > 1;
+  const shown = versions.filter((info) => info.version === report.version)[0];
+  const latestVersion = Math.max(...versions.map((info) => info.version));
   const nextHour = addHours(report.hour, 1);
   const tapBytes = sumBytes(report.taps);
   const unclassifiedBytes = sumUnclassifiedBytes(report);
@@ -52,14 +54,12 @@ export async function loadHour({ hour, version, old_version, label }) {
         createLink("Next hour", buildPageUrl("hour", { hour: nextHour }), "button"),
     ],
     exports: {
-      Export: label
-        ? buildApplicationRequest(versions[report.version - 1], label)
-        : { path, parameters: { version: report.version } },
+      Export: label ? buildApplicationRequest(shown, label) : { path, parameters: { version: report.version } },
       "Tap counters": { path, parameters: { version: report.version, table: "taps", format: "csv" } },
       ...(hasDiff && { Changes: diffRequest }),
     },
     content: [
-      report.version < versions.length && createNotice(`Version ${versions.length} corrects this version.`, "warning"),
+      report.version < latestVersion && createNotice(`Version ${latestVersion} corrects this version.`, "warning"),
       createReportNotices(report),
       report.taps.map(({ tap, source_quality }) => {
         const quality = formatSourceQuality(source_quality);
@@ -73,10 +73,13 @@ export async function loadHour({ hour, version, old_version, label }) {
           `${formatQuantity(tapBytes, "byte")} at the taps`,
         ],
         ["Unclassified", formatShare(unclassifiedBytes, report.total_bytes), formatBytes(unclassifiedBytes)],
-        ["Version", `${report.version} of ${versions.length}`, report.reason],
+        ["Version", `${report.version} of ${latestVersion}`, report.reason],
       ]),
-      label ? await loadApplicationSection(versions[report.version - 1], label) : createLabelSection(report),
-      createOverloadSection(report.taps.map(({ tap, outcomes }) => ({ name: tap, outcomes }))),
+      label ? await loadApplicationSection(shown, label) : createLabelSection(report),
+      createOverloadSection(
+        report.taps.map(({ tap, outcomes }) => ({ name: tap, outcomes })),
+        { ...NO_PERIOD, from: report.hour, to: nextHour, as_of: shown.publication },
+      ),
       createReconciliationSection(report),
       createVersionSection(versions, report.version),
       hasDiff && createDiffSection(await requestJson(diffRequest)),

@@ -94,7 +94,7 @@ export async function loadHours({ as_of }) {
     listRows(reports, Date.parse(listedFrom), Date.parse(range.unpublished_hours[0] ?? range.to)),
     [
       { title: "Hour", isText: true, render: renderHour },
-      { title: "Version", isText: true, render: renderVersion },
+      { title: "Version", isProse: true, render: renderVersion },
       ...listReportColumns(reports, labels, getColor).map(requireReport),
     ],
   );

@@ -16,7 +16,15 @@ import {
   createSection,
   createTable,
 } from "../dom.js";
-import { formatBytes, formatCount, formatPercent, formatQuantity, formatRate } from "../format.js";
+import {
+  formatBillableRate,
+  formatBytes,
+  formatCount,
+  formatExactRate,
+  formatPercent,
+  formatQuantity,
+  formatRate,
+} from "../format.js";
 import { DIRECTION_RULES, fetchLinks, MISSING_RULES } from "../link-settings.js";
 import { createRangeControls, pinRange } from "../range.js";
 import { buildChangedUrl, buildPageUrl, getSelectionParameters } from "../route.js";
@@ -50,6 +58,11 @@ function findBusiestDirection(usage, rule, rate) {
   return directions.find(({ name }) => name === rule) ?? directions.sort((left, right) => right[rate] - left[rate])[0];
 }
 
+/** @type {(usage: LinkUsage) => string} */
+function describeCapacities({ capacity_periods: periods }) {
+  return periods.map((period) => formatExactRate(period.bits_per_second)).join(", then ") || "–";
+}
+
 /** A link without samples has no rate, which differs from a rate of zero. @type {(column: Column<LinkUsage>) => Column<LinkUsage>} */
 function requireSamples(column) {
   return { ...column, render: (usage) => (usage.sample_count > 0 ? column.render(usage) : "–") };
@@ -65,17 +78,13 @@ function listStatementColumns(rule) {
   const rateColumns = [
     { title: "Utilisation", render: (usage) => formatPercent(getUtilisation(usage)) },
     { title: "", render: (usage) => createUtilisationBar(getUtilisation(usage)) },
-    { title: "Billable rate", render: (usage) => formatRate(usage.billable_bits_per_second) },
+    { title: "Billable rate", render: (usage) => formatBillableRate(usage.billable_bits_per_second) },
     { title: "95th in", render: (usage) => formatRate(usage.inbound.p95_bits_per_second) },
     { title: "95th out", render: (usage) => formatRate(usage.outbound.p95_bits_per_second) },
     { title: "Peak", render: (usage) => formatRate(getPeak(usage).peak_bits_per_second) },
     { title: "Time of the peak", render: (usage) => formatTime(getPeak(usage).peak_time) },
   ];
-  return [
-    NAME_COLUMN,
-    ...rateColumns.map(requireSamples),
-    { title: "Capacity", render: (usage) => formatRate(usage.capacity_bits_per_second) },
-  ];
+  return [NAME_COLUMN, ...rateColumns.map(requireSamples), { title: "Capacity", render: describeCapacities }];
 }
 
 /** @type {Column<LinkUsage>[]} */
@@ -86,7 +95,7 @@ const COVERAGE_COLUMNS = [
   { title: "Unmeasured", render: (usage) => formatCount(usage.unmeasured_sample_count) },
   {
     title: "Rate with unmeasured as zero",
-    render: (usage) => formatRate(usage.billable_with_missing_as_zero_bits_per_second),
+    render: (usage) => formatBillableRate(usage.billable_with_missing_as_zero_bits_per_second),
   },
 ];
 
@@ -128,13 +137,20 @@ async function loadResults(statement) {
   );
   const thresholds = [
     { name: "Billable rate", color: THRESHOLD_COLOR, value: selected.billable_bits_per_second },
-    { name: "Capacity", color: CAPACITY_COLOR, value: selected.capacity_bits_per_second },
+    ...selected.capacity_periods.map(({ from, to, bits_per_second: value }) => ({
+      name: "Capacity",
+      color: CAPACITY_COLOR,
+      value,
+      from,
+      to,
+    })),
   ];
   const reasons = new Set(usage.map((row) => row.unbillable_reason));
   const undirectedBytes = selected.unknown_direction.bytes;
   const tableOptions = { getKey: (/** @type {LinkUsage} */ row) => `${row.kind} ${row.name}`, selected };
   return [
     [...reasons].map((reason) => reason && createNotice(`No billable rate: ${reason}`, "warning")),
+    statement.bill_notes.length > 0 && createBillNotice(statement),
     undirectedBytes > 0 && createNotice(`${formatBytes(undirectedBytes)} have no direction.`, "warning"),
     createUsageFigures(selected, statement.direction_rule),
     createSection(
@@ -164,19 +180,27 @@ async function loadResults(statement) {
   ];
 }
 
+/** @type {(statement: Statement) => Child} */
+function createBillNotice({ link, bill_notes: notes }) {
+  const text = link
+    ? notes.join(" ")
+    : "Bills follow the periods and rules of their contracts, and can have other rates.";
+  return createNotice(text, "", createLink("Show the bills", buildPageUrl("bills", { link })));
+}
+
 /** @type {(usage: LinkUsage, rule: string) => Child} */
 function createUsageFigures(usage, rule) {
   const { capacity_bits_per_second: capacity, busy_hour: busyHour } = usage;
   const busiest = findBusiestDirection(usage, rule, "p95_bits_per_second");
   const peak = findBusiestDirection(usage, rule, "peak_bits_per_second");
   return createFigures([
-    ["Billable rate", formatRate(usage.billable_bits_per_second), usage.name],
+    ["Billable rate", formatBillableRate(usage.billable_bits_per_second), usage.name],
     [
       "Utilisation at the 95th percentile",
       formatPercent(busiest.p95_utilisation_percent),
       capacity === null
         ? createLink("Set the capacities", buildPageUrl("settings"))
-        : `${busiest.name}, of ${formatRate(capacity)}`,
+        : `${busiest.name}, of ${usage.capacity_periods.length > 1 ? "the capacity at each time: " : ""}${describeCapacities(usage)}`,
     ],
     ["Peak 5-minute rate", formatRate(peak.peak_bits_per_second), `${peak.name}, at ${formatTime(peak.peak_time)}`],
     [

@@ -2,30 +2,41 @@
 
 /** @import {Field} from "../form.js" */
 import { encodeJson } from "../api.js";
-import { EFFECTIVE_PERIOD_COLUMNS } from "../columns.js";
+import { listEffectivePeriodColumns } from "../columns.js";
 import { listOptions } from "../controls.js";
-import { createCaption, createLink, createSection, createTable } from "../dom.js";
-import { createForm, createTokenInput, listPeriodFields, submitChange } from "../form.js";
-import { formatRate, parseGigabits } from "../format.js";
+import { createCaption, createLink, createNotice, createSection, createTable } from "../dom.js";
+import { createForm, createTokenInput, listPeriodFields } from "../form.js";
+import { formatExactRate } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
+import { parseGigabits } from "../parse.js";
 import { createTimeZoneSelect } from "../range.js";
 import { buildPageUrl } from "../route.js";
-import { getTimeZone } from "../time.js";
+import { formatTime, getTimeZone } from "../time.js";
 
-/** @type {(title: string, action: string, fields: Field[]) => Child} */
-function createChangeForm(title, action, fields) {
-  /** @type {(values: Record<string, string>) => Promise<Child>} */
-  const submit = async ({ from, to, name, links, gigabits }) => {
-    const change = {
-      action,
-      name,
-      links: links?.split(",").map((link) => link.trim()),
-      bits_per_second: gigabits && parseGigabits(gigabits),
+/**
+ * `describeLoss` returns what the change ends or replaces, if anything. The user must confirm that.
+ * @type {(title: string, action: string, fields: Field[], describeLoss?: (texts: Record<string, string>) => string | false) => Child}
+ */
+function createChangeForm(title, action, fields, describeLoss) {
+  /** @type {import("../form.js").FormProperties["prepare"]} */
+  const prepare = async ({ texts, values: { name, links, bits_per_second } }) => {
+    const parameters = { from: texts.from, to: texts.to, time_zone: getTimeZone() };
+    const body = encodeJson({ action, name, links, bits_per_second });
+    const loss = describeLoss?.(texts);
+    const period = `from ${texts.from ?? "now"} ${texts.to ? `to ${texts.to}` : "on"}`.replaceAll("T", " ");
+    return {
+      request: { path: "links/changes", method: "POST", parameters, body },
+      effect: loss && createNotice(`This ${loss}, ${period} (${getTimeZone()}).`, "warning"),
     };
-    const parameters = { from, to, time_zone: getTimeZone() };
-    return submitChange({ path: "links/changes", method: "POST", parameters, body: encodeJson(change) });
   };
-  return createForm({ action: title, fields, submit });
+  return createForm({ action: title, fields, prepare });
+}
+
+/** @type {(settings: LinkSettings, texts: Record<string, string>) => string | false} */
+function describeReplacedMembers({ history }, { name, links }) {
+  const rows = history.filter((row) => row.kind === "group" && row.name === name);
+  const members = rows.map((row) => row.links?.join(", ")).join(", then ");
+  return rows.length > 0 && `replaces the members of the existing group ${name} (${members}) with ${links}`;
 }
 
 /** @type {(settings: LinkSettings, kind: string, valueTitle?: string) => Child} */
@@ -37,17 +48,24 @@ function createHistoryTable({ history }, kind, valueTitle = "") {
     {
       title: valueTitle,
       isText: true,
-      render: (row) => (kind === "capacity" ? formatRate(row.capacity_bits_per_second) : row.links?.join(", ")),
+      render: (row) => (kind === "capacity" ? formatExactRate(row.capacity_bits_per_second) : row.links?.join(", ")),
     },
-    ...EFFECTIVE_PERIOD_COLUMNS,
+    ...listEffectivePeriodColumns((time) => formatTime(time)),
   ]);
 }
 
 /** @returns {Promise<View>} */
 export async function loadSettings() {
   const { settings, links } = await fetchLinks();
-  const linksField = { name: "links", title: "Links", placeholder: links.slice(0, 2).join(", "), required: true };
-  const capacityField = { name: "gigabits", title: "Gbit/s", required: true };
+  /** @type {Field} */
+  const linksField = {
+    name: "links",
+    parse: (text) => text.split(",").map((link) => link.trim()),
+    title: "Links",
+    placeholder: links.slice(0, 2).join(", "),
+    required: true,
+  };
+  const capacityField = { name: "bits_per_second", parse: parseGigabits, title: "Gbit/s", required: true };
   const groupField = { name: "name", title: "Group", required: true };
   const groupOptions = listOptions(Object.keys(settings.groups));
   return {
@@ -65,12 +83,16 @@ export async function loadSettings() {
       createSection(
         "Groups",
         createHistoryTable(settings, "group", "Links"),
-        createChangeForm("Set group", "set_group", [groupField, linksField, ...listPeriodFields(false)]),
+        createChangeForm("Set group", "set_group", [groupField, linksField, ...listPeriodFields(false)], (texts) =>
+          describeReplacedMembers(settings, texts),
+        ),
         groupOptions.length > 0 &&
-          createChangeForm("Remove group", "remove_group", [
-            { ...groupField, options: groupOptions },
-            ...listPeriodFields(false),
-          ]),
+          createChangeForm(
+            "Remove group",
+            "remove_group",
+            [{ ...groupField, options: [["", "Choose a group"], ...groupOptions] }, ...listPeriodFields(false)],
+            ({ name }) => `ends the group ${name} and the traffic that its contract bills`,
+          ),
         createCaption("Without a time, a change applies from now, and a new group also covers the past."),
       ),
       createSection(

@@ -15,10 +15,10 @@ import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage
 import { createCaption, createFigures, createLegendEntry, createLink, createSection, createTable } from "../dom.js";
 import { formatBytes, formatRate, formatShare } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
-import { createRangeControls, pinRange } from "../range.js";
-import { buildChangedUrl, buildPageUrl, getSelectionParameters, NO_PERIOD } from "../route.js";
+import { createRangeControls, pinRange, replacePeriod } from "../range.js";
+import { buildChangedUrl, buildPageUrl, getRoute, getSelectionParameters } from "../route.js";
 import { fetchSeries, listGapHighlights } from "../series.js";
-import { formatTime } from "../time.js";
+import { formatTime, HOUR_MS } from "../time.js";
 
 /** @type {Record<Dimension, {title: string, drillDown: Dimension}>} */
 const DIMENSIONS = {
@@ -107,9 +107,22 @@ async function loadResults(report, dimension, filters) {
       createChart(chart, { isStacked: true, highlights: listGapHighlights(range) }),
     ),
     createSection("Totals", createTotalsTable(report, dimension, getColor)),
-    statement && createOverloadSection(statement.usage.filter(({ kind }) => kind === "link")),
+    statement &&
+      createOverloadSection(
+        statement.usage.filter(({ kind }) => kind === "link"),
+        { ...replacePeriod(range), direction: filters.direction },
+      ),
     createRangeFooter(range),
   ];
+}
+
+/** A breakdown covers at most an hour, so this selects the last one of `range`. @type {(range: Coverage, label: string) => string} */
+function buildBreakdownUrl(range, label) {
+  const { application, link, direction } = getRoute().parameters;
+  const endMs = Math.min(Date.parse(range.to), Date.parse(range.versions.at(-1)?.hour ?? range.to) + HOUR_MS);
+  const startMs = Math.max(Date.parse(range.from), endMs - HOUR_MS);
+  const period = { start: new Date(startMs).toISOString(), minutes: (endMs - startMs) / 60_000 };
+  return buildPageUrl("breakdown", { ...replacePeriod(range), ...period, label, application, link, direction });
 }
 
 /** @type {(report: TrafficReport, dimension: Dimension, getColor: (name: string) => string) => Child} */
@@ -121,13 +134,9 @@ function createTotalsTable(report, dimension, getColor) {
   const renderName = (row) => {
     const href = buildChangedUrl({ [dimension]: row[dimension], group_by: drillDown });
     const hasBreakdown = dimension === "label" && ["other", "web"].includes(row.label);
-    const start = report.range.versions.at(-1)?.hour;
     return createLegendEntry(getRowColor(row), [
       createLink(row[dimension], href),
-      hasBreakdown && [
-        " · ",
-        createLink("top servers", buildPageUrl("breakdown", { ...NO_PERIOD, label: row.label, start })),
-      ],
+      hasBreakdown && [" · ", createLink("top servers", buildBreakdownUrl(report.range, row.label))],
     ]);
   };
   return createTable(report.rows, [
