@@ -43,11 +43,12 @@ const PERIOD_FORMATS = {
  * `parse` converts a text that is not empty, and its error is shown beside the input. A change also applies `cleared`.
  * @typedef {{parse?: (text: string) => string | number, isOptional?: boolean, cleared?: QueryParameters}} InputOptions
  * @typedef {{title: string, name: string, type: string, value: string} & InputOptions} InputProperties
+ * @typedef {{error?: string}} InputState
  */
 
 /**
  * Typing fires "change" for every digit, so a typed value applies on Enter or when the focus leaves.
- * @extends {Component<InputProperties, {error?: string}>}
+ * @extends {Component<InputProperties, InputState>}
  */
 class ParameterInput extends Component {
   /** The value that is being typed, which a redraw must not replace. @type {string | null} */

@@ -24,5 +24,5 @@ pub use issuing::{IssueOptions, VoidOptions};
 pub use outcome::{BillEffect, BillingOutcome};
 pub use queries::{BillListQuery, BillOptions, BillQuery, ContractListQuery};
 pub use statement::AnnotatedStatementQuery;
-pub(crate) use statement::describe_bill_difference;
+pub(crate) use statement::{describe_bill_difference, find_covered_period};
 pub(crate) use store::BillingStore;

@@ -1,4 +1,4 @@
-//! Says why a bill can differ from the billable rate of a statement or dispute.
+//! Relates the range and the rules of a statement or dispute to those of a bill.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, define_query};
+use splitpath_record::time::DAY_MS;
 use splitpath_report::range::{Statement, StatementQuery, UsageKind, parse_utc_time};
 
 use super::contract::{Contract, ContractTerms};
@@ -48,4 +49,15 @@ pub(crate) fn describe_bill_difference(link: &str, contract: &Contract, applied:
     });
     let causes: BTreeSet<_> = causes.filter_map(|(applies, cause)| applies.then_some(cause)).collect();
     (!causes.is_empty()).then(|| format!("The bill of {link} can have another billable rate: {}.", Vec::from_iter(causes).join("; ")))
+}
+
+/// Returns the billing period, or else the calendar month in `time_zone`, of which `file_ms` covers at least three
+/// quarters without exceeding it by a day. A day that a peer's file lacks at either end then counts as missing.
+pub(crate) fn find_covered_period(contract: &Contract, time_zone: Option<&str>, file_ms: &Range<u64>) -> Option<Range<u64>> {
+    let calendar = Contract::new_constant(Some(ContractTerms { billing_zone: time_zone.unwrap_or("UTC").to_owned(), ..ContractTerms::default() }));
+    let periods = [contract, &calendar].into_iter().flat_map(|contract| iter_months(file_ms).filter_map(|month| BillingPeriod::new(month, contract)));
+    periods.map(|period| period.get_billed_ms()).find(|period_ms| {
+        let overlap_ms = period_ms.end.min(file_ms.end).saturating_sub(period_ms.start.max(file_ms.start));
+        4 * overlap_ms >= 3 * (period_ms.end - period_ms.start) && file_ms.end - file_ms.start < overlap_ms + DAY_MS
+    })
 }

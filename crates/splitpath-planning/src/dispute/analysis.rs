@@ -50,6 +50,9 @@ pub struct Dispute {
     pub differing_ranges: Vec<DifferingRange>,
     pub samples: Vec<DisputeSample>,
     pub range: Coverage,
+    /// The pattern of the unexplained rest, if it has one.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub unexplained_description: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -246,6 +249,7 @@ impl DisputeInput {
             causes,
             unexplained_bits_per_second: peer_rate - explained_rate,
             unexplained_percent: compute_percent(peer_rate - explained_rate, own_rate),
+            unexplained_description: describe_constant_factor(&curves),
             peer_framing_bytes: curves.framing_bytes,
             time_shift_minutes: curves.shift_minutes,
             is_swapped: curves.is_swapped,
@@ -441,6 +445,24 @@ impl DisputeInput {
         });
         (samples.collect(), ranges.collect())
     }
+}
+
+/// Describes the factor by which the peer's samples exceed our adjusted ones, if at least 95% share it.
+fn describe_constant_factor(curves: &Curves) -> Option<String> {
+    let pairs = curves.shifted.iter().zip(&curves.peer).filter_map(|(own, peer)| own.zip(*peer));
+    let pairs = pairs.flat_map(|(own, peer)| own.into_iter().zip(peer)).filter(|&(own, peer)| own > 0 && peer > 0);
+    let mut percents: Vec<_> = pairs.map(|(own, peer)| compute_percent(peer - own, own)).collect();
+    percents.sort_unstable_by(f64::total_cmp);
+    let median = *percents.get(percents.len() / 2).filter(|median| median.abs() >= 0.1)?;
+    let tolerance = f64::min(median.abs() / 5.0, 0.5 * (1.0 + median / 100.0));
+    let share_percent = percents.iter().filter(|&percent| (percent - median).abs() <= tolerance).count() * 100 / percents.len();
+    let subject = match share_percent {
+        100 => "every sample is".to_owned(),
+        95.. => format!("{share_percent}% of the samples are"),
+        _ => return None,
+    };
+    let relation = if median > 0.0 { "higher" } else { "lower" };
+    Some(format!("{subject} {:.1}% {relation} than ours", median.abs()))
 }
 
 fn compare_samples(own: IntervalBytes, peer: IntervalBytes) -> SampleAgreement {

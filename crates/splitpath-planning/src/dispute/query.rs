@@ -15,9 +15,11 @@ use super::analysis::{Dispute, DisputeInput};
 use super::columns::ImportOptions;
 use super::fit::MAX_SHIFT;
 use super::import::{ImportedSamples, import_samples};
-use crate::billing::BillingStore;
+use crate::billing::{BillingStore, describe_bill_difference, find_covered_period};
 
 const MAX_RANGE_DAYS: u64 = 370;
+/// A smaller number without a unit was meant in Mbit/s or Gbit/s.
+const MIN_UNITLESS_RATE: i128 = 1_000_000;
 
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
 #[command(next_help_heading = "Dispute", about = None, long_about = None)]
@@ -65,6 +67,10 @@ async fn compute_dispute(
         .transpose()
         .map_err(QueryError)?
         .map(i128::from);
+    ensure!(
+        invoiced_rate.is_none_or(|rate| rate >= MIN_UNITLESS_RATE) || options.invoiced_rate.iter().any(|text| text.contains(char::is_alphabetic)),
+        QueryError("the invoiced rate needs a unit, as in 103.2G".to_owned())
+    );
     let zone = find_time_zone(range.time_zone.as_deref())?;
     let cancellation = archive.get_cancellation_token();
     let ImportedSamples {
@@ -75,6 +81,9 @@ async fn compute_dispute(
         .await?;
     let file_ms = peer.keys().next().map_or(0, |first_ms| *first_ms)
         ..peer.keys().next_back().map_or(0, |last_ms| last_ms + INTERVAL_MS);
+    let state = archive.synchronize_catalog().await?;
+    let contract = BillingStore { archive, state: &state }.read_contract(&options.link).await?;
+    let file_ms = find_covered_period(&contract, range.time_zone.as_deref(), &file_ms).unwrap_or(file_ms);
     if !range.has_calendar_period() {
         range.from.get_or_insert_with(|| format_time(file_ms.start));
     }
@@ -99,8 +108,8 @@ async fn compute_dispute(
     let mut coverage = read_samples(time_ms.clone()).await?.coverage;
     // Reproducing the dispute needs the versions of the margins too.
     coverage.as_of = own.coverage.as_of;
-    let terms = BillingStore(&archive.synchronize_catalog().await?.billing)
-        .find_terms(&options.link, time_ms.start.midpoint(time_ms.end))?;
+    let terms = contract.get_value(time_ms.start.midpoint(time_ms.end)).cloned().flatten().unwrap_or_default();
+    let bill_note = describe_bill_difference(&options.link, &contract, &terms, &time_ms);
     let DisputeOptions {
         link,
         peer_direction_rule,
@@ -108,7 +117,7 @@ async fn compute_dispute(
     } = options;
     let input = DisputeInput {
         link,
-        terms: terms.unwrap_or_default(),
+        terms,
         own,
         peer,
         wrap_interval_bytes,
@@ -117,5 +126,7 @@ async fn compute_dispute(
         invoiced_rate,
         peer_direction_rule,
     };
-    Ok(archive.run_blocking(move || input.analyze_dispute()).await?)
+    let mut dispute = archive.run_blocking(move || input.analyze_dispute()).await?;
+    dispute.notes.extend(bill_note);
+    Ok(dispute)
 }

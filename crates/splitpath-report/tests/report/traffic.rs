@@ -218,7 +218,7 @@ fn invalid_queries_name_their_cause() {
         ("--day 2027-01-01 --year 2027", "", "only one of"),
         ("--day 2027-01-01 --to 2027-02-01", "", "cannot be combined"),
         ("--time-zone Mars/Olympus", "", "not an IANA time zone"),
-        ("--from 2027-01-01T00:01", "", "5-minute boundaries"),
+        ("--from 2027-01-01T00:01 --to 2027-01-01T00:02", "", "is empty"),
         ("--from 2027-01-02 --to 2027-01-01", "", "is empty"),
         ("--from 2020-01-01", "", "exceeds the limit of 1100 days"),
         ("--year 9998", "", "outside the years"),
