@@ -31,14 +31,24 @@ struct HourChangeCache(Mutex<BTreeMap<(u64, usize, usize), Arc<HourChange>>>);
 
 impl Archive {
     /// Returns the hours that overlap `time_ms` and got a version after publication `old_as_of`, up to `new_as_of`.
-    pub async fn list_hour_changes(&self, time_ms: Range<u64>, old_as_of: u64, new_as_of: u64) -> Result<Vec<Arc<HourChange>>> {
+    pub async fn list_hour_changes(
+        &self,
+        time_ms: Range<u64>,
+        old_as_of: u64,
+        new_as_of: u64,
+    ) -> Result<Vec<Arc<HourChange>>> {
         let select_versions = |versions: &[Arc<ArchivedVersion>]| {
             let [old_count, new_count] = [old_as_of, new_as_of]
                 .map(|as_of| versions.partition_point(|version| version.get_publication_number() <= as_of));
             (old_count < new_count).then(|| (old_count, versions[..new_count].to_vec()))
         };
         let hours_ms = align_down(time_ms.start, HOUR_MS)..time_ms.end;
-        let hours: Vec<_> = self.catalog.read().iter_hours(hours_ms).filter_map(select_versions).collect();
+        let hours: Vec<_> = self
+            .catalog
+            .read()
+            .iter_hours(hours_ms)
+            .filter_map(select_versions)
+            .collect();
         let cache = self.get_cache::<HourChangeCache>();
         let mut changes = Vec::new();
         for (old_count, versions) in hours {
@@ -75,6 +85,10 @@ impl Archive {
             }
         };
         let reasons: BTreeSet<_> = new.iter().map(|version| version.get_header().reason.as_str()).collect();
-        Ok(HourChange { hour_start_ms: new[0].get_header().hour_start_ms, reason: Vec::from_iter(reasons).join("; "), taps })
+        Ok(HourChange {
+            hour_start_ms: new[0].get_header().hour_start_ms,
+            reason: Vec::from_iter(reasons).join("; "),
+            taps,
+        })
     }
 }

@@ -72,7 +72,9 @@ impl Archive {
     /// Returns this node's one value of type `T`, in which queries keep results for later ones.
     pub fn get_cache<T: Any + Default + Send + Sync>(&self) -> Arc<T> {
         let mut caches = self.query_caches.lock();
-        let cache = caches.entry(TypeId::of::<T>()).or_insert_with(|| Arc::new(T::default()));
+        let cache = caches
+            .entry(TypeId::of::<T>())
+            .or_insert_with(|| Arc::new(T::default()));
         cache.clone().downcast().expect("the key is the value's type")
     }
 

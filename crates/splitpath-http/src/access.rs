@@ -81,11 +81,16 @@ async fn check_request(State(policy): State<AccessPolicy>, request: Request, nex
                 false => ("Bearer realm=\"splitpath\"", "admin"),
             };
             let cause = format!("the token is missing, unknown or revoked; {}", describe_remedy(role));
-            return ([(header::WWW_AUTHENTICATE, challenge)], ApiError::new(StatusCode::UNAUTHORIZED, cause)).into_response();
+            return (
+                [(header::WWW_AUTHENTICATE, challenge)],
+                ApiError::new(StatusCode::UNAUTHORIZED, cause),
+            )
+                .into_response();
         };
         if !is_read {
             if let Err(error) = peer.authorize_access(Access::Admin) {
-                return ApiError::new(StatusCode::FORBIDDEN, format!("{error}; {}", describe_remedy("admin"))).into_response();
+                return ApiError::new(StatusCode::FORBIDDEN, format!("{error}; {}", describe_remedy("admin")))
+                    .into_response();
             }
             (policy.audit_sink)(&peer, &format!("{} {}", request.method(), request.uri().path()));
         }

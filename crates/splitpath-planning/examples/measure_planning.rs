@@ -10,7 +10,9 @@ use std::time::Instant;
 use anyhow::Result;
 use splitpath_archive::{Archive, ArchiveQuery, fetch_result};
 use splitpath_control::{BootstrapConfig, Command, Control, ControlClient, ControlConfig};
-use splitpath_planning::billing::{AnnotatedStatementQuery, BillOptions, BillQuery, BillingAction, BillingRequest, ContractChange};
+use splitpath_planning::billing::{
+    AnnotatedStatementQuery, BillOptions, BillQuery, BillingAction, BillingRequest, ContractChange,
+};
 use splitpath_planning::capacity::CapacityQuery;
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery};

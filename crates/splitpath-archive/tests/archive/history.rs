@@ -29,14 +29,13 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
             links_version,
             ..Default::default()
         };
-        fetch_result(
-            &nodes[1].client,
-            StatementQuery {
+        nodes[1]
+            .archive
+            .aggregate_range(StatementQuery {
                 range,
                 ..Default::default()
-            },
-        )
-        .await
+            })
+            .await
     };
     nodes[0]
         .control
@@ -104,15 +103,14 @@ async fn range_longer_than_the_read_ahead_counts_every_hour_once() {
         month: Some("2027-01".into()),
         ..Default::default()
     };
-    let statement = fetch_result(
-        &nodes[1].client,
-        StatementQuery {
+    let statement = nodes[1]
+        .archive
+        .aggregate_range(StatementQuery {
             range,
             ..Default::default()
-        },
-    )
-    .await
-    .unwrap();
+        })
+        .await
+        .unwrap();
     assert_eq!(statement.total_bytes, (1..=200).sum());
 }
 

@@ -23,6 +23,9 @@ pub struct BillingWrite {
     pub expected_version: u64,
     pub key: String,
     pub content: Bytes,
+    /// Further keys and contents, which are written atomically with the first.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub more_documents: Vec<(String, Bytes)>,
 }
 
 impl BillingState {
@@ -32,9 +35,14 @@ impl BillingState {
             expected_version,
             key,
             content,
+            more_documents: mut documents,
         }: BillingWrite,
     ) -> Result<(), Rejection> {
-        if self.documents.get(&key) == Some(&content) {
+        documents.push((key, content));
+        if documents
+            .iter()
+            .all(|(key, content)| self.documents.get(key) == Some(content))
+        {
             return Ok(());
         }
         if expected_version != self.version {
@@ -43,7 +51,7 @@ impl BillingState {
                 self.version
             )));
         }
-        Arc::make_mut(&mut self.documents).insert(key, content);
+        Arc::make_mut(&mut self.documents).extend(documents);
         self.version += 1;
         match self
             .documents

@@ -22,9 +22,8 @@ export function createReportNotices({ is_estimate, notes }) {
   ];
 }
 
-/** @type {(range: Coverage) => Child[]} */
-export function createRangeNotices(range) {
-  const { as_of, links_version } = getRoute().parameters;
+/** @type {(range: Coverage, selection?: Record<string, string>) => Child[]} */
+export function createRangeNotices(range, { as_of, links_version } = getRoute().parameters) {
   // The frame explains a cluster that has published nothing.
   if (range.as_of === 0 && !as_of && range.versions.length === 0) return [];
   const { unpublished_hours: unpublished, partial_sample_count, unmeasured_sample_count } = range;

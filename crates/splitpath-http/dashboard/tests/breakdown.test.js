@@ -41,4 +41,12 @@ test("the row of other leads to its servers with 20 clients, and to their rules"
   await getRegion("Ports").getByText("None can be listed.").waitFor();
 });
 
+test("top servers say which parts of the selection they cannot keep", async () => {
+  await openPage("traffic?day=2027-01-04&link=clients&as_of=1");
+  await clickLink("top servers");
+  await page.getByText("not only link clients").waitFor();
+  await page.getByText("not the selected 4 Jan 2027, 00:00 to 5 Jan 2027, 00:00").waitFor();
+  await page.getByText("not those of publication 1").waitFor();
+});
+
 test("the page fits a phone and a laptop", () => checkPageWidths(["breakdown"]));

@@ -78,6 +78,25 @@ export async function submitForm(action, values) {
   return form.locator("..");
 }
 
+/** Submits a form, and returns its confirmation. @type {(action: string, values?: Record<string, string>) => Promise<import("playwright-core").Locator>} */
+export async function previewForm(action, values = {}) {
+  const confirmation = (await submitForm(action, values)).getByRole("alertdialog");
+  await confirmation.waitFor();
+  return confirmation;
+}
+
+/** Submits and confirms a form, and waits until the page shows the result. @type {(action: string, values?: Record<string, string>) => Promise<void>} */
+export async function confirmForm(action, values) {
+  await previewForm(action, values);
+  const [response] = await Promise.all([
+    page.waitForResponse((response) => response.request().method() !== "GET"),
+    page.evaluate(() => new Promise((resolve) => addEventListener("hashchange", () => resolve(null)))),
+    clickButton("Confirm"),
+  ]);
+  assert.ok(response.ok());
+  await page.locator("main[aria-busy=false]").waitFor();
+}
+
 /** Checks that no page is wider than a phone or a laptop. @type {(fragments: string[]) => Promise<void>} */
 export async function checkPageWidths(fragments) {
   for (const width of [390, 1280]) {

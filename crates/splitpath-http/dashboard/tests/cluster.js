@@ -59,6 +59,14 @@ export class TestCluster {
     this.runCommand("cluster", "up", "--nodes=3", `--taps=${taps}`, "--rules=rules.toml", "--data-dir=.");
   }
 
+  /** Node 1 then serves HTTPS. @returns {void} */
+  restartWithHttps() {
+    this.runCommand("cluster", "down", "--data-dir=.");
+    const path = join(this.directory, "node-1.toml");
+    writeFileSync(path, readFileSync(path, "utf8").replace(/^credential = (.*)$/m, "$&\nhttps_certificate = $1"));
+    this.startNodes();
+  }
+
   /** @returns {Promise<void>} */
   async publishHours() {
     this.runCommand("links", "set-capacity", "100G", "clients", HTML_TAP);

@@ -44,7 +44,7 @@ test("an invalid range leaves the controls that correct it", async () => {
   const from = page.getByLabel("From", { exact: true });
   await from.fill("2027-01-04T10:00");
   await getRegion("Totals").waitFor();
-  await from.fill("2027-01-04T10:01");
+  await from.fill("2027-01-04T14:00");
   await page.getByText("This page cannot be shown").waitFor();
   assert.equal(await getFocusedName(), "From");
   assert.equal(await getRegion("Totals").count(), 0);

@@ -4,12 +4,14 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import {
   checkPageWidths,
+  clickButton,
   clickLink,
   cluster,
   downloadExport,
   getRegion,
   openPage,
   page,
+  previewForm,
   readColumn,
   submitForm,
   sumColumn,
@@ -149,15 +151,50 @@ test("the list of hours names those without records", async () => {
 test("a change of the settings needs an admin token", async () => {
   await openPage("settings");
   const values = { Links: "clients", "Gbit/s": "999.9", "From (optional)": "2027-01-04T11:00" };
-  await (await submitForm("Set capacity", values)).getByText(/Set capacity failed/).waitFor();
+  await (await submitForm("Set capacity", values)).getByText(/failed: .*credential token --role admin/).waitFor();
+  await page.getByLabel("Admin token").fill("wrong");
+  await (await submitForm("Set capacity", values)).getByText(/unknown or revoked.*--role admin/).waitFor();
   const token = cluster.runCommand("credential", "token", "--role=admin", "--name=planner").toString();
   await page.getByLabel("Admin token").fill(token);
   await submitForm("Set capacity", values);
-  await getRegion("Capacities").getByRole("row", { name: "clients 1 Tbit/s 4 Jan 2027, 11:00" }).waitFor();
+  await getRegion("Capacities").getByRole("row", { name: "clients 999.9 Gbit/s 4 Jan 2027, 11:00" }).waitFor();
   await submitForm("Set group", { Group: "single", Links: "clients" });
   await getRegion("Groups").getByRole("cell", { name: "single" }).waitFor();
   await openPage("links");
   assert.ok((await readColumn("95th percentile statement", "Link or group")).includes("single 1 link"));
+});
+
+test("a group is replaced or removed only after a confirmation, and its past stays selectable", async () => {
+  await openPage("settings");
+  await page
+    .getByLabel("Admin token")
+    .fill(cluster.runCommand("credential", "token", "--role=admin", "--name=groups").toString());
+  assert.match(
+    await (await previewForm("Set group", { Group: "peer", Links: "clients" })).innerText(),
+    /existing group peer/,
+  );
+  await clickButton("Cancel");
+  const form = page.getByRole("form", { name: "Remove group" });
+  await form.getByLabel("Group").selectOption("peer");
+  await form.getByLabel("From (optional)").fill("2027-01-05T00:00");
+  await form.getByRole("button").dblclick({ delay: 200 });
+  await page.getByRole("button", { name: "Confirm" }).dblclick({ delay: 200 });
+  await form.getByRole("option", { name: "peer" }).waitFor({ state: "detached" });
+  assert.deepEqual(JSON.parse(cluster.runCommand("links", "list", "--format=json").toString()).groups, {
+    single: ["clients"],
+  });
+  await openPage("links");
+  await page.getByLabel("Link or group").selectOption("peer");
+  await page.getByRole("heading", { name: "Statement of peer" }).waitFor();
+});
+
+test("a refused request is sent once", async () => {
+  await openPage("traffic?link=missing");
+  /** @type {string[]} */
+  const paths = [];
+  await page.waitForRequest((request) => paths.push(new URL(request.url()).pathname) === 5);
+  // The first status can arrive after the page's request, and then counts as a change of the data.
+  assert.deepEqual(paths.slice(3), ["/api/v1/status", "/api/v1/status"]);
 });
 
 test("no page is wider than the window", async () => {

@@ -1,8 +1,6 @@
 // An open page follows the cluster, through publications and failures. The tests run in order.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { before, test } from "node:test";
 import { browser, clickButton, cluster, getRegion, openPage, page } from "./browser.js";
 import { TIMEOUT_MS, TOTAL_BYTES } from "./cluster.js";
@@ -55,15 +53,14 @@ test("the dashboard works over HTTPS with a reader token, and changes settings w
   const [password, adminToken] = ["reader", "admin"].map((role) =>
     cluster.runCommand("credential", "token", `--role=${role}`, `--name=${role}`).toString().trim(),
   );
-  cluster.runCommand("cluster", "down", "--data-dir=.");
-  const path = join(cluster.directory, "node-1.toml");
-  writeFileSync(path, readFileSync(path, "utf8").replace(/^credential = (.*)$/m, "$&\nhttps_certificate = $1"));
-  cluster.startNodes();
+  cluster.restartWithHttps();
   const securePage = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username: "any", password } });
   securePage.setDefaultTimeout(TIMEOUT_MS);
   await securePage.goto(`${cluster.getNodeUrl(1).replace("http:", "https:")}#settings`);
   await securePage.getByLabel("Admin token").fill(adminToken);
+  await securePage.getByRole("combobox", { name: "Group" }).selectOption("peer");
   await securePage.getByRole("button", { name: "Remove group" }).click();
+  await securePage.getByRole("button", { name: "Confirm" }).click();
   await securePage.getByText("Saved.").waitFor();
   assert.deepEqual(JSON.parse(cluster.runCommand("links", "list", "--format=json").toString()).groups, {});
 });

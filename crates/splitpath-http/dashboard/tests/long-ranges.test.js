@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { before, test } from "node:test";
 import {
   checkPageWidths,
+  clickLink,
   cluster,
   downloadExport,
   getRegion,
@@ -84,4 +85,10 @@ test("only the sampled link is marked as an estimate", async () => {
 test("overload is traced to the link that bypassed inspection", async () => {
   await openPage("traffic?day=2026-10-01");
   assert.deepEqual(await readColumn("Causes of unclassified-overload", "Link"), ["link02"]);
+  await openPage("hour?hour=2026-10-01T00:00:00Z&month=2026-10");
+  await clickLink("link02");
+  await page
+    .getByText("1 Oct 2026, 00:00 to 1 Oct 2026, 01:00 (UTC) · label unclassified-overload · link link02")
+    .waitFor();
+  await page.getByText("This view is fixed to publication").waitFor();
 });

@@ -6,12 +6,12 @@ import {
   checkPageWidths,
   clickLink,
   cluster,
+  confirmForm,
   downloadExport,
   getRegion,
   openPage,
   page,
   readColumn,
-  submitForm,
 } from "./browser.js";
 import { FORMULA_APPLICATION, HTML_TAP } from "./cluster.js";
 
@@ -73,18 +73,26 @@ test("a contract is entered, its bill issued, and a correction becomes an adjust
     "Price per Mbit/s and month": "20",
     "Tiers, as Gbit/s=price": "0.2=10",
   };
-  await submitForm("Save contract", terms);
+  await confirmForm("Save contract", terms);
   assert.deepEqual(await readColumn("Contracts", "Per Mbit/s and month"), ["20 USD, 10 above 200 Mbit/s"]);
   await clickLink("‹ Bills");
   await clickLink("2026-11");
   // November's last day, at 220 Mbit/s, is within the discarded 5%. 210 Mbit/s cost 200 * 20 + 10 * 10.
   await getRegion("Total").getByText("4,100.00 USD").waitFor();
-  await submitForm("Issue bill", {});
+  await confirmForm("Issue bill");
   await page.getByRole("heading", { name: "Bill 1 for" }).waitFor();
 
   cluster.sendRecords(HTML_TAP, "late.csv", [formatRecord(Date.UTC(2026, 10, 24) / 1000, 2 * 86_400, 5, 80)], UNTIL);
   await getRegion("Adjustments").getByText("50.00 USD", { exact: true }).waitFor();
-  await submitForm("Issue adjustment", {});
+  await getRegion("Adjustments").getByRole("link", { name: "24 Nov 2026, 00:00 to 26 Nov 2026, 00:00" }).waitFor();
+  await clickLink("Adjustment 1");
+  await getRegion("Total").getByText("Pending").waitFor();
+  const { fileName, text } = await downloadExport("Export CSV");
+  assert.match(fileName, /_adjustment-1_pending_/);
+  assert.match(text, /,USD,4150.00,/);
+  await clickLink("Show the bill as issued");
+  await getRegion("Total").getByText("Issued").waitFor();
+  await confirmForm("Issue adjustment");
   await getRegion("With adjustments").getByText("4,150.00 USD").waitFor();
   assert.match(await getRegion("Total").innerText(), /4,100.00 USD/);
   await openPage("bills");
@@ -105,6 +113,49 @@ test("a dispute shows both rates and the day that the peer lacks, and an unreada
   await getRegion("Difference").getByText("+0.50%").waitFor();
   assert.deepEqual(await readColumn("Intervals that differ", "Period"), ["8 Sept 2026, 00:00 to 9 Sept 2026, 00:00"]);
   assert.match((await downloadExport("Export CSV")).text, /100500000/);
+
+  const monthStart = Date.UTC(2026, 9, 1) / 1000;
+  await uploadRows([
+    "time,in_bps,out_bps",
+    ...Array.from({ length: 30 * 288 }, (_, index) => `${monthStart + index * 300},1,0`),
+  ]);
+  await getRegion("Intervals that differ")
+    .getByRole("row", { name: "31 Oct 2026, 00:00 to 1 Nov 2026, 00:00 The peer has no sample" })
+    .waitFor();
+  await page.getByLabel("Invoiced rate").fill("103.2");
+  await page.getByText("Give a rate with its unit").waitFor();
+  await page.getByLabel("Month").fill("2026-11");
+  await page.getByText("no measured interval in common").waitFor();
+  await uploadRows(["0".repeat(9 << 20)]);
+  await page.getByText("The file exceeds 8 MiB").waitFor();
+});
+
+test("a capacity that was raised within the range is shown for each time", async () => {
+  cluster.runCommand("links", "set-capacity", "1G", "clients", "--from=2026-11-16");
+  await openPage("links?month=2026-11&link=clients");
+  assert.match(
+    await getRegion("Utilisation at the 95th percentile").innerText(),
+    /10.0%.*500 Mbit\/s, then 1 Gbit\/s/s,
+  );
+  assert.match(await page.locator(".legend").innerText(), /Capacity 500 Mbit\/s\s+Capacity 1 Gbit\/s/);
+});
+
+test("a group that fails today comes first, and stays when a link is selected", async () => {
+  cluster.runCommand("links", "set-capacity", "100M", "clients", "--from=2026-11-16");
+  await openPage("capacity?history_start=2026-09-14");
+  await clickLink("clients");
+  await getRegion("Weekly 95th percentile of clients").waitFor();
+  assert.match(await page.locator("main section tbody tr").first().innerText(), /220.0%\s+overloaded today/);
+  await page.getByText("From the history of 14 Sept 2026").waitFor();
+});
+
+test("a row of a comparison leads to the same range and versions", async () => {
+  const { as_of } = JSON.parse(
+    cluster.runCommand("bills", "show", HTML_TAP, "--month=2026-11", "--format=json").toString(),
+  ).charges;
+  await openPage(`changes?day=2026-11-24&as_of=${as_of}`);
+  await clickLink(HTML_TAP);
+  assert.deepEqual(await readColumn("Totals", "Mean rate"), ["210 Mbit/s"]);
 });
 
 test("no page is wider than the window", async () => {

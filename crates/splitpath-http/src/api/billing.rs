@@ -5,8 +5,8 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use splitpath_planning::billing::{
-    Bill, BillList, BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation, VoidOptions, ContractChange, ContractList,
-    ContractListQuery, IssueOptions,
+    Bill, BillList, BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation,
+    ContractChange, ContractList, ContractListQuery, IssueOptions, VoidOptions,
 };
 use splitpath_report::DateParameters;
 use utoipa::IntoParams;
@@ -43,8 +43,16 @@ pub struct PeriodParameters {
     month: String,
 }
 
-async fn run_action(state: &HttpState, confirmation: Confirmation, action: BillingAction) -> Result<Json<BillingOutcome>, ApiError> {
-    Ok(Json(BillingRequest { action, confirmation }.run_on(&state.node.archive).await?))
+async fn run_action(
+    state: &HttpState,
+    confirmation: Confirmation,
+    action: BillingAction,
+) -> Result<Json<BillingOutcome>, ApiError> {
+    Ok(Json(
+        BillingRequest { action, confirmation }
+            .run_on(&state.node.archive)
+            .await?,
+    ))
 }
 
 /// The contracts, with their effective dates
@@ -73,7 +81,9 @@ pub async fn put_contract(
     Query(confirmation): Query<Confirmation>,
     JsonBody(change): JsonBody<ContractChange>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    run_action(&state, confirmation,
+    run_action(
+        &state,
+        confirmation,
         BillingAction::SetContract {
             link,
             dates,

@@ -56,7 +56,7 @@ pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
         .routes(routes!(ranges::get_capacity))
         .routes(routes!(ranges::get_comparison))
         .routes(routes!(billing::list_bills, billing::issue_all_bills))
-.routes(routes!(billing::void_bill))
+        .routes(routes!(billing::void_bill))
         .routes(routes!(billing::get_bill, billing::issue_bill))
         .route_layer(create_admission())
         .merge(

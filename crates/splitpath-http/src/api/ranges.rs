@@ -52,7 +52,11 @@ pub async fn get_statement(
     output
         .build_response(
             "statement",
-            state.node.archive.run_query(AnnotatedStatementQuery(StatementQuery { range, options })).await?,
+            state
+                .node
+                .archive
+                .run_query(AnnotatedStatementQuery(StatementQuery { range, options }))
+                .await?,
         )
         .await
 }

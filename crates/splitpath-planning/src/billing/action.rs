@@ -24,13 +24,31 @@ const MAX_ATTEMPT_COUNT: usize = 50;
 /// A change of the contracts or bills. Repeating one has no further effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BillingAction {
-    SetContract { link: String, dates: DateParameters, change: Box<ContractChange> },
-    EndContract { link: String, dates: DateParameters },
+    SetContract {
+        link: String,
+        dates: DateParameters,
+        change: Box<ContractChange>,
+    },
+    EndContract {
+        link: String,
+        dates: DateParameters,
+    },
     /// Issues the bill or, if it is issued, its pending adjustment.
-    IssueBill { link: String, month: String, options: IssueOptions },
+    IssueBill {
+        link: String,
+        month: String,
+        options: IssueOptions,
+    },
     /// Does the same for every contract of the period, and skips those that cannot be issued.
-    IssueAllBills { month: String, options: IssueOptions },
-    VoidBill { link: String, month: String, options: VoidOptions },
+    IssueAllBills {
+        month: String,
+        options: IssueOptions,
+    },
+    VoidBill {
+        link: String,
+        month: String,
+        options: VoidOptions,
+    },
 }
 
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
@@ -65,7 +83,10 @@ impl Rpc for BillingRequest {
 
 impl From<BillingAction> for BillingRequest {
     fn from(action: BillingAction) -> Self {
-        Self { action, confirmation: Confirmation::default() }
+        Self {
+            action,
+            confirmation: Confirmation::default(),
+        }
     }
 }
 
@@ -73,7 +94,9 @@ impl From<BillingAction> for BillingRequest {
 fn check_cluster_version(state: &ClusterState) -> Result<()> {
     ensure!(
         state.cluster_version >= 3,
-        QueryError("contracts and bills cannot change during an upgrade: run `splitpath nodes finish-upgrade`".to_owned())
+        QueryError(
+            "contracts and bills cannot change during an upgrade: run `splitpath nodes finish-upgrade`".to_owned()
+        )
     );
     Ok(())
 }
@@ -94,7 +117,10 @@ impl BillingRequest {
             attempt_count += 1;
             let state = archive.synchronize_catalog().await?;
             check_cluster_version(&state)?;
-            let ActionPlan { mut outcome, mut documents } = self.plan_action(BillingStore { archive, state: &state }).await?;
+            let ActionPlan {
+                mut outcome,
+                mut documents,
+            } = self.plan_action(BillingStore { archive, state: &state }).await?;
             if let Some(expected) = &self.confirmation.expected_digest {
                 ensure!(
                     *expected == outcome.digest,
@@ -109,7 +135,12 @@ impl BillingRequest {
             let Some((key, content)) = documents.pop().filter(|_| !outcome.is_dry_run) else {
                 return Ok(outcome);
             };
-            let write = BillingWrite { expected_version: state.billing.version, key, content, more_documents: documents };
+            let write = BillingWrite {
+                expected_version: state.billing.version,
+                key,
+                content,
+                more_documents: documents,
+            };
             let result = archive.get_control().propose(Command::WriteBilling(write)).await;
             let may_retry = matches!(result, Err(ControlError::Rejected(_))) && attempt_count < MAX_ATTEMPT_COUNT;
             if !may_retry || archive.synchronize_catalog().await?.billing.version == state.billing.version {
@@ -121,11 +152,17 @@ impl BillingRequest {
     async fn plan_action(&self, store: BillingStore<'_>) -> Result<ActionPlan> {
         let is_dry_run = self.confirmation.dry_run;
         match &self.action {
-            BillingAction::SetContract { link, dates, change } => store.plan_contract_change(link, dates, Some(change)).await,
+            BillingAction::SetContract { link, dates, change } => {
+                store.plan_contract_change(link, dates, Some(change)).await
+            }
             BillingAction::EndContract { link, dates } => store.plan_contract_change(link, dates, None).await,
-            BillingAction::IssueBill { link, month, options } => store.plan_issue(link, month, options, is_dry_run).await,
+            BillingAction::IssueBill { link, month, options } => {
+                store.plan_issue(link, month, options, is_dry_run).await
+            }
             BillingAction::IssueAllBills { month, options } => store.plan_all_issues(month, options, is_dry_run).await,
-            BillingAction::VoidBill { link, month, options } => store.plan_voiding(link, month, options, is_dry_run).await,
+            BillingAction::VoidBill { link, month, options } => {
+                store.plan_voiding(link, month, options, is_dry_run).await
+            }
         }
     }
 }

@@ -146,7 +146,7 @@ impl IssuedBill {
 
     pub fn to_summary(&self, pending: Option<&Charges>) -> BillSummary {
         let first = &self.issues[0];
- let last = &self.get_last_issue().charges;
+        let last = &self.get_last_issue().charges;
         BillSummary {
             number: self.number,
             link: self.link.clone(),
@@ -158,7 +158,7 @@ impl IssuedBill {
             adjusted_total: self.get_adjusted_total(),
             pending_adjustment: pending.map(|charges| Amount(charges.total.0 - last.total.0)),
             is_complete: last.is_complete,
- voiding: self.voiding.clone(),
+            voiding: self.voiding.clone(),
         }
     }
 }
@@ -172,7 +172,14 @@ pub(super) fn compute_short_digest(value: &impl Serialize) -> String {
 /// Names the issue of `charges` after `previous`. A publication that leaves the samples alone leaves this alone too.
 pub(super) fn compute_draft_digest(link: &str, previous: Option<&IssuedCharges>, charges: &Charges) -> String {
     let previous = previous.map(|issue| (issue.adjustment_number, issue.charges.total));
-    compute_short_digest(&(link, previous, Charges { as_of: 0, ..charges.clone() }))
+    compute_short_digest(&(
+        link,
+        previous,
+        Charges {
+            as_of: 0,
+            ..charges.clone()
+        },
+    ))
 }
 
 pub(super) fn describe_changes(old: &BillingBasis, new: &BillingBasis) -> String {

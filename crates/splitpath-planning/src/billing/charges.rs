@@ -155,16 +155,25 @@ fn compute_segment(
     let [in_bytes, out_bytes] =
         [Direction::In, Direction::Out].map(|direction| series.sum_bytes(direction, 0..series.coverage.len()));
     let check_part = |(part_ms, terms): (_, &Option<ContractTerms>)| {
-        RatioCheck::new(series, samples.context.to_indexes(part_ms), terms.as_ref().and_then(|terms| terms.max_ratio))
+        RatioCheck::new(
+            series,
+            samples.context.to_indexes(part_ms),
+            terms.as_ref().and_then(|terms| terms.max_ratio),
+        )
     };
     let checks = basis.contract.iter_periods(time_ms.clone()).map(check_part);
-    let check = checks.filter(|check| check.limit.is_some()).max_by_key(|check| check.share_of_limit);
+    let check = checks
+        .filter(|check| check.limit.is_some())
+        .max_by_key(|check| check.share_of_limit);
     let check = check.unwrap_or_else(|| check_part((time_ms.clone(), &None)));
     let counts = series.count_samples();
     Ok(ChargeSegment {
         from: samples.context.range.format_local_time(time_ms.start),
         to: samples.context.range.format_local_time(time_ms.end),
-        terms: ContractTerms { max_ratio: check.limit, ..terms.clone() },
+        terms: ContractTerms {
+            max_ratio: check.limit,
+            ..terms.clone()
+        },
         interval_count,
         period_interval_count,
         measured_sample_count: counts.measured,
@@ -197,7 +206,11 @@ impl RatioCheck {
             Some(limit) if !busier.is_zero() => ratio.map_or(Decimal::MAX, |ratio| ratio / limit.0),
             _ => Decimal::ZERO,
         };
-        Self { ratio, limit, share_of_limit }
+        Self {
+            ratio,
+            limit,
+            share_of_limit,
+        }
     }
 }
 

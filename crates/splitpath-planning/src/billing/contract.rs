@@ -278,7 +278,11 @@ pub struct DatedContract {
 impl DatedContract {
     pub(super) fn list_periods(link: &str, contract: &Contract) -> Vec<Self> {
         let periods = contract.iter_periods(ALL_TIME_MS).filter_map(|(time_ms, terms)| {
-            Some(Self { link: link.to_owned(), period: time_ms.into(), terms: terms.clone()? })
+            Some(Self {
+                link: link.to_owned(),
+                period: time_ms.into(),
+                terms: terms.clone()?,
+            })
         });
         periods.collect()
     }

@@ -29,7 +29,9 @@ impl ContractHistory {
         let mut previous = None;
         for (time_ms, terms) in contract.iter_periods(ALL_TIME_MS) {
             let terms = terms.as_ref().expect("a period of a timeline has a value");
-            history.changes.insert(time_ms.start, ContractChange::from_difference(previous, terms));
+            history
+                .changes
+                .insert(time_ms.start, ContractChange::from_difference(previous, terms));
             history.is_active.set_value(time_ms, true);
             previous = Some(terms);
         }
@@ -107,7 +109,8 @@ impl ContractHistory {
         self.is_active.set_value(time_ms, false);
         // A later contract must not inherit changes that were scheduled for after the end.
         let last_period = self.is_active.iter_periods(ALL_TIME_MS).last();
-        self.changes.split_off(&last_period.map_or(0, |(time_ms, _)| time_ms.end));
+        self.changes
+            .split_off(&last_period.map_or(0, |(time_ms, _)| time_ms.end));
     }
 
     fn find_active_period(&self, from_ms: u64) -> Option<Range<u64>> {
@@ -116,7 +119,10 @@ impl ContractHistory {
 
     /// A period inherits the terms of the one before it or, if it is the first, of the one after it.
     fn start_period(&mut self, time_ms: Range<u64>) {
-        if let Some(first_ms) = self.find_active_period(0).filter(|first_ms| first_ms.start > time_ms.start) {
+        if let Some(first_ms) = self
+            .find_active_period(0)
+            .filter(|first_ms| first_ms.start > time_ms.start)
+        {
             let inherited = self.collect_values(first_ms.start);
             self.changes.insert(time_ms.start, inherited);
         }
@@ -177,8 +183,16 @@ mod tests {
             assert!(error.0.contains("no contract applies"), "{error}");
         }
 
-        apply_json(history, json!({"currency": "USD", "price": 9, "commit_bits_per_second": 4}), 2).unwrap();
-        assert_eq!(list_prices_and_commits(history), [&["2..10 9 4"], &expected[..]].concat());
+        apply_json(
+            history,
+            json!({"currency": "USD", "price": 9, "commit_bits_per_second": 4}),
+            2,
+        )
+        .unwrap();
+        assert_eq!(
+            list_prices_and_commits(history),
+            [&["2..10 9 4"], &expected[..]].concat()
+        );
     }
 
     proptest! {

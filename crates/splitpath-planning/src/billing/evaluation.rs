@@ -62,7 +62,10 @@ impl ChargeCache {
         if entries.len() >= MAX_CACHED_CHARGES_COUNT {
             entries.pop_first();
         }
-        entries.insert((latest.basis.link.clone(), latest.basis.period_ms.start), latest.clone());
+        entries.insert(
+            (latest.basis.link.clone(), latest.basis.period_ms.start),
+            latest.clone(),
+        );
     }
 }
 
@@ -82,14 +85,20 @@ impl LatestCharges {
 
 impl BillingStore<'_> {
     pub(super) async fn build_basis(self, link: &str, month: &str, contract: &Contract) -> Result<BillingBasis> {
-        let period = BillingPeriod::new(parse_month(month)?, contract)
-            .ok_or_else(|| QueryError(format!("{link:?} has no contract in {month}: see `splitpath contracts`")))?;
+        let period = BillingPeriod::new(parse_month(month)?, contract).ok_or_else(|| {
+            QueryError(format!(
+                "{link:?} has no contract in {month}: see `splitpath contracts`"
+            ))
+        })?;
         let context = self.archive.resolve_context(self.state, &period.to_range())?;
         Ok(BillingBasis::new(link, period, &context)?)
     }
 
     pub(super) async fn evaluate_basis(self, basis: BillingBasis) -> Result<Evaluation> {
-        Ok(self.evaluate_batch(vec![basis], |_, evaluation| evaluation).await?.remove(0)?)
+        Ok(self
+            .evaluate_batch(vec![basis], |_, evaluation| evaluation)
+            .await?
+            .remove(0)?)
     }
 
     /// Evaluates `bases`, which have the same range and versions, in one pass over their hours.
@@ -101,12 +110,22 @@ impl BillingStore<'_> {
         let query = SampleBatchQuery {
             range: bases[0].to_range(),
             published_until_ms: bases[0].published_until_ms,
-            selections: bases.iter().map(|basis| (basis.link.clone(), basis.links.clone())).collect(),
+            selections: bases
+                .iter()
+                .map(|basis| (basis.link.clone(), basis.links.clone()))
+                .collect(),
         };
         let sample_sets = self.archive.aggregate_range(query).await?;
         let evaluations = bases.into_iter().zip(sample_sets).map(move |(basis, sample_set)| {
             let (charges, samples) = compute_charges(&basis, &sample_set)?;
-            Ok(convert_evaluation(basis, Evaluation { charges, samples, coverage: sample_set.coverage }))
+            Ok(convert_evaluation(
+                basis,
+                Evaluation {
+                    charges,
+                    samples,
+                    coverage: sample_set.coverage,
+                },
+            ))
         });
         Ok(self.archive.run_blocking(|| evaluations.collect()).await)
     }
@@ -123,13 +142,14 @@ impl BillingStore<'_> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (index, request) in requests.iter().enumerate() {
             tokio::task::consume_budget().await;
-            let basis = match separate_query_error(self.build_basis(request.link, request.month, request.contract).await)? {
-                Ok(basis) => basis,
-                Err(error) => {
-                    results.insert(index, Err(error));
-                    continue;
-                }
-            };
+            let basis =
+                match separate_query_error(self.build_basis(request.link, request.month, request.contract).await)? {
+                    Ok(basis) => basis,
+                    Err(error) => {
+                        results.insert(index, Err(error));
+                        continue;
+                    }
+                };
             let issued = request.bill.map(IssuedBill::get_last_issue).map(|issue| LatestCharges {
                 basis: issue.basis.clone(),
                 charges: issue.charges.clone(),
@@ -139,8 +159,15 @@ impl BillingStore<'_> {
                 .filter(|known| known.basis.has_same_settings(&basis) && known.basis.as_of <= basis.as_of)
                 .max_by_key(|known| known.basis.as_of);
             match known {
-                Some(known) if self.has_same_samples(&basis, known.basis.as_of, &mut hour_changes).await? => {
-                    let charges = Charges { as_of: basis.as_of, ..known.charges };
+                Some(known)
+                    if self
+                        .has_same_samples(&basis, known.basis.as_of, &mut hour_changes)
+                        .await? =>
+                {
+                    let charges = Charges {
+                        as_of: basis.as_of,
+                        ..known.charges
+                    };
                     results.insert(index, Ok(LatestCharges { basis, charges }));
                 }
                 _ => {
@@ -162,7 +189,10 @@ impl BillingStore<'_> {
                 let (indexes, bases): (Vec<_>, _) = batch.unzip();
                 let keep_charges = |basis, Evaluation { charges, .. }| LatestCharges { basis, charges };
                 let batch_results = self.evaluate_batch(bases, keep_charges).await?;
-                batch_results.iter().flatten().for_each(|latest| cache.insert_charges(latest));
+                batch_results
+                    .iter()
+                    .flatten()
+                    .for_each(|latest| cache.insert_charges(latest));
                 results.extend(indexes.into_iter().zip(batch_results));
             }
         }
@@ -174,23 +204,36 @@ impl BillingStore<'_> {
         let time_ms = basis.get_billed_ms();
         let changes = match known.entry([time_ms.start, time_ms.end, old_as_of, basis.as_of]) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(self.archive.list_hour_changes(time_ms, old_as_of, basis.as_of).await?),
+            Entry::Vacant(entry) => {
+                entry.insert(self.archive.list_hour_changes(time_ms, old_as_of, basis.as_of).await?)
+            }
         };
         let taps = self.find_member_taps(basis);
-        Ok(!changes.iter().any(|change| taps.keys().any(|tap| change.taps.contains(tap))))
+        Ok(!changes
+            .iter()
+            .any(|change| taps.keys().any(|tap| change.taps.contains(tap))))
     }
 
     /// Returns the runs of hours in which the samples of `basis` have changed since publication `old_as_of`.
     pub(super) async fn list_sample_changes(self, basis: &BillingBasis, old_as_of: u64) -> Result<Vec<SampleChange>> {
         let taps = self.find_member_taps(basis);
         let mut runs = Vec::<SampleChange>::new();
-        for change in self.archive.list_hour_changes(basis.get_billed_ms(), old_as_of, basis.as_of).await? {
+        for change in self
+            .archive
+            .list_hour_changes(basis.get_billed_ms(), old_as_of, basis.as_of)
+            .await?
+        {
             let links: Vec<_> = change.taps.iter().filter_map(|tap| taps.get(tap).cloned()).collect();
             let [from, to] = [change.hour_start_ms, change.hour_start_ms + HOUR_MS].map(format_time);
             match runs.last_mut() {
                 _ if links.is_empty() => {}
                 Some(last) if (&last.to, &last.links, &last.reason) == (&from, &links, &change.reason) => last.to = to,
-                _ => runs.push(SampleChange { from, to, links, reason: change.reason.clone() }),
+                _ => runs.push(SampleChange {
+                    from,
+                    to,
+                    links,
+                    reason: change.reason.clone(),
+                }),
             }
         }
         Ok(runs)
@@ -198,7 +241,12 @@ impl BillingStore<'_> {
 
     fn find_member_taps(self, basis: &BillingBasis) -> BTreeMap<TapId, String> {
         let members = basis.list_members();
-        let taps = self.state.streams.taps.iter().filter(|(_, tap)| members.contains(tap.name.as_str()));
+        let taps = self
+            .state
+            .streams
+            .taps
+            .iter()
+            .filter(|(_, tap)| members.contains(tap.name.as_str()));
         taps.map(|(&id, tap)| (id, tap.name.clone())).collect()
     }
 }

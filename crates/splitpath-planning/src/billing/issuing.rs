@@ -42,15 +42,25 @@ pub struct VoidOptions {
 }
 
 impl BillingStore<'_> {
-    pub(super) async fn plan_issue(self, link: &str, month: &str, options: &IssueOptions, is_dry_run: bool) -> Result<ActionPlan> {
+    pub(super) async fn plan_issue(
+        self,
+        link: &str,
+        month: &str,
+        options: &IssueOptions,
+        is_dry_run: bool,
+    ) -> Result<ActionPlan> {
         let month = format_month(parse_month(month)?);
         let contracts = [(link.to_owned(), self.read_contract(link).await?)].into();
         let mut plan = self.plan_issues(&contracts, &month, options).await?;
         let effect = &plan.outcome.effects[0];
-        let (Some(number), Some(total), Some(currency)) = (effect.bill_number, effect.new_total, &effect.new_currency) else {
+        let (Some(number), Some(total), Some(currency)) = (effect.bill_number, effect.new_total, &effect.new_currency)
+        else {
             return Err(QueryError(effect.error.clone().expect("a period without a total has an error")).into());
         };
-        let subject = effect.adjustment_number.map(|number| format!("adjustment {number} of ")).unwrap_or_default();
+        let subject = effect
+            .adjustment_number
+            .map(|number| format!("adjustment {number} of "))
+            .unwrap_or_default();
         plan.outcome.message = match (plan.documents.is_empty(), is_dry_run) {
             (true, _) => format!("Bill {number} is issued, and needs no further adjustment."),
             (false, true) => format!("This issues {subject}bill {number}, whose total is then {total} {currency}."),
@@ -59,51 +69,99 @@ impl BillingStore<'_> {
         Ok(plan)
     }
 
-    pub(super) async fn plan_all_issues(self, month: &str, options: &IssueOptions, is_dry_run: bool) -> Result<ActionPlan> {
+    pub(super) async fn plan_all_issues(
+        self,
+        month: &str,
+        options: &IssueOptions,
+        is_dry_run: bool,
+    ) -> Result<ActionPlan> {
         let first_day = parse_month(month)?;
         let month = format_month(first_day);
         let clip_contract = |(link, contract)| Some((link, BillingPeriod::new(first_day, &contract)?.contract));
-        let contracts: BTreeMap<_, _> = self.list_contracts().await?.into_iter().filter_map(clip_contract).collect();
-        ensure!(!contracts.is_empty(), QueryError(format!("no link or group has a contract in {month}")));
+        let contracts: BTreeMap<_, _> = self
+            .list_contracts()
+            .await?
+            .into_iter()
+            .filter_map(clip_contract)
+            .collect();
+        ensure!(
+            !contracts.is_empty(),
+            QueryError(format!("no link or group has a contract in {month}"))
+        );
         let mut plan = self.plan_issues(&contracts, &month, options).await?;
         let outcome = &mut plan.outcome;
         let skipped_count = outcome.effects.iter().filter(|effect| effect.error.is_some()).count();
-        let unchanged = outcome.effects.extract_if(.., |effect| effect.error.is_none() && effect.old_total == effect.new_total);
+        let unchanged = outcome.effects.extract_if(.., |effect| {
+            effect.error.is_none() && effect.old_total == effect.new_total
+        });
         let unchanged_count = unchanged.count();
-        let adjustment_count = outcome.effects.iter().filter(|effect| effect.adjustment_number.is_some()).count();
+        let adjustment_count = outcome
+            .effects
+            .iter()
+            .filter(|effect| effect.adjustment_number.is_some())
+            .count();
         outcome.message = format!(
             "{} {} and {} for {month}. Already issued: {unchanged_count}. Cannot be issued: {skipped_count}.",
             if is_dry_run { "This issues" } else { "Issued" },
-            format_quantity((outcome.effects.len() - skipped_count - adjustment_count) as u64, "bill"),
+            format_quantity(
+                (outcome.effects.len() - skipped_count - adjustment_count) as u64,
+                "bill"
+            ),
             format_quantity(adjustment_count as u64, "adjustment"),
         );
-        outcome.warnings.extend(describe_double_billing(&self.state.links.get_current(), &contracts, None));
+        outcome.warnings.extend(describe_double_billing(
+            &self.state.links.get_current(),
+            &contracts,
+            None,
+        ));
         Ok(plan)
     }
 
     /// Returns a plan with one effect for each of `contracts`, and without a message.
-    async fn plan_issues(self, contracts: &BTreeMap<String, Contract>, month: &str, options: &IssueOptions) -> Result<ActionPlan> {
+    async fn plan_issues(
+        self,
+        contracts: &BTreeMap<String, Contract>,
+        month: &str,
+        options: &IssueOptions,
+    ) -> Result<ActionPlan> {
         let mut periods = Vec::new();
         for link in contracts.keys() {
             periods.push(self.read_period_bills(link, month).await?);
         }
         let requests = contracts.iter().zip(&periods);
-        let requests: Vec<_> = requests.map(|((link, contract), bills)| ChargeRequest { link, month, contract, bill: bills.find_valid_bill() }).collect();
+        let requests: Vec<_> = requests
+            .map(|((link, contract), bills)| ChargeRequest {
+                link,
+                month,
+                contract,
+                bill: bills.find_valid_bill(),
+            })
+            .collect();
         let results = self.compute_latest_charges(&requests).await?;
 
-        let mut plan = ActionPlan { outcome: BillingOutcome::default(), documents: Vec::new() };
+        let mut plan = ActionPlan {
+            outcome: BillingOutcome::default(),
+            documents: Vec::new(),
+        };
         let mut last_number = self.read_last_bill_number().await?;
         let mut digests = Vec::new();
         for ((link, mut bills), latest) in contracts.keys().zip(periods).zip(results) {
             let mut effect = bills.find_valid_bill().map_or_else(
-                || BillEffect { link: link.clone(), month: month.to_owned(), ..BillEffect::default() },
+                || BillEffect {
+                    link: link.clone(),
+                    month: month.to_owned(),
+                    ..BillEffect::default()
+                },
                 describe_old_total,
             );
             match latest.and_then(|latest| select_unissued_charges(latest, bills.find_valid_bill(), options)) {
                 Ok(unissued) => {
                     if let Some(unissued) = unissued {
                         if !unissued.charges.is_complete {
-                            plan.outcome.warnings.push(format!("The period of {link:?} is incomplete ({}).", describe_gaps(&unissued)));
+                            plan.outcome.warnings.push(format!(
+                                "The period of {link:?} is incomplete ({}).",
+                                describe_gaps(&unissued)
+                            ));
                         }
                         self.append_issue(&mut bills, month, unissued, &mut last_number);
                         plan.documents.push(bills.to_document());
@@ -111,7 +169,11 @@ impl BillingStore<'_> {
                     // A repeated request finds its own result here, and so has the same digest.
                     let bill = bills.find_valid_bill().expect("the period is issued");
                     let issue = bill.get_last_issue();
-                    digests.push(compute_draft_digest(link, bill.issues.iter().nth_back(1), &issue.charges));
+                    digests.push(compute_draft_digest(
+                        link,
+                        bill.issues.iter().nth_back(1),
+                        &issue.charges,
+                    ));
                     effect.bill_number = Some(bill.number);
                     effect.adjustment_number = Some(issue.adjustment_number).filter(|&number| number > 0);
                     effect.new_total = Some(issue.charges.total);
@@ -131,44 +193,83 @@ impl BillingStore<'_> {
         Ok(plan)
     }
 
-    fn append_issue(self, bills: &mut PeriodBills, month: &str, LatestCharges { basis, charges }: LatestCharges, last_number: &mut u64) {
+    fn append_issue(
+        self,
+        bills: &mut PeriodBills,
+        month: &str,
+        LatestCharges { basis, charges }: LatestCharges,
+        last_number: &mut u64,
+    ) {
         if bills.find_valid_bill().is_none() {
             *last_number = self.compute_next_number(*last_number);
-            bills.0.push(IssuedBill { number: *last_number, link: basis.link.clone(), month: month.to_owned(), issues: Vec::new(), voiding: None });
+            bills.0.push(IssuedBill {
+                number: *last_number,
+                link: basis.link.clone(),
+                month: month.to_owned(),
+                issues: Vec::new(),
+                voiding: None,
+            });
         }
         let issues = &mut bills.0.last_mut().expect("the period has a bill").issues;
         issues.push(IssuedCharges {
-            adjustment_number: issues.last().map_or(0, |last| self.compute_next_number(last.adjustment_number)),
+            adjustment_number: issues
+                .last()
+                .map_or(0, |last| self.compute_next_number(last.adjustment_number)),
             issued_at_ms: self.archive.get_wall_time_ms(),
             basis,
             charges,
         });
     }
 
-    pub(super) async fn plan_voiding(self, link: &str, month: &str, options: &VoidOptions, is_dry_run: bool) -> Result<ActionPlan> {
+    pub(super) async fn plan_voiding(
+        self,
+        link: &str,
+        month: &str,
+        options: &VoidOptions,
+        is_dry_run: bool,
+    ) -> Result<ActionPlan> {
         let month = format_month(parse_month(month)?);
         let reason = options.reason.trim();
         ensure!(
             (1..=MAX_REASON_BYTES).contains(&reason.len()),
-            QueryError(format!("the reason must have 1 to {MAX_REASON_BYTES} bytes, got {}", reason.len()))
+            QueryError(format!(
+                "the reason must have 1 to {MAX_REASON_BYTES} bytes, got {}",
+                reason.len()
+            ))
         );
         let mut bills = self.read_period_bills(link, &month).await?;
-        let bill = bills.0.iter_mut().rfind(|bill| options.number.is_none_or(|number| number == bill.number));
+        let bill = bills
+            .0
+            .iter_mut()
+            .rfind(|bill| options.number.is_none_or(|number| number == bill.number));
         let number = options.number.map(|number| format!(" {number}")).unwrap_or_default();
         let bill = bill.ok_or_else(|| QueryError(format!("{link:?} has no issued bill{number} for {month}")))?;
         let effect = describe_old_total(bill);
-        let mut outcome = BillingOutcome { digest: compute_short_digest(&effect), effects: vec![effect], ..BillingOutcome::default() };
+        let mut outcome = BillingOutcome {
+            digest: compute_short_digest(&effect),
+            effects: vec![effect],
+            ..BillingOutcome::default()
+        };
         if let Some(voiding) = &bill.voiding {
             outcome.message = format!("Bill {} is already void: {}", bill.number, voiding.reason);
-            return Ok(ActionPlan { outcome, documents: Vec::new() });
+            return Ok(ActionPlan {
+                outcome,
+                documents: Vec::new(),
+            });
         }
         outcome.message = format!(
             "{} bill {} with its adjustments. It stays on record, and the period can be issued again.",
             if is_dry_run { "This voids" } else { "Voided" },
             bill.number
         );
-        bill.voiding = Some(Voiding { voided_at: format_time(self.archive.get_wall_time_ms()), reason: reason.to_owned() });
-        Ok(ActionPlan { outcome, documents: vec![bills.to_document()] })
+        bill.voiding = Some(Voiding {
+            voided_at: format_time(self.archive.get_wall_time_ms()),
+            reason: reason.to_owned(),
+        });
+        Ok(ActionPlan {
+            outcome,
+            documents: vec![bills.to_document()],
+        })
     }
 }
 
@@ -185,7 +286,11 @@ fn describe_old_total(bill: &IssuedBill) -> BillEffect {
 }
 
 /// Returns the charges to issue, or `None` if `bill` has their total.
-fn select_unissued_charges(latest: LatestCharges, bill: Option<&IssuedBill>, options: &IssueOptions) -> Result<Option<LatestCharges>, QueryError> {
+fn select_unissued_charges(
+    latest: LatestCharges,
+    bill: Option<&IssuedBill>,
+    options: &IssueOptions,
+) -> Result<Option<LatestCharges>, QueryError> {
     let unissued = match bill {
         Some(bill) => latest.into_pending(bill)?,
         None => Some(latest),
@@ -203,7 +308,15 @@ fn describe_gaps(LatestCharges { basis, charges }: &LatestCharges) -> String {
     format!(
         "unpublished hours: {}, partial intervals: {}, unmeasured intervals: {}",
         (basis.get_billed_ms().end - basis.published_until_ms).div_ceil(HOUR_MS),
-        charges.segments.iter().map(|segment| segment.partial_sample_count).sum::<u64>(),
-        charges.segments.iter().map(|segment| segment.unmeasured_sample_count).sum::<u64>()
+        charges
+            .segments
+            .iter()
+            .map(|segment| segment.partial_sample_count)
+            .sum::<u64>(),
+        charges
+            .segments
+            .iter()
+            .map(|segment| segment.unmeasured_sample_count)
+            .sum::<u64>()
     )
 }

@@ -30,12 +30,14 @@ pub(super) struct IssuedBillV1 {
 
 impl From<IssuedBillV1> for IssuedBill {
     fn from(bill: IssuedBillV1) -> Self {
-        let issues = (0..).zip(bill.issues).map(|(adjustment_number, (issued_at_ms, basis, charges))| IssuedCharges {
-            adjustment_number,
-            issued_at_ms,
-            basis,
-            charges,
-        });
+        let issues = (0..)
+            .zip(bill.issues)
+            .map(|(adjustment_number, (issued_at_ms, basis, charges))| IssuedCharges {
+                adjustment_number,
+                issued_at_ms,
+                basis,
+                charges,
+            });
         Self {
             number: bill.number,
             link: bill.link,

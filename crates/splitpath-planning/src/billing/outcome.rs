@@ -43,4 +43,3 @@ pub(super) struct ActionPlan {
     pub outcome: BillingOutcome,
     pub documents: Vec<BillingDocument>,
 }
-

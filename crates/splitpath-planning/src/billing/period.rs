@@ -7,11 +7,9 @@ use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{DAY_MS, format_time};
+use splitpath_record::time::DAY_MS;
 use splitpath_record::{ALL_TIME_MS, LinkSettings, Timeline};
-use splitpath_report::range::{
-    QueryError, RangeContext, RangeParameters, find_time_zone,
-};
+use splitpath_report::range::{QueryError, RangeContext, RangeParameters, find_time_zone};
 
 use super::contract::{Contract, ContractTerms};
 
@@ -39,7 +37,9 @@ pub(super) fn iter_months(time_ms: &Range<u64>) -> impl Iterator<Item = Date> + 
 /// Returns the parts of `time_ms` that are priced separately, each with its first terms. The ratio limit has no price,
 /// and the billing day and zone only place a period's bounds, so a change of those starts no new part.
 pub(super) fn merge_priced_periods(contract: &Contract, time_ms: Range<u64>) -> Vec<(Range<u64>, &ContractTerms)> {
-    let periods = contract.iter_periods(time_ms).filter_map(|(time_ms, terms)| Some((time_ms, terms.as_ref()?)));
+    let periods = contract
+        .iter_periods(time_ms)
+        .filter_map(|(time_ms, terms)| Some((time_ms, terms.as_ref()?)));
     let mut periods: Vec<_> = periods.collect();
     periods.dedup_by(|(next_ms, next), (time_ms, terms)| {
         let priced = ContractTerms {
@@ -164,8 +164,17 @@ impl BillingBasis {
 
     /// Whether both give the same charges if their links have the same samples. Capacities have no price.
     pub fn has_same_settings(&self, other: &Self) -> bool {
-        let links = LinkSettings { version: self.links.version, capacities: self.links.capacities.clone(), ..other.links.clone() };
-        *self == Self { links, as_of: self.as_of, ..other.clone() }
+        let links = LinkSettings {
+            version: self.links.version,
+            capacities: self.links.capacities.clone(),
+            ..other.links.clone()
+        };
+        *self
+            == Self {
+                links,
+                as_of: self.as_of,
+                ..other.clone()
+            }
     }
 
     pub fn get_billed_ms(&self) -> Range<u64> {
@@ -175,7 +184,11 @@ impl BillingBasis {
     /// Returns the link itself, or the links that the group has at some time of the period.
     pub fn list_members(&self) -> BTreeSet<&str> {
         match self.links.groups.get(&self.link) {
-            Some(members) => members.iter_periods(ALL_TIME_MS).flat_map(|(_, links)| links).map(String::as_str).collect(),
+            Some(members) => members
+                .iter_periods(ALL_TIME_MS)
+                .flat_map(|(_, links)| links)
+                .map(String::as_str)
+                .collect(),
             None => [self.link.as_str()].into(),
         }
     }
@@ -189,11 +202,17 @@ impl BillingBasis {
 /// Returns the time from the first to the last terms of `contract`, which is clipped to one period.
 fn find_bounds(contract: &Contract) -> Range<u64> {
     let periods_ms = contract.iter_periods(ALL_TIME_MS).map(|(time_ms, _)| time_ms);
-    periods_ms.reduce(|first_ms, last_ms| first_ms.start..last_ms.end).expect("a billing period has terms")
+    periods_ms
+        .reduce(|first_ms, last_ms| first_ms.start..last_ms.end)
+        .expect("a billing period has terms")
 }
 
 fn build_range(contract: &Contract, time_zone: &str, as_of: Option<u64>) -> RangeParameters {
-    let parameters = RangeParameters { time_zone: Some(time_zone.to_owned()), as_of, ..RangeParameters::default() };
+    let parameters = RangeParameters {
+        time_zone: Some(time_zone.to_owned()),
+        as_of,
+        ..RangeParameters::default()
+    };
     parameters.with_bounds(find_bounds(contract))
 }
 

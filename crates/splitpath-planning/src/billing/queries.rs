@@ -11,9 +11,9 @@ use super::bill::{Adjustment, Bill, BillList, IssuedBill, IssuedCharges, compute
 use super::contract::{Contract, ContractList, DatedContract};
 use super::contract_changes::describe_double_billing;
 use super::evaluation::{ChargeRequest, LatestCharges};
-use crate::money::Amount;
 use super::period::{format_month, parse_month};
 use super::store::BillingStore;
+use crate::money::Amount;
 
 /// Asks for a [`ContractList`].
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize, IntoParams)]
@@ -61,9 +61,13 @@ define_query!(BillQuery => Bill, compute_bill, method = 432, timeout_seconds = 6
 async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<ContractList> {
     let state = archive.synchronize_catalog().await?;
     let contracts = BillingStore { archive, state: &state }.list_contracts().await?;
-    let selected = contracts.iter().filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
+    let selected = contracts
+        .iter()
+        .filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
     Ok(ContractList {
-        contracts: selected.flat_map(|(link, contract)| DatedContract::list_periods(link, contract)).collect(),
+        contracts: selected
+            .flat_map(|(link, contract)| DatedContract::list_periods(link, contract))
+            .collect(),
         warnings: describe_double_billing(&state.links.get_current(), &contracts, query.link.as_deref()),
     })
 }
@@ -108,12 +112,20 @@ async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: Bil
         None => compute_draft(store, link, month, &contract).await?,
     };
     bill.samples.take_if(|_| !options.samples);
-    bill.void_numbers.extend(bills.0.iter().filter(|bill| bill.voiding.is_some()).map(|bill| bill.number));
+    bill.void_numbers.extend(
+        bills
+            .0
+            .iter()
+            .filter(|bill| bill.voiding.is_some())
+            .map(|bill| bill.number),
+    );
     Ok(bill)
 }
 
 async fn compute_draft(store: BillingStore<'_>, link: String, month: String, contract: &Contract) -> Result<Bill> {
-    let draft = store.evaluate_basis(store.build_basis(&link, &month, contract).await?).await?;
+    let draft = store
+        .evaluate_basis(store.build_basis(&link, &month, contract).await?)
+        .await?;
     Ok(Bill {
         draft_digest: Some(compute_draft_digest(&link, None, &draft.charges)),
         link,
@@ -133,23 +145,36 @@ async fn compute_draft(store: BillingStore<'_>, link: String, month: String, con
 }
 
 /// Returns `bill` with the samples of its adjustment `adjustment_number`, or with its own for 0.
-async fn compute_issued_bill(store: BillingStore<'_>, bill: &IssuedBill, contract: &Contract, adjustment_number: u64) -> Result<Bill> {
+async fn compute_issued_bill(
+    store: BillingStore<'_>,
+    bill: &IssuedBill,
+    contract: &Contract,
+    adjustment_number: u64,
+) -> Result<Bill> {
     let pending = match bill.voiding {
         Some(_) => Ok(None),
         None => {
-            let request = ChargeRequest { link: &bill.link, month: &bill.month, contract, bill: Some(bill) };
+            let request = ChargeRequest {
+                link: &bill.link,
+                month: &bill.month,
+                contract,
+                bill: Some(bill),
+            };
             let latest = store.compute_latest_charges(&[request]).await?.remove(0);
             latest.and_then(|latest| latest.into_pending(bill))
         }
     };
     let adjustment_error = pending.as_ref().err().map(ToString::to_string);
     let last = bill.get_last_issue();
-    let pending = pending.ok().flatten().map(|LatestCharges { basis, charges }| IssuedCharges {
-        adjustment_number: store.compute_next_number(last.adjustment_number),
-        issued_at_ms: 0,
-        basis,
-        charges,
-    });
+    let pending = pending
+        .ok()
+        .flatten()
+        .map(|LatestCharges { basis, charges }| IssuedCharges {
+            adjustment_number: store.compute_next_number(last.adjustment_number),
+            issued_at_ms: 0,
+            basis,
+            charges,
+        });
     let issues: Vec<_> = bill.issues.iter().chain(&pending).collect();
     let selected = issues.iter().find(|issue| issue.adjustment_number == adjustment_number);
     let selected = selected.ok_or_else(|| QueryError(format!("the bill has no adjustment {adjustment_number}")))?;
@@ -184,7 +209,9 @@ async fn compute_issued_bill(store: BillingStore<'_>, bill: &IssuedBill, contrac
         samples: Some(evaluation.samples),
         range: evaluation.coverage,
         selected_adjustment: Some(adjustment_number).filter(|&number| number > 0),
-        draft_digest: pending.as_ref().map(|pending| compute_draft_digest(&bill.link, Some(last), &pending.charges)),
+        draft_digest: pending
+            .as_ref()
+            .map(|pending| compute_draft_digest(&bill.link, Some(last), &pending.charges)),
         voiding: bill.voiding.clone(),
         void_numbers: Vec::new(),
     })

@@ -57,7 +57,10 @@ impl PeriodBills {
     }
 
     pub fn to_document(&self) -> BillingDocument {
-        (format_bill_key(&self.0[0].link, &self.0[0].month), encode_versioned(self).into())
+        (
+            format_bill_key(&self.0[0].link, &self.0[0].month),
+            encode_versioned(self).into(),
+        )
     }
 }
 
@@ -66,7 +69,10 @@ pub(super) fn build_contract_document(link: &str, history: &ContractHistory) -> 
 }
 
 pub(super) fn build_last_number_document(number: u64) -> BillingDocument {
-    (LAST_NUMBER_KEY.to_owned(), encode_versioned(&LastBillNumber(number)).into())
+    (
+        LAST_NUMBER_KEY.to_owned(),
+        encode_versioned(&LastBillNumber(number)).into(),
+    )
 }
 
 /// Reads the documents as of one cluster state.
@@ -81,7 +87,11 @@ impl BillingStore<'_> {
     pub(super) async fn list_contracts(self) -> Result<BTreeMap<String, Contract>> {
         let mut contracts = self.read_legacy_contracts().await?;
         let histories = self.read_documents::<ContractHistory>(CONTRACT_KEY_PREFIX).await?;
-        contracts.extend(histories.into_iter().map(|(link, history)| (link, history.to_contract())));
+        contracts.extend(
+            histories
+                .into_iter()
+                .map(|(link, history)| (link, history.to_contract())),
+        );
         contracts.retain(|_, contract| !contract.is_empty());
         Ok(contracts)
     }
@@ -95,11 +105,17 @@ impl BillingStore<'_> {
             return Ok(history);
         }
         let contracts = self.read_legacy_contracts().await?;
-        Ok(contracts.get(link).map(ContractHistory::from_contract).unwrap_or_default())
+        Ok(contracts
+            .get(link)
+            .map(ContractHistory::from_contract)
+            .unwrap_or_default())
     }
 
     pub(super) async fn read_period_bills(self, link: &str, month: &str) -> Result<PeriodBills> {
-        Ok(self.read_document(&format_bill_key(link, month)).await?.unwrap_or_default())
+        Ok(self
+            .read_document(&format_bill_key(link, month))
+            .await?
+            .unwrap_or_default())
     }
 
     /// Returns the bills of `link`, or of all links, by number. The void ones are included.
@@ -124,7 +140,11 @@ impl BillingStore<'_> {
     }
 
     async fn read_legacy_contracts(self) -> Result<BTreeMap<String, Contract>> {
-        Ok(self.read_document::<ContractsV1>(LEGACY_CONTRACTS_KEY).await?.unwrap_or_default().0)
+        Ok(self
+            .read_document::<ContractsV1>(LEGACY_CONTRACTS_KEY)
+            .await?
+            .unwrap_or_default()
+            .0)
     }
 
     async fn read_document<T: Versioned>(self, key: &str) -> Result<Option<T>> {
@@ -134,7 +154,18 @@ impl BillingStore<'_> {
 
     /// Returns each document whose key starts with `prefix`, with the rest of its key.
     async fn read_documents<T: Versioned>(self, prefix: &str) -> Result<Vec<(String, T)>> {
-        let documents = self.state.billing.documents.iter().filter(|(key, _)| key.starts_with(prefix));
-        documents.map(|(key, content)| Ok((key[prefix.len()..].to_owned(), decode_versioned(content)?))).collect()
+        let documents = self
+            .state
+            .billing
+            .documents
+            .iter()
+            .filter(|(key, _)| key.starts_with(prefix));
+        documents
+            .map(|(key, content)| Ok((key[prefix.len()..].to_owned(), decode_versioned(content)?)))
+            .collect()
     }
+}
+
+fn format_bill_key(link: &str, month: &str) -> String {
+    format!("{BILL_KEY_PREFIX}{month}/{link}")
 }

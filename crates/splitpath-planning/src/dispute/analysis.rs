@@ -449,13 +449,24 @@ impl DisputeInput {
 
 /// Describes the factor by which the peer's samples exceed our adjusted ones, if at least 95% share it.
 fn describe_constant_factor(curves: &Curves) -> Option<String> {
-    let pairs = curves.shifted.iter().zip(&curves.peer).filter_map(|(own, peer)| own.zip(*peer));
-    let pairs = pairs.flat_map(|(own, peer)| own.into_iter().zip(peer)).filter(|&(own, peer)| own > 0 && peer > 0);
+    let pairs = curves
+        .shifted
+        .iter()
+        .zip(&curves.peer)
+        .filter_map(|(own, peer)| own.zip(*peer));
+    let pairs = pairs
+        .flat_map(|(own, peer)| own.into_iter().zip(peer))
+        .filter(|&(own, peer)| own > 0 && peer > 0);
     let mut percents: Vec<_> = pairs.map(|(own, peer)| compute_percent(peer - own, own)).collect();
     percents.sort_unstable_by(f64::total_cmp);
     let median = *percents.get(percents.len() / 2).filter(|median| median.abs() >= 0.1)?;
     let tolerance = f64::min(median.abs() / 5.0, 0.5 * (1.0 + median / 100.0));
-    let share_percent = percents.iter().filter(|&percent| (percent - median).abs() <= tolerance).count() * 100 / percents.len();
+    let share_percent = percents
+        .iter()
+        .filter(|&percent| (percent - median).abs() <= tolerance)
+        .count()
+        * 100
+        / percents.len();
     let subject = match share_percent {
         100 => "every sample is".to_owned(),
         95.. => format!("{share_percent}% of the samples are"),

@@ -68,7 +68,11 @@ async fn compute_dispute(
         .map_err(QueryError)?
         .map(i128::from);
     ensure!(
-        invoiced_rate.is_none_or(|rate| rate >= MIN_UNITLESS_RATE) || options.invoiced_rate.iter().any(|text| text.contains(char::is_alphabetic)),
+        invoiced_rate.is_none_or(|rate| rate >= MIN_UNITLESS_RATE)
+            || options
+                .invoiced_rate
+                .iter()
+                .any(|text| text.contains(char::is_alphabetic)),
         QueryError("the invoiced rate needs a unit, as in 103.2G".to_owned())
     );
     let zone = find_time_zone(range.time_zone.as_deref())?;
@@ -82,7 +86,9 @@ async fn compute_dispute(
     let file_ms = peer.keys().next().map_or(0, |first_ms| *first_ms)
         ..peer.keys().next_back().map_or(0, |last_ms| last_ms + INTERVAL_MS);
     let state = archive.synchronize_catalog().await?;
-    let contract = BillingStore { archive, state: &state }.read_contract(&options.link).await?;
+    let contract = BillingStore { archive, state: &state }
+        .read_contract(&options.link)
+        .await?;
     let file_ms = find_covered_period(&contract, range.time_zone.as_deref(), &file_ms).unwrap_or(file_ms);
     if !range.has_calendar_period() {
         range.from.get_or_insert_with(|| format_time(file_ms.start));
@@ -108,7 +114,11 @@ async fn compute_dispute(
     let mut coverage = read_samples(time_ms.clone()).await?.coverage;
     // Reproducing the dispute needs the versions of the margins too.
     coverage.as_of = own.coverage.as_of;
-    let terms = contract.get_value(time_ms.start.midpoint(time_ms.end)).cloned().flatten().unwrap_or_default();
+    let terms = contract
+        .get_value(time_ms.start.midpoint(time_ms.end))
+        .cloned()
+        .flatten()
+        .unwrap_or_default();
     let bill_note = describe_bill_difference(&options.link, &contract, &terms, &time_ms);
     let DisputeOptions {
         link,

@@ -15,7 +15,10 @@ fn convert_number(number: Option<u64>) -> Value {
 }
 
 fn format_warnings(warnings: &[String]) -> String {
-    warnings.iter().map(|warning| format_line(&format!("Warning: {warning}"))).collect()
+    warnings
+        .iter()
+        .map(|warning| format_line(&format!("Warning: {warning}")))
+        .collect()
 }
 
 fn convert_amount(amount: Option<Amount>) -> Value {
@@ -68,7 +71,9 @@ impl Report for ContractList {
     fn to_text(&self) -> String {
         match self.contracts.is_empty() {
             true => format_line("No contract. Create one with `splitpath contracts set`."),
-            false => self.to_sheets()[0].to_text() + "Prices are per Mbit/s and month.\n" + &format_warnings(&self.warnings),
+            false => {
+                self.to_sheets()[0].to_text() + "Prices are per Mbit/s and month.\n" + &format_warnings(&self.warnings)
+            }
         }
     }
 }
@@ -89,8 +94,16 @@ impl Report for BillList {
                 ("adjusted_total", |bill| bill.adjusted_total.to_value()),
                 ("pending_adjustment", |bill| convert_amount(bill.pending_adjustment)),
                 ("is_complete", |bill| bill.is_complete.to_string().into()),
-                ("voided_at", |bill| bill.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.voided_at))),
-                ("void_reason", |bill| bill.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.reason))),
+                ("voided_at", |bill| {
+                    bill.voiding
+                        .as_ref()
+                        .map_or(Value::Empty, |voiding| Value::from(&voiding.voided_at))
+                }),
+                ("void_reason", |bill| {
+                    bill.voiding
+                        .as_ref()
+                        .map_or(Value::Empty, |voiding| Value::from(&voiding.reason))
+                }),
             ],
         )]
     }
@@ -111,7 +124,11 @@ impl Report for BillingOutcome {
             &[
                 ("link", |effect| Value::from(&effect.link)),
                 ("month", |effect| Value::from(&effect.month)),
-                ("bill", |effect| effect.bill_number.map_or_else(|| "draft".into(), |number| Value::Count(number.into()))),
+                ("bill", |effect| {
+                    effect
+                        .bill_number
+                        .map_or_else(|| "draft".into(), |number| Value::Count(number.into()))
+                }),
                 ("adjustment", |effect| convert_number(effect.adjustment_number)),
                 ("old_total", |effect| convert_amount(effect.old_total)),
                 ("old_currency", |effect| convert_text(&effect.old_currency)),
@@ -129,7 +146,10 @@ impl Report for BillingOutcome {
         }
         text += &format_warnings(&self.warnings);
         if self.is_dry_run {
-            text += &format!("Nothing is stored yet. --expected-digest {} stores exactly this.\n", self.digest);
+            text += &format!(
+                "Nothing is stored yet. --expected-digest {} stores exactly this.\n",
+                self.digest
+            );
         }
         text
     }
@@ -138,7 +158,15 @@ impl Report for BillingOutcome {
 impl Adjustment {
     fn describe_causes(&self) -> String {
         let changes = self.sample_changes.iter().take(LISTED_CHANGE_COUNT);
-        let changes = changes.map(|change| format!("; {} from {} to {}: {}", change.links.join(", "), change.from, change.to, change.reason));
+        let changes = changes.map(|change| {
+            format!(
+                "; {} from {} to {}: {}",
+                change.links.join(", "),
+                change.from,
+                change.to,
+                change.reason
+            )
+        });
         let mut text = self.reason.clone() + &String::from_iter(changes);
         if self.sample_changes.len() > LISTED_CHANGE_COUNT {
             text += "; the table `changes` has the others";
@@ -149,16 +177,20 @@ impl Adjustment {
 
 impl Bill {
     fn find_selected_adjustment(&self) -> Option<&Adjustment> {
-        self.adjustments.iter().find(|adjustment| Some(adjustment.number) == self.selected_adjustment)
+        self.adjustments
+            .iter()
+            .find(|adjustment| Some(adjustment.number) == self.selected_adjustment)
     }
 
     /// Returns the charges that `samples` and `range` belong to.
     fn get_selected_charges(&self) -> &Charges {
-        self.find_selected_adjustment().map_or(&self.charges, |adjustment| &adjustment.charges)
+        self.find_selected_adjustment()
+            .map_or(&self.charges, |adjustment| &adjustment.charges)
     }
 
     fn get_selected_issue_time(&self) -> &Option<String> {
-        self.find_selected_adjustment().map_or(&self.issued_at, |adjustment| &adjustment.issued_at)
+        self.find_selected_adjustment()
+            .map_or(&self.issued_at, |adjustment| &adjustment.issued_at)
     }
 
     fn get_status(&self) -> &'static str {
@@ -185,7 +217,12 @@ impl Bill {
     }
 
     fn build_change_sheet(&self) -> Sheet {
-        let changes = self.adjustments.iter().flat_map(|adjustment| adjustment.sample_changes.iter().map(|change| (adjustment.number, change)));
+        let changes = self.adjustments.iter().flat_map(|adjustment| {
+            adjustment
+                .sample_changes
+                .iter()
+                .map(|change| (adjustment.number, change))
+        });
         build_sheet(
             "Changes",
             changes,
@@ -254,7 +291,10 @@ impl Bill {
             ],
         );
         sheet.append_columns(build_terms_sheet(
-            self.get_selected_charges().segments.iter().map(|segment| &segment.terms),
+            self.get_selected_charges()
+                .segments
+                .iter()
+                .map(|segment| &segment.terms),
         ));
         sheet
     }
@@ -280,7 +320,9 @@ impl Bill {
                 }),
                 ("as_of", |adjustment| Value::Count(adjustment.charges.as_of.into())),
                 ("reason", |adjustment| adjustment.describe_causes().into()),
-("samples_digest", |adjustment| Value::from(&adjustment.charges.samples_digest)),
+                ("samples_digest", |adjustment| {
+                    Value::from(&adjustment.charges.samples_digest)
+                }),
             ],
         )
     }
@@ -344,8 +386,16 @@ impl Report for Bill {
             ("samples_digest", Value::from(&charges.samples_digest)),
             ("status", self.get_status().into()),
             ("adjustment", convert_number(self.selected_adjustment)),
-            ("adjustment_amount", convert_amount(self.find_selected_adjustment().map(|adjustment| adjustment.amount))),
-            ("void_reason", self.voiding.as_ref().map_or(Value::Empty, |voiding| Value::from(&voiding.reason))),
+            (
+                "adjustment_amount",
+                convert_amount(self.find_selected_adjustment().map(|adjustment| adjustment.amount)),
+            ),
+            (
+                "void_reason",
+                self.voiding
+                    .as_ref()
+                    .map_or(Value::Empty, |voiding| Value::from(&voiding.reason)),
+            ),
         ];
         let mut lines = self.build_line_sheet();
         lines.add_csv_constants(properties.clone());
@@ -353,7 +403,9 @@ impl Report for Bill {
         sheets.extend(self.range.build_sheets(properties));
         sheets.extend(self.samples.as_deref().map(SampleRow::build_sheet));
         // Each adjustment has its own versions, so only the other tables get the provenance of `range`.
-        sheets.iter_mut().for_each(|sheet| sheet.add_csv_constants(self.range.list_provenance()));
+        sheets
+            .iter_mut()
+            .for_each(|sheet| sheet.add_csv_constants(self.range.list_provenance()));
         sheets.insert(2, self.build_adjustment_sheet());
         sheets.push(self.build_change_sheet());
         sheets
@@ -367,7 +419,12 @@ impl Report for Bill {
             segments,
             ..
         } = self.get_selected_charges();
-        let mut text = format_line(&format!("{} for {} from {}", self.format_title(), self.link, self.range.format_period()));
+        let mut text = format_line(&format!(
+            "{} for {} from {}",
+            self.format_title(),
+            self.link,
+            self.range.format_period()
+        ));
         if let Some(voiding) = &self.voiding {
             text += &format_line(&format!("VOID since {}: {}", voiding.voided_at, voiding.reason));
         } else if let Some(number) = self.void_numbers.last() {
@@ -389,8 +446,14 @@ impl Report for Bill {
             );
         }
         if let Some(digest) = &self.draft_digest {
-            let subject = if self.number.is_some() { "the pending adjustment" } else { "this draft" };
-            text += &format!("`splitpath bills issue` with --expected-digest {digest} issues {subject}, unless it changes.\n");
+            let subject = if self.number.is_some() {
+                "the pending adjustment"
+            } else {
+                "this draft"
+            };
+            text += &format!(
+                "`splitpath bills issue` with --expected-digest {digest} issues {subject}, unless it changes.\n"
+            );
         }
         text.extend(
             self.adjustment_error

@@ -33,7 +33,7 @@ impl Dispute {
                 "unexplained",
                 self.unexplained_bits_per_second,
                 self.unexplained_percent,
-                "",
+                self.unexplained_description.as_deref().unwrap_or_default(),
             ),
             create_row(
                 "peer_rate",

@@ -88,7 +88,8 @@ impl Sheet {
     }
 
     pub fn add_csv_constants(&mut self, constants: Vec<(&str, Value)>) {
-        self.csv_constants.extend(constants.into_iter().map(|(name, value)| (name.to_owned(), value)));
+        self.csv_constants
+            .extend(constants.into_iter().map(|(name, value)| (name.to_owned(), value)));
     }
 
     /// Appends columns that have the same value in every row.

@@ -2,7 +2,9 @@
 
 use super::hours::{OUTCOME_COLUMNS, list_outcome_values};
 use super::traffic::build_traffic_sheet;
-use super::{Report, Sheet, Value, format_bytes, format_count, format_line, format_quantity, format_rate, format_variant};
+use super::{
+    Report, Sheet, Value, format_bytes, format_count, format_line, format_quantity, format_rate, format_variant,
+};
 use crate::range::{Coverage, Dimension, LinkUsage, MissingRule, SampleRow, Statement, UndirectedRule, UsageKind};
 
 /// A terminal shows this many applications.
@@ -220,9 +222,13 @@ impl Report for Statement {
         }
         for usage in self.usage.iter().filter(|usage| usage.capacity_periods.len() > 1) {
             let periods = usage.capacity_periods.iter();
-            let periods = periods.map(|period| format!("{} from {}", format_rate(period.bits_per_second.into()), period.from));
+            let periods =
+                periods.map(|period| format!("{} from {}", format_rate(period.bits_per_second.into()), period.from));
             let periods = Vec::from_iter(periods).join(", ");
-            text += &format_line(&format!("The utilisation of {} uses the capacity at each time: {periods}.", usage.name));
+            text += &format_line(&format!(
+                "The utilisation of {} uses the capacity at each time: {periods}.",
+                usage.name
+            ));
         }
         text.extend(self.bill_notes.iter().map(|note| format_line(note)));
         text + &self.range.format_footer()

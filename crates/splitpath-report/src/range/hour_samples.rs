@@ -39,7 +39,12 @@ impl HourSamples {
             let traffic = &mut taps.entry(key.tap).or_default().traffic;
             let previous = traffic.pop_if(|last| (last.interval, last.direction) == (key.interval, key.direction));
             let (bytes, packets) = previous.map_or((0, 0), |previous| (previous.bytes, previous.packets));
-            traffic.push(IntervalTraffic { interval: key.interval, direction: key.direction, bytes: bytes + added.bytes, packets: packets + added.packets });
+            traffic.push(IntervalTraffic {
+                interval: key.interval,
+                direction: key.direction,
+                bytes: bytes + added.bytes,
+                packets: packets + added.packets,
+            });
         }
         for (key, value) in counters.into_iter().filter(|((_, tap), _)| is_selected(*tap)) {
             taps.entry(key.1).or_default().counters.0.insert(key, value);

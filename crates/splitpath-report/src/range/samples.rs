@@ -7,8 +7,8 @@ use splitpath_record::{Direction, GroupMembers, LinkSettings, TapId, Timeline};
 use utoipa::ToSchema;
 
 use super::coverage::CoverageCollector;
-use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
 use super::hour_samples::{HourSamples, SAMPLE_SECTIONS};
+use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
 use crate::plausibility::ImplausibleTraffic;
 use crate::{SectionKind, SectionReader, VersionHeader};
 
@@ -123,9 +123,15 @@ impl RangeQuery for SampleQuery {
 
     fn create_aggregator(self, context: RangeContext) -> Result<SampleAggregator, QueryError> {
         let collector = CoverageCollector::new(context, self.link.as_deref())?;
-        let periods = collector.selection.iter_periods(collector.context.range.time_ms.clone());
+        let periods = collector
+            .selection
+            .iter_periods(collector.context.range.time_ms.clone());
         let names: BTreeSet<_> = periods.flat_map(|(_, links)| links).collect();
-        let taps = collector.context.taps.iter().filter(|(_, tap)| names.contains(&tap.name));
+        let taps = collector
+            .context
+            .taps
+            .iter()
+            .filter(|(_, tap)| names.contains(&tap.name));
         Ok(SampleAggregator {
             taps: taps.map(|(&id, _)| id).collect(),
             collector,
@@ -146,7 +152,8 @@ pub struct SampleAggregator {
 
 impl SampleAggregator {
     fn add_samples(&mut self, header: &VersionHeader, samples: &HourSamples) {
-        self.collector.add_version(header, &samples.collect_counters(&self.taps));
+        self.collector
+            .add_version(header, &samples.collect_counters(&self.taps));
         let interval_count = self.collector.context.count_intervals();
         for &tap in &self.taps {
             for traffic in samples.get_traffic(tap) {
@@ -236,12 +243,27 @@ impl RangeQuery for SampleBatchQuery {
     fn create_aggregator(self, mut context: RangeContext) -> Result<SampleBatchAggregator, QueryError> {
         context.published_ms.end = self.published_until_ms;
         let create_aggregator = |(link, settings): (String, LinkSettings)| {
-            let query = SampleQuery { range: self.range.clone(), link: Some(link), has_packets: true };
-            query.create_aggregator(RangeContext { links: settings.into(), ..context.clone() })
+            let query = SampleQuery {
+                range: self.range.clone(),
+                link: Some(link),
+                has_packets: true,
+            };
+            query.create_aggregator(RangeContext {
+                links: settings.into(),
+                ..context.clone()
+            })
         };
-        let aggregators: Vec<_> = self.selections.into_iter().map(create_aggregator).collect::<Result<_, _>>()?;
+        let aggregators: Vec<_> = self
+            .selections
+            .into_iter()
+            .map(create_aggregator)
+            .collect::<Result<_, _>>()?;
         Ok(SampleBatchAggregator {
-            taps: aggregators.iter().flat_map(|aggregator| &aggregator.taps).copied().collect(),
+            taps: aggregators
+                .iter()
+                .flat_map(|aggregator| &aggregator.taps)
+                .copied()
+                .collect(),
             aggregators,
         })
     }

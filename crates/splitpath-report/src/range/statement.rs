@@ -11,7 +11,8 @@ use super::samples::SampleAggregator;
 use super::traffic::{TrafficGroups, compute_fill_share};
 use super::{
     Aggregator, Coverage, Dimension, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeContext,
-    RangeParameters, RangeQuery, SampleCounts, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow, UsageKind,
+    RangeParameters, RangeQuery, SampleCounts, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow,
+    UsageKind,
 };
 use crate::units::{compute_percent, compute_rate, describe_variant};
 use crate::version::{OutcomeSection, decode_section};
@@ -270,12 +271,18 @@ impl Aggregator for StatementAggregator {
             let counts = SampleCounts {
                 measured: usage.measured_sample_count,
                 partial: usage.partial_sample_count,
-                unmeasured: if options.missing == MissingRule::Zero { 0 } else { usage.unmeasured_sample_count },
+                unmeasured: if options.missing == MissingRule::Zero {
+                    0
+                } else {
+                    usage.unmeasured_sample_count
+                },
             };
             (usage.bytes as f64, counts)
         });
         let fill_share = compute_fill_share(links);
-        let applications = self.applications.finish(&samples.context, samples.coverage, |_, _| fill_share)?;
+        let applications = self
+            .applications
+            .finish(&samples.context, samples.coverage, |_, _| fill_share)?;
         Ok(Statement {
             direction_rule: options.direction_rule,
             direction_rule_description: describe_variant(&options.direction_rule),
@@ -369,7 +376,11 @@ impl UsageInput<'_> {
         let periods = capacities.chunk_by(Option::eq).filter_map(|run| {
             end_index += run.len();
             let [from, to] = [end_index - run.len(), end_index].map(|index| self.samples.context.format_start(index));
-            Some(CapacityPeriod { from, to, bits_per_second: run[0]? })
+            Some(CapacityPeriod {
+                from,
+                to,
+                bits_per_second: run[0]?,
+            })
         });
         periods.collect()
     }

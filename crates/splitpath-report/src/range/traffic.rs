@@ -160,7 +160,8 @@ impl TrafficAggregator {
         }
         for (&(interval, tap), counters) in counters {
             let selected_index = self.collector.find_selected_index(tap, interval.start_ms());
-            if let Some(period_index) = selected_index.and_then(|_| self.groups.find_period_index(interval.start_ms())) {
+            if let Some(period_index) = selected_index.and_then(|_| self.groups.find_period_index(interval.start_ms()))
+            {
                 let create_sums = || vec![0.0; self.groups.period_starts_ms.len()];
                 self.link_bytes.entry(tap).or_insert_with(create_sums)[period_index as usize] += counters.bytes as f64;
             }
@@ -170,18 +171,30 @@ impl TrafficAggregator {
     /// Returns each result of [`compute_fill_share`] that is not 0, by period index and link. `None` is all links.
     fn compute_fill_shares(&self) -> BTreeMap<(usize, Option<TapId>), f64> {
         let links = self.collector.iter_links();
-        let mut links: Vec<_> = links.filter_map(|(tap, link)| Some((tap, self.link_bytes.get(&tap)?, link.iter_coverage()))).collect();
+        let mut links: Vec<_> = links
+            .filter_map(|(tap, link)| Some((tap, self.link_bytes.get(&tap)?, link.iter_coverage())))
+            .collect();
         let starts_ms = &self.groups.period_starts_ms;
         let mut shares = BTreeMap::new();
-        for (index, (&start_ms, &end_ms)) in starts_ms.iter().zip(starts_ms[1..].iter().chain([&u64::MAX])).enumerate() {
+        for (index, (&start_ms, &end_ms)) in starts_ms
+            .iter()
+            .zip(starts_ms[1..].iter().chain([&u64::MAX]))
+            .enumerate()
+        {
             let interval_count = self.collector.context.to_indexes(start_ms..end_ms).len();
-            let samples = links.iter_mut().map(|(tap, bytes, coverage)| (*tap, (bytes[index], coverage.take(interval_count).collect())));
+            let samples = links
+                .iter_mut()
+                .map(|(tap, bytes, coverage)| (*tap, (bytes[index], coverage.take(interval_count).collect())));
             let samples: Vec<_> = samples.collect();
             let total_share = compute_fill_share(samples.iter().map(|&(_, link)| link));
             if total_share > 0.0 {
                 shares.insert((index, None), total_share);
-                let link_shares = samples.into_iter().map(|(tap, link)| ((index, Some(tap)), compute_fill_share([link].into_iter())));
-                shares.extend(link_shares.filter(|&(_, share)| share > 0.0 && self.groups.options.is_grouped_by(Dimension::Link)));
+                let link_shares = samples
+                    .into_iter()
+                    .map(|(tap, link)| ((index, Some(tap)), compute_fill_share([link].into_iter())));
+                shares.extend(
+                    link_shares.filter(|&(_, share)| share > 0.0 && self.groups.options.is_grouped_by(Dimension::Link)),
+                );
             }
         }
         shares
@@ -320,7 +333,11 @@ impl TrafficGroups {
         Some(self.classes.insert_full((label, application)).0 as u32)
     }
 
-    fn build_rows(&self, context: &RangeContext, get_fill_share: impl Fn(usize, Option<TapId>) -> f64) -> Vec<TrafficRow> {
+    fn build_rows(
+        &self,
+        context: &RangeContext,
+        get_fill_share: impl Fn(usize, Option<TapId>) -> f64,
+    ) -> Vec<TrafficRow> {
         let options = &self.options;
         let link_names: BTreeMap<_, Arc<str>> = context
             .taps
@@ -396,7 +413,12 @@ impl TrafficGroups {
     }
 
     /// `get_fill_share` returns the result of [`compute_fill_share`] for a period index and one link or all.
-    pub fn finish(mut self, context: &RangeContext, coverage: Coverage, get_fill_share: impl Fn(usize, Option<TapId>) -> f64) -> Result<TrafficReport, QueryError> {
+    pub fn finish(
+        mut self,
+        context: &RangeContext,
+        coverage: Coverage,
+        get_fill_share: impl Fn(usize, Option<TapId>) -> f64,
+    ) -> Result<TrafficReport, QueryError> {
         if self.groups.len() > MAX_ROW_COUNT {
             return Err(QueryError(format!(
                 "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
@@ -444,7 +466,8 @@ impl Aggregator for TrafficAggregator {
     fn finish(self) -> Result<TrafficReport, QueryError> {
         let shares = self.compute_fill_shares();
         let get_fill_share = |period_index, tap| shares.get(&(period_index, tap)).copied().unwrap_or(0.0);
-        self.groups.finish(&self.collector.context, self.collector.to_coverage(), get_fill_share)
+        self.groups
+            .finish(&self.collector.context, self.collector.to_coverage(), get_fill_share)
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Direction, LinkSettings};
 use splitpath_report::range::{Dimension, QueryError, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time};
-use splitpath_report::testing::{START_MS, create_dense_hour, create_hour, run_query};
+use splitpath_report::testing::{START_MS, add_flow, create_dense_hour, create_hour, run_query};
 use splitpath_report::{Counters, ReportVersion};
 
 use crate::{build_versions, parse_options};
@@ -18,10 +18,66 @@ fn query_traffic(versions: &[ReportVersion], range: &str, options: &str) -> Resu
     run_query(query, versions, LinkSettings::default())
 }
 
-/// 450 bytes per hour, which is 1 bit/s.
+/// 450 bytes per hour, which is 1 bit/s. Every interval is measured.
 fn build_steady_hours(start: &str, hour_count: u64) -> Vec<ReportVersion> {
     let start_ms = parse_utc_time(start).unwrap();
-    build_versions((0..hour_count).map(|index| create_hour(start_ms + index * HOUR_MS, 450)))
+    build_versions((0..hour_count).map(|index| {
+        let mut hour = create_hour(start_ms + index * HOUR_MS, 450);
+        for offset_ms in (INTERVAL_MS..HOUR_MS).step_by(INTERVAL_MS as usize) {
+            add_flow(&mut hour, offset_ms, (0, Direction::In), ("video", "video"), 0);
+        }
+        hour
+    }))
+}
+
+#[test]
+fn mean_rate_is_that_of_each_link_s_measured_intervals() {
+    // 75 bytes per interval are 2 bit/s. link0 has them in all 12 intervals, and link1 has ten times that in 3.
+    let mut hour = create_hour(START_MS, 75);
+    (1..12).for_each(|index| {
+        add_flow(
+            &mut hour,
+            index * INTERVAL_MS,
+            (0, Direction::In),
+            ("video", "video"),
+            75,
+        )
+    });
+    (0..3).for_each(|index| {
+        add_flow(
+            &mut hour,
+            index * INTERVAL_MS,
+            (1, Direction::In),
+            ("video", "video"),
+            750,
+        )
+    });
+    let versions = build_versions([hour]);
+    for (options, expected) in [
+        ("", &[22][..]),
+        ("--step hour", &[22]),
+        ("--link link1", &[20]),
+        ("--group-by link", &[20, 2]),
+        ("--link link1 --step 5m", &[20; 3]),
+    ] {
+        let rows = query_traffic(&versions, "", options).unwrap().rows;
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|row| row.bits_per_second)),
+            expected,
+            "{options}"
+        );
+    }
+}
+
+#[test]
+fn free_range_is_rounded_to_intervals_and_stated() {
+    let versions = build_steady_hours("2027-01-01", 26);
+    let report = query_traffic(&versions, "--from 2027-01-01T00:13:07 --to 2027-01-02T00:13:07", "").unwrap();
+    assert_eq!(
+        [report.range.from, report.range.to],
+        ["2027-01-01T00:15:00Z", "2027-01-02T00:15:00Z"]
+    );
+    assert_eq!(report.total_bytes, 24 * 450);
 }
 
 /// Each grouping and filter reads a different rollup. All must agree with a scan of the original cells.
@@ -186,7 +242,7 @@ fn calendar_periods_have_their_bounds() {
             .unwrap()
             .rows
             .iter()
-            .map(|row| row.flows / 24)
+            .map(|row| row.flows / (24 * 12))
             .collect()
     };
     assert_eq!(count_days("--step week"), [3, 7, 7, 7, 7, 7, 2]);

@@ -3,13 +3,14 @@
 use std::io::IsTerminal;
 
 use anyhow::{Result, ensure};
-use splitpath_control::ControlClient;
-use splitpath_report::output::Report;
 use splitpath_archive::fetch_result;
+use splitpath_control::ControlClient;
 use splitpath_planning::billing::{
-    BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation, VoidOptions, ContractChange, ContractListQuery, IssueOptions,
+    BillListQuery, BillOptions, BillQuery, BillingAction, BillingOutcome, BillingRequest, Confirmation, ContractChange,
+    ContractListQuery, IssueOptions, VoidOptions,
 };
 use splitpath_report::DateParameters;
+use splitpath_report::output::Report;
 
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
@@ -36,24 +37,35 @@ impl ConfirmationArguments {
     /// Runs `action`. In a terminal, this first shows its effect, and then stores exactly that or nothing.
     async fn run_action(self, client: &ControlClient, action: BillingAction) -> Result<BillingOutcome> {
         let is_decided = self.yes || self.confirmation.dry_run || self.confirmation.expected_digest.is_some();
-        let mut request = BillingRequest { action, confirmation: self.confirmation };
+        let mut request = BillingRequest {
+            action,
+            confirmation: self.confirmation,
+        };
         if !is_decided && std::io::stdin().is_terminal() && std::io::stderr().is_terminal() {
             request.confirmation.dry_run = true;
             let preview = request.send_to(client).await?;
             if !preview.effects.is_empty() || !preview.warnings.is_empty() {
                 eprint!("{}Continue? [y/N] ", preview.to_text());
                 let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-                ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was stored");
+                ensure!(
+                    matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"),
+                    "nothing was stored"
+                );
             }
-            request.confirmation = Confirmation { dry_run: false, expected_digest: Some(preview.digest) };
+            request.confirmation = Confirmation {
+                dry_run: false,
+                expected_digest: Some(preview.digest),
+            };
         }
         request.send_to(client).await
     }
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "Without --time-zone, the effective dates are in the contract's billing zone. Without --to, \
-    each given term applies until its own next change. --to 2099-12-31 replaces those changes too.")]
+#[command(
+    after_help = "Without --time-zone, the effective dates are in the contract's billing zone. Without --to, \
+    each given term applies until its own next change. --to 2099-12-31 replaces those changes too."
+)]
 pub struct ContractArguments {
     /// A link or group
     link: String,
@@ -143,12 +155,20 @@ pub async fn run_contract_command(command: ContractCommand) -> Result<()> {
         ContractCommand::Set { contract, change } => (contract, Some(change)),
         ContractCommand::End(contract) => (contract, None),
     };
-    let ContractArguments { link, cluster, dates, confirmation } = arguments;
+    let ContractArguments {
+        link,
+        cluster,
+        dates,
+        confirmation,
+    } = arguments;
     let action = match change {
         Some(change) => BillingAction::SetContract { link, dates, change },
         None => BillingAction::EndContract { link, dates },
     };
-    eprint!("{}", confirmation.run_action(&cluster.connect()?, action).await?.to_text());
+    eprint!(
+        "{}",
+        confirmation.run_action(&cluster.connect()?, action).await?.to_text()
+    );
     Ok(())
 }
 
@@ -157,16 +177,37 @@ pub async fn run_bill_command(command: BillCommand) -> Result<()> {
         BillCommand::List(ListArguments { cluster, query, output }) => {
             output.write_report(&fetch_result(&cluster.connect()?, BillListQuery(query)).await?)
         }
-        BillCommand::Show { link, period, options } => print_bill(&period.cluster.connect()?, link, period, options).await,
+        BillCommand::Show { link, period, options } => {
+            print_bill(&period.cluster.connect()?, link, period, options).await
+        }
         BillCommand::Issue(arguments) => issue_bills(arguments).await,
-        BillCommand::Void { link, period, options, confirmation } => {
-            let action = BillingAction::VoidBill { link, month: period.month, options };
-            period.output.write_report(&confirmation.run_action(&period.cluster.connect()?, action).await?)
+        BillCommand::Void {
+            link,
+            period,
+            options,
+            confirmation,
+        } => {
+            let action = BillingAction::VoidBill {
+                link,
+                month: period.month,
+                options,
+            };
+            period
+                .output
+                .write_report(&confirmation.run_action(&period.cluster.connect()?, action).await?)
         }
     }
 }
 
-async fn issue_bills(IssueArguments { link, period, options, confirmation, .. }: IssueArguments) -> Result<()> {
+async fn issue_bills(
+    IssueArguments {
+        link,
+        period,
+        options,
+        confirmation,
+        ..
+    }: IssueArguments,
+) -> Result<()> {
     let client = period.cluster.connect()?;
     let month = period.month.clone();
     let action = match link.clone() {
@@ -185,11 +226,19 @@ async fn issue_bills(IssueArguments { link, period, options, confirmation, .. }:
     }
     period.output.write_report(&outcome)?;
     let skipped_count = outcome.effects.iter().filter(|effect| effect.error.is_some()).count();
-    ensure!(skipped_count == 0 || outcome.is_dry_run, "{skipped_count} of the period's bills cannot be issued");
+    ensure!(
+        skipped_count == 0 || outcome.is_dry_run,
+        "{skipped_count} of the period's bills cannot be issued"
+    );
     Ok(())
 }
 
-async fn print_bill(client: &ControlClient, link: String, PeriodArguments { month, output, .. }: PeriodArguments, mut options: BillOptions) -> Result<()> {
+async fn print_bill(
+    client: &ControlClient,
+    link: String,
+    PeriodArguments { month, output, .. }: PeriodArguments,
+    mut options: BillOptions,
+) -> Result<()> {
     options.samples |= output.needs_all_tables();
     output.write_report(&fetch_result(client, BillQuery { link, month, options }).await?)
 }

@@ -64,7 +64,13 @@ pub async fn print_statement(
     }: StatementArguments,
 ) -> Result<()> {
     options.samples |= output.needs_all_tables();
-    output.write_report(&fetch_result(&cluster.connect()?, AnnotatedStatementQuery(StatementQuery { range, options })).await?)
+    output.write_report(
+        &fetch_result(
+            &cluster.connect()?,
+            AnnotatedStatementQuery(StatementQuery { range, options }),
+        )
+        .await?,
+    )
 }
 
 pub async fn print_capacity(

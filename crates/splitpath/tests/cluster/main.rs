@@ -1,6 +1,7 @@
 //! Tests that run real node and tap processes through the command line.
 
 mod bench;
+mod bills;
 mod breakdown;
 mod capture;
 mod conversion_crashes;
@@ -20,6 +21,7 @@ mod memory;
 mod monitoring;
 mod overload;
 mod planning;
+mod planning_support;
 mod recipes;
 mod recovery;
 mod repair;

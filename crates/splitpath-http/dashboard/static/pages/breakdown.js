@@ -34,7 +34,7 @@ function addMinutes(time, minuteCount) {
 }
 
 /** Says what of the linking page's selection `range` does not keep. @type {(range: Coverage, selection: Record<string, string>) => Child[]} */
-function createSelectionNotices(range, { from, to, link, direction }) {
+function createSelectionNotices(range, { from, to, link, direction, as_of }) {
   const filters = [link && `link ${link}`, direction && `direction ${direction}`].filter(Boolean).join(" and ");
   const isSameRange = Date.parse(from) === Date.parse(range.from) && Date.parse(to) === Date.parse(range.to);
   return [
@@ -45,25 +45,17 @@ function createSelectionNotices(range, { from, to, link, direction }) {
         `Top servers cover at most one hour: ${formatTimeRange(range)}, not the selected ${formatTimeRange({ from, to })}.`,
         "warning",
       ),
+    as_of && createNotice(`Top servers use the latest versions, not those of publication ${as_of}.`, "warning"),
     filters && createNotice(`Top servers cover all links and directions, not only ${filters}.`, "warning"),
   ];
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadBreakdown({
-  label = "other",
-  application,
-  start,
-  minutes = "60",
-  time_zone,
-  as_of,
-  ...selection
-}) {
+export async function loadBreakdown({ label = "other", application, start, minutes = "60", time_zone, ...selection }) {
   const parameters = {
     label,
     application,
     time_zone,
-    as_of,
     from: start,
     to: start && addMinutes(start, Number(minutes)),
   };
@@ -86,7 +78,7 @@ export async function loadBreakdown({
     ],
     content: [
       createSelectionNotices(range, selection),
-      createRangeNotices(range),
+      createRangeNotices(range, {}),
       createFigures([
         ["In the reports", formatBytes(report_bytes), "exact"],
         ["Examined", formatBytes(servers.examined_bytes), `${method} ${formatCount(servers.key_count)} flow keys`],
