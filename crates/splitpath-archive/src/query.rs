@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use splitpath_control::ControlClient;
 use splitpath_report::range::{TrafficQuery, TrafficReport};
 use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
-use tokio::sync::OwnedSemaphorePermit;
 use splitpath_runtime::Access;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::protocol::RunQuery;
 use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};

@@ -39,8 +39,7 @@ async fn compute_statement(
     Ok(statement)
 }
 
-/// Returns why the bill of `link` need not have the one percentile of `time_ms` under the `applied` terms. The note
-/// names terms but not their values, because a statement needs no permission to read contracts.
+/// Returns why the bill of `link` need not have the one percentile of `time_ms` under the `applied` terms.
 pub(crate) fn describe_bill_difference(
     link: &str,
     contract: &Contract,

@@ -136,7 +136,7 @@ impl BillingStore<'_> {
 
     /// Returns the number of the bill or adjustment after `last_number`.
     pub(super) fn compute_next_number(self, last_number: u64) -> u64 {
-        last_number + 1
+        self.state.restores.raise_number(last_number + 1)
     }
 
     async fn read_legacy_contracts(self) -> Result<BTreeMap<String, Contract>> {

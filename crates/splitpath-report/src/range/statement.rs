@@ -8,11 +8,10 @@ use splitpath_record::{Direction, GroupMembers, TapId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::samples::SampleAggregator;
-use super::traffic::{TrafficGroups, compute_fill_share};
+use super::traffic::TrafficGroups;
 use super::{
     Aggregator, Coverage, Dimension, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeContext,
-    RangeParameters, RangeQuery, SampleCounts, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow,
-    UsageKind,
+    RangeParameters, RangeQuery, SampleQuery, SampleRow, SampleSet, TrafficOptions, TrafficRow, UsageKind,
 };
 use crate::units::{compute_percent, compute_rate, describe_variant};
 use crate::version::{OutcomeSection, decode_section};
@@ -267,22 +266,10 @@ impl Aggregator for StatementAggregator {
                 .list_sample_rows(&samples.context, options.missing)
         };
         let sample_rows = options.samples.then(list_samples);
-        let links = usage.iter().filter(|usage| usage.kind == UsageKind::Link).map(|usage| {
-            let counts = SampleCounts {
-                measured: usage.measured_sample_count,
-                partial: usage.partial_sample_count,
-                unmeasured: if options.missing == MissingRule::Zero {
-                    0
-                } else {
-                    usage.unmeasured_sample_count
-                },
-            };
-            (usage.bytes as f64, counts)
-        });
-        let fill_share = compute_fill_share(links);
+        // A statement is reproduced exactly, so its applications keep their mean over the whole published range.
         let applications = self
             .applications
-            .finish(&samples.context, samples.coverage, |_, _| fill_share)?;
+            .finish(&samples.context, samples.coverage, |_, _| 0.0)?;
         Ok(Statement {
             direction_rule: options.direction_rule,
             direction_rule_description: describe_variant(&options.direction_rule),

@@ -101,7 +101,7 @@ pub struct TrafficRow {
     pub packets: i128,
     pub flows: i128,
     /// Mean over the published part of the period or range. A link's unmeasured intervals count at the mean of its
-    /// measured ones.
+    /// measured ones, except in a statement.
     pub bits_per_second: i128,
 }
 
@@ -143,7 +143,7 @@ pub struct TrafficAggregator {
 }
 
 /// Returns the share by which the bytes of `links` grow if each link's unmeasured intervals get the mean of its others.
-pub(super) fn compute_fill_share(links: impl Iterator<Item = (f64, SampleCounts)>) -> f64 {
+fn compute_fill_share(links: impl Iterator<Item = (f64, SampleCounts)>) -> f64 {
     let mut total_bytes = 0.0;
     let mut added_bytes = 0.0;
     for (bytes, counts) in links {
