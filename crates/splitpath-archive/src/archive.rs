@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::{ArchivedVersion, VersionCatalog};
+use crate::document_catalog::DocumentCatalog;
 use crate::publication::Manifest;
 use crate::store::{PublicationStore, READ_HEDGE_DELAY};
 
@@ -26,13 +27,16 @@ pub struct Archive {
     pub(crate) control: Control,
     pub(crate) store: Arc<PublicationStore>,
     pub(crate) catalog: Arc<RwLock<VersionCatalog>>,
+    pub(crate) documents: Arc<RwLock<DocumentCatalog>>,
+    /// Held while documents are being decoded into `documents`.
+    pub(crate) document_load_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) query_permits: Arc<Semaphore>,
     pub(crate) cancellation: CancellationToken,
     pub(crate) query_caches: Arc<parking_lot::Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>>,
     /// Set while the background repair keeps failing.
     pub(crate) repair_alarm: Arc<RwLock<Option<String>>>,
     /// Held while the catalog is being extended.
-    catch_up_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) catch_up_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Archive {
@@ -52,6 +56,8 @@ impl Archive {
             cancellation: CancellationToken::new(),
             query_caches: Arc::default(),
             catalog: Arc::default(),
+            documents: Arc::default(),
+            document_load_lock: Arc::default(),
             repair_alarm: Arc::default(),
             catch_up_lock: Arc::default(),
         })
@@ -88,32 +94,36 @@ impl Archive {
     pub(crate) async fn extend_catalog(&self, latest_id: Option<PublicationId>) -> Result<()> {
         let _guard = self.catch_up_lock.lock().await;
         let known_count = self.catalog.read().chain.len() as u64;
-        let mut manifests = Vec::new();
-        let mut next_id = latest_id;
-        while let Some(id) = next_id.filter(|id| id.sequence >= known_count) {
-            let local_read = self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?));
-            let download = async {
-                tokio::time::sleep(READ_HEDGE_DELAY).await;
-                self.download_manifest(id).await
-            };
-            let manifest = tokio::select! {
-                biased;
-                result = local_read => result,
-                Ok(manifest) = download => Ok(manifest),
-            };
-            let manifest = match manifest {
-                Ok(manifest) => manifest,
-                Err(_) => self.download_manifest(id).await?,
-            };
-            next_id = manifest.previous;
-            manifests.push((id, manifest));
-        }
+        let manifests = self.read_manifests(known_count, latest_id).await?;
         let state = self.control.get_state();
         let mut catalog = self.catalog.write();
-        for (id, manifest) in manifests.into_iter().rev() {
+        for (id, manifest) in manifests {
             catalog.append_publication(&self.store, id, manifest, &state.restores);
         }
         Ok(())
+    }
+
+    /// Returns the manifests of a chain from `first_sequence` to `latest_id`, oldest first.
+    pub(crate) async fn read_manifests(
+        &self,
+        first_sequence: u64,
+        latest_id: Option<PublicationId>,
+    ) -> Result<Vec<(PublicationId, Manifest)>> {
+        let mut manifests = Vec::new();
+        let mut next_id = latest_id;
+        while let Some(id) = next_id.filter(|id| id.sequence >= first_sequence) {
+            let local_read = self.access_store(move |store| Manifest::decode(id, &store.read_manifest(id)?));
+            let manifest = read_with_fallback(local_read, || self.download_manifest(id)).await?;
+            next_id = manifest.previous;
+            manifests.push((id, manifest));
+        }
+        manifests.reverse();
+        Ok(manifests)
+    }
+
+    /// Returns the known publications of both chains.
+    pub(crate) fn list_publications(&self) -> Vec<PublicationId> {
+        [&self.catalog.read().chain[..], &self.documents.read().chain].concat()
     }
 
     /// Calls `visit` for each of `versions` on a blocking thread, and returns the final `state`.
@@ -146,5 +156,25 @@ impl Archive {
             };
             retried_index = Some(index);
         }
+    }
+}
+
+/// Returns the result of `local_read`, or that of `download` if the local disk fails or is slow.
+pub(crate) async fn read_with_fallback<T, F: Future<Output = Result<T>>>(
+    local_read: impl Future<Output = Result<T>>,
+    download: impl Fn() -> F,
+) -> Result<T> {
+    let hedged_read = async {
+        tokio::time::sleep(READ_HEDGE_DELAY).await;
+        download().await
+    };
+    let result = tokio::select! {
+        biased;
+        result = local_read => result,
+        Ok(value) = hedged_read => Ok(value),
+    };
+    match result {
+        Ok(value) => Ok(value),
+        Err(_) => download().await,
     }
 }

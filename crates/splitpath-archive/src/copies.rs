@@ -26,13 +26,16 @@ impl Archive {
             .get(..latest_id.sequence as usize)
             .map(<[_]>::to_vec);
         let Some(earlier) = earlier else { return Ok(false) };
-        self.access_store(move |store| store.has_files(&[earlier, vec![latest_id]].concat()))
+        self.extend_document_catalog(&self.control.get_state()).await?;
+        let documents = self.documents.read().chain.clone();
+        self.access_store(move |store| store.has_files(&[documents, earlier, vec![latest_id]].concat()))
             .await
     }
 
     pub(crate) async fn check_copies(&self) -> Result<()> {
-        self.synchronize_catalog().await?;
-        let chain = self.catalog.read().chain.clone();
+        self.extend_document_catalog(&*self.synchronize_catalog().await?)
+            .await?;
+        let chain = self.list_publications();
         let damaged: Vec<_> = self
             .access_store(move |store| {
                 anyhow::Ok(

@@ -1,13 +1,13 @@
 //! Starts the archive, and handles its requests.
 
 use crate::archive::Archive;
-use crate::protocol::{CatchUp, CheckCopies, GetRepairAlarm, MAX_RANGE_LENGTH, ReadManifest, ReadRange, RunQuery};
+use crate::protocol::{CatchUp, CheckCopies, GetRepairAlarm, ReadManifest, ReadRange, RunQuery};
 use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use splitpath_control::Control;
+use splitpath_control::{Control, PublicationId};
 use splitpath_report::range::{QueryError, TrafficQuery};
-use splitpath_runtime::{Environment, Peer, Request, Router, Rpc};
+use splitpath_runtime::{Access, Environment, Peer, Request, Router, Rpc, RpcError, get_limits};
 use std::path::PathBuf;
 
 impl Archive {
@@ -20,6 +20,7 @@ impl Archive {
     ) -> Result<Self> {
         let archive = Self::open(environment, directory, control).await?;
         register_handlers(&archive, router);
+        tokio::spawn(archive.clone().run_document_writer());
         if !archive.control.profile().is_vote_only {
             tokio::spawn(archive.clone().run_repair());
         }
@@ -32,9 +33,13 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     router.register_body_handler(
         move |Request {
                   header: ReadManifest(id),
+                  peer,
                   ..
               }| {
-            let manifest = service.access_store(move |store| store.read_manifest(id));
+            let manifest = service.access_store(move |store| {
+                authorize_read(&peer, id)?;
+                store.read_manifest(id)
+            });
             async { Ok(((), vec![Bytes::from(manifest.await?)])) }
         },
     );
@@ -42,12 +47,15 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     router.register_body_handler(
         move |Request {
                   header: ReadRange { id, offset, length },
+                  peer,
                   ..
               }| {
             let content = service.access_store(move |store| {
+                authorize_read(&peer, id)?;
+                let max_length = get_limits().target_transfer_bytes;
                 ensure!(
-                    length <= MAX_RANGE_LENGTH,
-                    "length {length} exceeds the limit of {MAX_RANGE_LENGTH} bytes"
+                    length <= max_length,
+                    "length {length} exceeds the limit of {max_length} bytes"
                 );
                 store.read_range(id, offset, length)
             });
@@ -73,6 +81,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
         Ok(archive.repair_alarm.read().clone())
     });
     crate::plausibility::register_handler(archive, router);
+    register_query::<crate::links::LinksQuery>(archive, router);
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);
     register_query::<crate::FeedQuery>(archive, router);
@@ -105,4 +114,13 @@ where
 {
     let archive = archive.clone();
     router.register_handler(move |request: Request<R>| method(archive.clone(), request.header));
+}
+
+/// Documents include contracts and bills.
+fn authorize_read(peer: &Peer, id: PublicationId) -> Result<(), RpcError> {
+    peer.authorize_access(if id.has_documents() {
+        Access::Admin
+    } else {
+        Access::Read
+    })
 }

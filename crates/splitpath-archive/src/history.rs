@@ -108,13 +108,16 @@ impl Archive {
     /// Checks every byte of every publication against the digest that its successor or Raft holds, and that each
     /// version names the digest of the one before it.
     pub(crate) async fn verify_chain(&self) -> Result<Verification> {
-        self.synchronize_catalog().await?;
-        let chain = self.catalog.read().chain.clone();
+        self.extend_document_catalog(&*self.synchronize_catalog().await?)
+            .await?;
+        let chain = self.list_publications();
         let mut verification = Verification::default();
         for id in chain {
             verification.restored_file_count += u64::from(self.restore_if_damaged(id, WorkClass::Background).await?);
-            verification.publication_count += 1;
-            verification.head_digest = Some(id.digest.to_string());
+            if !id.has_documents() {
+                verification.publication_count += 1;
+                verification.head_digest = Some(id.digest.to_string());
+            }
         }
         for versions in self.catalog.read().iter_hours(0..u64::MAX) {
             let mut previous_digest = None;

@@ -140,6 +140,7 @@ impl Archive {
             .await
             .context("cannot confirm which versions are published")?;
         self.extend_catalog(state.archive.latest_id).await?;
+        self.load_report_documents(&state).await?;
         Ok(state)
     }
 

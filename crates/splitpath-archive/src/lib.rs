@@ -4,15 +4,22 @@
 //! digest of the previous one and Raft holds the digest of the newest, so a node can verify every byte that it reads
 //! from its own disk or from a peer. A publication is synced to two or three nodes before it is committed, and every other
 //! node copies it afterwards.
+//!
+//! *Documents*, such as rule texts, link settings and bills, are stored in the same way, in a second chain.
 
 mod archive;
 mod catalog;
 mod client;
 mod copies;
+mod document_catalog;
+mod document_manifest;
+mod document_writer;
+mod documents;
 mod handlers;
 mod history;
 mod hour_changes;
 mod hours;
+mod links;
 mod plausibility;
 mod protocol;
 mod publication;
@@ -30,6 +37,7 @@ pub use handlers::register_query;
 pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hour_changes::HourChange;
 pub use hours::{HourQuery, ReportPage, VersionSelection};
+pub use links::fetch_links;
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
 pub use query::ArchiveQuery;

@@ -39,7 +39,8 @@ pub(crate) fn register_handler(archive: &Archive, router: &Router) {
 
 async fn list_findings(archive: Archive, cache: Arc<Mutex<CachedFindings>>) -> Result<Vec<ImplausibleTraffic>> {
     let state = archive.synchronize_catalog().await?;
-    let (links, mut cache) = (state.links.get_current(), cache.lock().await);
+    let links = archive.get_links(&state);
+    let mut cache = cache.lock().await;
     let key = (state.archive.latest_id, links.version);
     if cache.0 != key {
         let mut versions: Vec<_> = {

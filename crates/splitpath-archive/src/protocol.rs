@@ -8,9 +8,6 @@ use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 
 use crate::{ArchiveQuery, Verification, VerifyArchive};
 
-/// The largest range that one [`ReadRange`] may ask for.
-pub const MAX_RANGE_LENGTH: usize = 4 << 20;
-
 /// Returns the encoded manifest of a local file in the response body.
 #[derive(Serialize, Deserialize)]
 pub struct ReadManifest(pub PublicationId);

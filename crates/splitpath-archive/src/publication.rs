@@ -7,6 +7,8 @@ use splitpath_control::PublicationId;
 use splitpath_record::Digest;
 use splitpath_report::{ReportVersion, Section, VersionHeader, encode_versioned, take_legacy_header};
 
+use crate::document_manifest::{DocumentHeader, DocumentManifest};
+
 const MAGIC: &[u8; 4] = b"SPAR";
 /// The magic and the little-endian `u32` length of the manifest.
 pub const PREFIX_LENGTH: usize = 8;
@@ -17,9 +19,12 @@ pub const FORMAT_VERSION: u8 = 3;
 const LEGACY_FORMAT_VERSION: u8 = 2;
 
 /// The index of a publication. The publication's digest is that of the stored manifest.
+#[derive(Default)]
 pub struct Manifest {
     pub previous: Option<PublicationId>,
     pub headers: Vec<VersionHeader>,
+    /// A publication has either versions or documents.
+    pub documents: Vec<DocumentHeader>,
     /// The file offset of the first version's body.
     pub body_offset: u64,
 }
@@ -57,6 +62,16 @@ impl Manifest {
             "the manifest has digest {digest}, expected {}",
             id.digest
         );
+        let body_offset = (PREFIX_LENGTH + encoded.len()) as u64;
+        if id.has_documents() {
+            let DocumentManifest { previous, documents } = DocumentManifest::decode(encoded)?;
+            return Ok(Self {
+                previous,
+                documents,
+                body_offset,
+                ..Self::default()
+            });
+        }
         let StoredManifest { previous, headers } = StoredManifest::decode(encoded)?;
         let headers = headers
             .iter()
@@ -65,12 +80,19 @@ impl Manifest {
         Ok(Self {
             previous,
             headers,
-            body_offset: (PREFIX_LENGTH + encoded.len()) as u64,
+            documents: Vec::new(),
+            body_offset,
         })
     }
 
     pub fn get_file_length(&self) -> u64 {
-        self.body_offset + self.headers.iter().map(VersionHeader::get_body_length).sum::<u64>()
+        self.body_offset
+            + self.headers.iter().map(VersionHeader::get_body_length).sum::<u64>()
+            + self
+                .documents
+                .iter()
+                .map(|document| document.length as u64)
+                .sum::<u64>()
     }
 
     /// Each header with the file offset of its version's body.
@@ -92,12 +114,40 @@ pub fn encode_publication(previous: Option<PublicationId>, versions: Vec<ReportV
     let manifest =
         postcard::to_vec(&(FORMAT_VERSION, StoredManifest { previous, headers })).expect("a manifest is serializable");
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
-    let mut content = [MAGIC, &(manifest.len() as u32).to_le_bytes(), &manifest[..]].concat();
-    bodies.iter().for_each(|body| content.extend_from_slice(body));
+    encode_file(sequence, &manifest, &bodies)
+}
+
+/// Like [`encode_publication`], for `documents` by key.
+pub fn encode_documents(
+    previous: Option<PublicationId>,
+    documents: &std::collections::BTreeMap<String, Bytes>,
+) -> (PublicationId, Vec<u8>) {
+    let headers = documents.iter().map(|(key, content)| DocumentHeader {
+        key: key.clone(),
+        digest: Digest::from_content(content),
+        length: content.len(),
+    });
+    let manifest = DocumentManifest {
+        previous,
+        documents: headers.collect(),
+    };
+    let sequence = previous.map_or(PublicationId::FIRST_DOCUMENT_SEQUENCE, |previous| previous.sequence + 1);
+    encode_file(sequence, &manifest.encode(), documents.values())
+}
+
+fn encode_file(
+    sequence: u64,
+    manifest: &[u8],
+    bodies: impl IntoIterator<Item: AsRef<[u8]>>,
+) -> (PublicationId, Vec<u8>) {
+    let mut content = [MAGIC, &(manifest.len() as u32).to_le_bytes(), manifest].concat();
+    bodies
+        .into_iter()
+        .for_each(|body| content.extend_from_slice(body.as_ref()));
     (
         PublicationId {
             sequence,
-            digest: Digest::from_content(&manifest),
+            digest: Digest::from_content(manifest),
         },
         content,
     )
@@ -119,6 +169,13 @@ pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
         "the file has {} bytes, expected {expected_length}",
         content.len()
     );
+    let mut body = &content[manifest.body_offset as usize..];
+    for document in &manifest.documents {
+        document.verify_content(
+            body.split_off(..document.length)
+                .expect("the file has the expected length"),
+        )?;
+    }
     for (body_offset, header) in manifest.into_located_headers() {
         for section in &header.sections {
             verify_section(

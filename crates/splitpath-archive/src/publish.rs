@@ -98,11 +98,7 @@ impl PublicationDraft<'_> {
         if !versions.is_empty() {
             let encode_file = move || encode_publication(expected.latest_id, versions);
             let (id, content) = archive.environment.run_blocking(WorkClass::Io, encode_file).await;
-            let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
-            archive
-                .access_store(move |store| store.write_publication(id, &content))
-                .await?;
-            next.holders = archive.replicate_publication(id, copy_timeout).await?;
+            next.holders = archive.store_publication(id, content).await?;
             next.latest_id = Some(id);
         }
         Ok(ArchiveCommand { expected, next })
@@ -122,6 +118,7 @@ impl Archive {
         let expected = state.archive.clone();
         let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
         self.extend_catalog(expected.latest_id).await?;
+        self.load_report_documents(state).await?;
         Ok(PublicationDraft {
             archive: self,
             expected,
@@ -130,6 +127,14 @@ impl Archive {
             hours_ms: BTreeSet::new(),
             versions: Vec::new(),
         })
+    }
+
+    /// Syncs `content` as the file of `id` on enough nodes, and returns them.
+    pub(crate) async fn store_publication(&self, id: PublicationId, content: Vec<u8>) -> Result<Vec<NodeId>> {
+        let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
+        self.access_store(move |store| store.write_publication(id, &content))
+            .await?;
+        self.replicate_publication(id, copy_timeout).await
     }
 
     /// Has peers copy the local file of `id`, and returns the nodes that have synced it.

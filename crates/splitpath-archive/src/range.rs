@@ -92,8 +92,8 @@ impl Archive {
     ) -> Result<(RangeContext, Vec<Arc<ArchivedVersion>>), QueryError> {
         let as_of = parameters.as_of.unwrap_or(state.get_publication_number());
         check_publication_number(state, "as_of", as_of)?;
-        let links_version = parameters.links_version.unwrap_or(state.links.get_current().version);
-        let links = state.links.find_version(links_version);
+        let links_version = parameters.links_version.unwrap_or(state.links.get_version());
+        let links = self.find_links(state, links_version);
         let links = links.ok_or_else(|| QueryError(format!("the link settings have no version {links_version}")))?;
 
         let catalog = self.catalog.read();

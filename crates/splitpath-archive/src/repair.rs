@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
-use splitpath_control::PublicationId;
+use splitpath_control::{ClusterState, PublicationId};
 use splitpath_runtime::{RetryPolicy, WorkClass};
 use tokio::time::{Instant, timeout_at};
 
@@ -20,7 +20,14 @@ const ALARM_FAILURE_COUNT: u64 = 3;
 struct ScrubPass {
     /// The length of the prefix of the chain that has been added to `unverified`.
     queued_count: usize,
+    /// The same for the chain of documents.
+    queued_document_count: usize,
     unverified: BTreeSet<PublicationId>,
+}
+
+/// Returns the newest publication of reports, and that of documents.
+fn get_latest_ids(state: &ClusterState) -> [Option<PublicationId>; 2] {
+    [state.archive.latest_id, state.documents.latest_id]
 }
 
 impl Archive {
@@ -32,8 +39,8 @@ impl Archive {
             let mut pass = ScrubPass::default();
             let next_pass_time = Instant::now() + SCRUB_PERIOD;
             while Instant::now() < next_pass_time {
-                let latest_id = self.control.get_state().archive.latest_id;
-                let deadline = match self.repair_chain(latest_id, &mut pass).await {
+                let latest_ids = get_latest_ids(&self.control.get_state());
+                let deadline = match self.repair_chains(latest_ids, &mut pass).await {
                     Ok(()) => {
                         failure_count = 0;
                         *self.repair_alarm.write() = None;
@@ -51,7 +58,7 @@ impl Archive {
                     }
                 };
                 if let Ok(Err(_closed)) =
-                    timeout_at(deadline, states.wait_for(|state| state.archive.latest_id != latest_id)).await
+                    timeout_at(deadline, states.wait_for(|state| get_latest_ids(state) != latest_ids)).await
                 {
                     return;
                 }
@@ -59,8 +66,9 @@ impl Archive {
         }
     }
 
-    /// Verifies or restores the unverified publications, newest first, until `latest_id` is no longer the newest.
-    async fn repair_chain(&self, latest_id: Option<PublicationId>, pass: &mut ScrubPass) -> Result<()> {
+    /// Verifies or restores the unverified publications, newest first, until a chain has grown beyond `latest_ids`.
+    async fn repair_chains(&self, latest_ids: [Option<PublicationId>; 2], pass: &mut ScrubPass) -> Result<()> {
+        let [latest_id, _] = latest_ids;
         if let Some(id) = latest_id
             && let Err(error) = self.download_from_parent(id).await
         {
@@ -73,10 +81,23 @@ impl Archive {
         let chain = self.catalog.read().chain.clone();
         pass.unverified.extend(&chain[pass.queued_count..]);
         pass.queued_count = chain.len();
-        let mut result = self.access_store(move |store| store.remove_superseded(&chain)).await;
-        for id in pass.unverified.clone().into_iter().rev() {
+        let state = self.control.get_state();
+        let mut result = self.extend_document_catalog(&state).await;
+        let document_chain = self.documents.read().chain.clone();
+        pass.unverified.extend(&document_chain[pass.queued_document_count..]);
+        pass.queued_document_count = document_chain.len();
+        let committed = [chain, document_chain].concat();
+        result = result.and(
+            self.access_store(move |store| store.remove_superseded(&committed))
+                .await,
+        );
+        // A node that becomes the leader as an hour closes then has them already.
+        result = result.and(self.load_report_documents(&state).await);
+        let mut ids = Vec::from_iter(pass.unverified.iter().rev().copied());
+        ids.sort_by_key(|&id| !latest_ids.contains(&Some(id)));
+        for id in ids {
             // Copying a new publication must not wait for idle CPU.
-            let class = if Some(id) == latest_id {
+            let class = if latest_ids.contains(&Some(id)) {
                 WorkClass::Io
             } else {
                 WorkClass::Background
@@ -85,7 +106,7 @@ impl Archive {
                 Ok(_) => drop(pass.unverified.remove(&id)),
                 Err(error) => result = Err(error),
             }
-            if self.control.get_state().archive.latest_id != latest_id {
+            if get_latest_ids(&self.control.get_state()) != latest_ids {
                 break;
             }
         }

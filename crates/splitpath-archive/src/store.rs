@@ -100,15 +100,15 @@ impl PublicationStore {
             .all(|&id| names.binary_search(&format_file_name(id)).is_ok()))
     }
 
-    /// Removes the files that were prepared for a sequence at which `chain` has a different publication.
-    pub fn remove_superseded(&self, chain: &[PublicationId]) -> Result<()> {
+    /// Removes the files that were prepared for a sequence at which the sorted `committed` have another publication.
+    pub fn remove_superseded(&self, committed: &[PublicationId]) -> Result<()> {
         for name in self.disk.list_directory(&self.directory)? {
             let sequence = name
                 .split_once('-')
-                .and_then(|(sequence, _)| sequence.parse::<usize>().ok());
+                .and_then(|(sequence, _)| sequence.parse::<u64>().ok());
             if sequence
-                .and_then(|sequence| chain.get(sequence))
-                .is_some_and(|id| !name.starts_with(&format_file_name(*id)))
+                .and_then(|sequence| committed.binary_search_by_key(&sequence, |id| id.sequence).ok())
+                .is_some_and(|index| !name.starts_with(&format_file_name(committed[index])))
             {
                 self.disk.remove_file(&self.directory.join(name))?;
             }

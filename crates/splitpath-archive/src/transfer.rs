@@ -7,10 +7,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use splitpath_control::{ControlClient, PublicationId};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, RetryPolicy};
+use splitpath_runtime::{Environment, RetryPolicy, get_limits};
 
 use crate::Archive;
-use crate::protocol::{CopyPublication, MAX_RANGE_LENGTH, ReadManifest, ReadRange};
+use crate::document_catalog::DocumentLocation;
+use crate::protocol::{CopyPublication, ReadManifest, ReadRange};
 use crate::publication::{Manifest, verify_publication};
 use crate::store::format_file_name;
 
@@ -24,6 +25,26 @@ impl Archive {
     /// Downloads the manifest of `id` from the first peer that has an intact one.
     pub(crate) async fn download_manifest(&self, id: PublicationId) -> Result<Manifest> {
         self.try_holders(id, |_, manifest| async { Ok(manifest) }).await
+    }
+
+    /// Downloads one document from the first peer that has it intact.
+    pub(crate) async fn download_document(&self, location: &DocumentLocation) -> Result<Vec<u8>> {
+        let DocumentLocation {
+            publication,
+            offset,
+            header,
+        } = location;
+        self.try_holders(*publication, |address, _| async move {
+            let content = request_range(
+                &self.environment,
+                &address,
+                *publication,
+                *offset..offset + header.length as u64,
+            )
+            .await?;
+            header.verify_content(&content).map(|()| content)
+        })
+        .await
     }
 
     /// Downloads and syncs the file of `id` from the first peer that has an intact one.
@@ -129,7 +150,7 @@ impl Archive {
     }
 
     async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
-        let content = request_file(&self.environment, address, id, manifest).await?;
+        let content = request_range(&self.environment, address, id, 0..manifest.get_file_length()).await?;
         self.access_store(move |store| store.write_publication(id, &content))
             .await
     }
@@ -142,20 +163,20 @@ async fn request_manifest(environment: &Environment, address: &str, id: Publicat
     Manifest::decode(id, &encoded)
 }
 
-/// Returns the unverified file of `id`.
-async fn request_file(
+/// Returns unverified bytes of the file of `id`.
+async fn request_range(
     environment: &Environment,
     address: &str,
     id: PublicationId,
-    manifest: &Manifest,
+    range: std::ops::Range<u64>,
 ) -> Result<Vec<u8>> {
-    let file_length = manifest.get_file_length() as usize;
-    let mut content = Vec::with_capacity(file_length);
-    for offset in (0..file_length).step_by(MAX_RANGE_LENGTH) {
+    let mut content = Vec::with_capacity((range.end - range.start) as usize);
+    let max_length = get_limits().target_transfer_bytes;
+    for offset in range.clone().step_by(max_length) {
         let request = ReadRange {
             id,
-            offset: offset as u64,
-            length: MAX_RANGE_LENGTH.min(file_length - offset),
+            offset,
+            length: max_length.min((range.end - offset) as usize),
         };
         let ((), range) = environment
             .call_with_body(address, &request, Vec::new(), READ_TIMEOUT)
@@ -176,17 +197,19 @@ pub async fn copy_publications(
         .list_up_members()
         .map(|(_, member)| member.address.clone())
         .collect();
-    let (mut next_id, mut failure_count) = (state.archive.latest_id, 0);
-    while let Some(id) = next_id {
+    let mut next_ids = Vec::from_iter(state.documents.latest_id.into_iter().chain(state.archive.latest_id));
+    let mut failure_count = 0;
+    while let Some(id) = next_ids.pop() {
         let download = async {
             let manifest = request_manifest(client.environment(), &addresses[0], id).await?;
-            let content = request_file(client.environment(), &addresses[0], id, &manifest).await?;
+            let content = request_range(client.environment(), &addresses[0], id, 0..manifest.get_file_length()).await?;
             verify_publication(id, &content).map(|()| (manifest.previous, content))
         };
         match download.await {
             Ok((previous, content)) => {
                 write_file(&format_file_name(id), &content)?;
-                (next_id, failure_count) = (previous, 0);
+                next_ids.extend(previous);
+                failure_count = 0;
             }
             Err(error) => {
                 failure_count += 1;
@@ -196,6 +219,7 @@ pub async fn copy_publications(
                     id.sequence
                 );
                 addresses.rotate_left(1);
+                next_ids.push(id);
             }
         }
     }

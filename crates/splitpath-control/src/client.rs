@@ -3,6 +3,7 @@
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
+use crate::state::StateScope;
 use crate::{ClusterState, Command, ControlError, MembershipState};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ pub struct ControlClient {
     locator: Arc<Locator>,
     /// Set once the configured addresses have been probed, before the first request.
     probe: Arc<OnceCell<()>>,
+    scope: StateScope,
     cached_state: Arc<Mutex<(ReadState, Arc<ClusterState>)>>,
     /// The node that last answered `call_any`.
     preferred_address: Arc<Mutex<String>>,
@@ -28,8 +30,22 @@ impl ControlClient {
         Self {
             locator,
             probe: Arc::default(),
+            scope: StateScope::Summary,
             cached_state: Arc::default(),
             preferred_address: Arc::default(),
+        }
+    }
+
+    /// Returns a client whose states have the streams and source positions of the tap `name`, and of no other tap.
+    pub fn for_tap(&self, name: &str) -> Self {
+        let scope = StateScope::Tap(name.to_owned());
+        if scope == self.scope {
+            return self.clone();
+        }
+        Self {
+            scope,
+            cached_state: Arc::default(),
+            ..self.clone()
         }
     }
 
@@ -47,8 +63,11 @@ impl ControlClient {
     }
 
     /// Returns a state with every command committed before this call, without secrets. Retries for 10 s.
+    ///
+    /// It has source positions only if the client is [for a tap](Self::for_tap).
     pub async fn fetch_state(&self) -> Result<Arc<ClusterState>, ControlError> {
-        let (request, cached) = self.cached_state.lock().clone();
+        let (mut request, cached) = self.cached_state.lock().clone();
+        request.scope = self.scope.clone();
         let Some((next_request, state)) = self.call_leader(&request).await? else {
             return Ok(cached);
         };

@@ -5,6 +5,7 @@ use crate::error::ControlError;
 use crate::follower::PollResult;
 use crate::identity::Identity;
 use crate::locator::{Locator, REQUEST_TIMEOUT};
+use crate::paging::PageServer;
 use crate::protocol::{Propose, ReadVersion};
 use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
@@ -59,9 +60,11 @@ impl Control {
         let state_machine = StateMachine::new(store.clone());
         let applied = state_machine.subscribe();
         let gate = Arc::new(RecoveryGate::new(stored_identity.is_none()));
+        let pages = PageServer::start(router);
         let moved_addresses = MovedAddresses::default();
         let clients = ClientFactory {
             moved_addresses: moved_addresses.clone(),
+            pages: pages.clone(),
             environment: environment.clone(),
             gate: gate.clone(),
             own_address: node.address.clone(),
@@ -84,6 +87,8 @@ impl Control {
             identity: identity.into(),
             raft,
             store,
+            pages,
+            follower_snapshot: Default::default(),
             gate,
             moved_addresses,
             applied,

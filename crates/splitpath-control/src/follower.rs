@@ -3,10 +3,13 @@
 //! Every node does this, the leader too. A node that does not vote therefore needs no Raft log and no disk writes.
 //! The polls are heartbeats, so they run on the consensus thread, and do not wait until their commands are applied.
 
+use crate::ClusterState;
 use crate::ControlError;
 use crate::identity::Identity;
 use crate::locator::REQUEST_TIMEOUT;
+use crate::paging::PagedContent;
 use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Update};
+use crate::raft::EncodedCommand;
 use crate::service::ControlService;
 use anyhow::{Context, Result, ensure};
 use splitpath_runtime::{Request, Router};
@@ -25,7 +28,13 @@ const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(1);
 pub const MAX_QUEUED_POLL_COUNT: usize = 64;
 
 /// `None` if no leader has answered.
-pub type PollResult = Option<FollowResponse>;
+pub type PollResult = Option<FollowResponse<StateChange>>;
+
+/// An [`Update`] whose snapshot has been downloaded.
+pub enum StateChange {
+    Commands(Vec<EncodedCommand>),
+    State(Arc<ClusterState>),
+}
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Announcement>| {
@@ -42,6 +51,7 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
         version: 0,
         history_checksum: 0,
         is_connected: false,
+        accepts_pages: true,
     };
     let mut rejection_count = 0;
     loop {
@@ -53,12 +63,7 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
         } else {
             REQUEST_TIMEOUT
         };
-        let response = match service
-            .locator
-            .call_leader(&request, timeout)
-            .await
-            .and_then(|result| Ok(result?))
-        {
+        let response = match poll_leader(service, &request, timeout).await {
             Ok(response) => {
                 rejection_count = 0;
                 record_response(service, &response, &mut request).await?;
@@ -97,19 +102,52 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
     }
 }
 
+async fn poll_leader(
+    service: &ControlService,
+    request: &Follow,
+    timeout: Duration,
+) -> Result<FollowResponse<StateChange>, ControlError> {
+    let FollowResponse { leader, update } = service.locator.call_leader(request, timeout).await??;
+    let update = match update {
+        Update::Commands(commands) => StateChange::Commands(commands),
+        Update::State(state) => StateChange::State(state),
+        Update::Snapshot(snapshot, commands) => download_state(service, &snapshot, &commands)
+            .await
+            .map(StateChange::State)
+            .map_err(|error| ControlError::Unavailable(format!("cannot download the control state: {error:#}")))?,
+    };
+    Ok(FollowResponse { leader, update })
+}
+
+async fn download_state(
+    service: &ControlService,
+    snapshot: &PagedContent,
+    commands: &[EncodedCommand],
+) -> Result<Arc<ClusterState>> {
+    let mut state = ClusterState::decode_snapshot(&snapshot.download_pages(&service.environment).await?)?;
+    for command in commands {
+        command.apply_to(&mut state)??;
+    }
+    Ok(Arc::new(state))
+}
+
 /// Makes `request` continue after `response`. The first response also binds the data directory to the cluster.
-async fn record_response(service: &ControlService, response: &FollowResponse, request: &mut Follow) -> Result<()> {
+async fn record_response(
+    service: &ControlService,
+    response: &FollowResponse<StateChange>,
+    request: &mut Follow,
+) -> Result<()> {
     if response.leader != service.node.id {
         *service.last_leader_contact.lock() = Some((response.leader, Instant::now()));
     }
     match &response.update {
-        Update::Commands(commands) => {
+        StateChange::Commands(commands) => {
             for command in commands {
                 request.version += 1;
                 request.history_checksum = command.extend_checksum(request.history_checksum);
             }
         }
-        Update::State(state) => {
+        StateChange::State(state) => {
             if service.identity.lock().cluster_id.is_none() {
                 let identity = Identity {
                     node_id: service.node.id,
@@ -141,10 +179,10 @@ pub async fn apply_polls(service: &ControlService, mut polls: mpsc::Receiver<Pol
     Ok(())
 }
 
-fn apply_update(service: &ControlService, update: Update) -> Result<()> {
+fn apply_update(service: &ControlService, update: StateChange) -> Result<()> {
     match update {
-        Update::Commands(commands) if commands.is_empty() => {}
-        Update::Commands(commands) => {
+        StateChange::Commands(commands) if commands.is_empty() => {}
+        StateChange::Commands(commands) => {
             let mut result = anyhow::Ok(());
             service.state.send_modify(|state| {
                 let state = Arc::make_mut(state);
@@ -152,7 +190,7 @@ fn apply_update(service: &ControlService, update: Update) -> Result<()> {
             });
             result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
         }
-        Update::State(state) => drop(service.state.send_replace(state)),
+        StateChange::State(state) => drop(service.state.send_replace(state)),
     }
     if service.state.borrow().membership.is_up(service.node.id) {
         service

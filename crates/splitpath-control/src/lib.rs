@@ -13,6 +13,7 @@ mod identity;
 mod leader;
 mod legacy;
 mod locator;
+mod paging;
 mod protocol;
 mod raft;
 mod recovery;

@@ -1,6 +1,8 @@
 //! The requests of the control service, apart from Raft's own.
 
+use crate::paging::PagedContent;
 use crate::raft::{ApplyOutcome, EncodedCommand};
+use crate::state::StateScope;
 use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
@@ -58,18 +60,23 @@ pub struct Follow {
     /// The previous request was answered, which proves that both directions work. Otherwise the leader answers at
     /// once, with a linearizable read, and does not count a heartbeat.
     pub is_connected: bool,
+    /// The node can read [`Update::Snapshot`].
+    #[serde(with = "splitpath_record::since_v3")]
+    pub accepts_pages: bool,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct FollowResponse {
+pub struct FollowResponse<U = Update> {
     pub leader: NodeId,
-    pub update: Update,
+    pub update: U,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Update {
     Commands(Vec<EncodedCommand>),
     State(Arc<ClusterState>),
+    /// A snapshot, and the commands that follow it.
+    Snapshot(PagedContent, Vec<EncodedCommand>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,10 +117,12 @@ impl ReadMembership {
 
 /// A linearizable read of the state, without secrets. The response is `None` if the client's copy is current, and
 /// otherwise includes the request that identifies the new copy.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadState {
     pub cluster_id: u64,
     /// After a restore or a forced quorum, a later term reuses versions.
     pub term: u64,
     pub version: u64,
+    #[serde(with = "splitpath_record::since_v3")]
+    pub scope: StateScope,
 }

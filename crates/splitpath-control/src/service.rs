@@ -3,6 +3,7 @@
 use crate::heartbeats::HeartbeatTable;
 use crate::identity::Identity;
 use crate::locator::Locator;
+use crate::paging::{PageServer, PagedContent};
 use crate::raft::state_machine::AppliedState;
 use crate::raft::store::RaftStore;
 use crate::raft::{EncodedCommand, MovedAddresses, Raft, SeededRuntime};
@@ -28,6 +29,9 @@ pub struct ControlService {
     /// Idle unless this node is, or is about to become, a voter.
     pub raft: Raft,
     pub store: RaftStore,
+    pub pages: PageServer,
+    /// The snapshot that followers were last offered, with the version of its state.
+    pub follower_snapshot: Mutex<Option<(u64, PagedContent)>>,
     pub gate: Arc<RecoveryGate>,
     pub moved_addresses: MovedAddresses,
     /// The state of the local Raft state machine. Only the leader reads it.

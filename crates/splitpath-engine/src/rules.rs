@@ -74,8 +74,9 @@ pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
 }
 
 async fn get_rules(services: Arc<Services>) -> Result<Arc<str>> {
-    let rules = &services.control.fetch_state().await?.processing.rules;
-    Ok(rules.texts[&get_rules_at(&rules.schedule, u64::MAX)].clone())
+    let state = services.control.fetch_state().await?;
+    let digest = get_rules_at(&state.processing.rules.schedule, u64::MAX);
+    services.archive.read_rules_text(&state, digest).await
 }
 
 async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<Result<u64, String>> {

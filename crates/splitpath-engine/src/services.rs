@@ -4,7 +4,7 @@ use crate::EngineConfig;
 use crate::holder_history::HolderHistory;
 use crate::load::OwnerLoad;
 use crate::protocol::StageProgress;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_classify::RuleSet;
@@ -88,8 +88,7 @@ impl Services {
         if let Some(rules) = self.compiled_rules.lock().get(&digest).and_then(Weak::upgrade) {
             return Ok(rules);
         }
-        let text = self.control.get_state().processing.rules.texts.get(&digest).cloned();
-        let text = text.with_context(|| format!("rules {digest} are unknown"))?;
+        let text = self.archive.read_rules_text(&self.control.get_state(), digest).await?;
         let rules = Arc::new(self.run_computation(revision, move || RuleSet::parse(&text)).await?);
         let mut compiled = self.compiled_rules.lock();
         compiled.retain(|_, rules| rules.strong_count() > 0);

@@ -61,12 +61,16 @@ fn collect_streams<'a>(events: &'a [TimedEvent], violations: &mut Violations) ->
                 stream,
                 resume_point,
             } => {
-                let previous_opening = streams
-                    .entry(*stream)
-                    .or_default()
-                    .opening
-                    .replace((tap, *resume_point));
-                if previous_opening.is_some() {
+                let history = streams.entry(*stream).or_default();
+                // A run may continue the stream of the previous one, if that saved all its batches.
+                let is_continued = history.saved_count == history.batches.len()
+                    && history
+                        .batches
+                        .last()
+                        .is_some_and(|(_, batch)| batch.end == *resume_point);
+                if history.opening.is_none() {
+                    history.opening = Some((tap, *resume_point));
+                } else if !is_continued {
                     add_violation(format!("stream {stream} has two writers"));
                 }
             }

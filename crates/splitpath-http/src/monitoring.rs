@@ -135,6 +135,16 @@ impl Metrics {
                 .into_iter()
                 .map(|(thread, duration)| ([thread], duration.as_secs_f64())),
         );
+        self.add_gauge(
+            "control_state_bytes",
+            "Size of the replicated control state",
+            node.control.get_state().measure_size_bytes() as f64,
+        );
+        self.add_gauge(
+            "control_state_budget_bytes",
+            "Size of the control state beyond which settings cannot change",
+            splitpath_runtime::get_limits().max_state_bytes as f64,
+        );
 
         let (usage, counters) = (node.storage.get_disk_usage(), node.storage.get_counters());
         let used_bytes = [(["log"], usage.log_bytes as f64), (["blobs"], usage.blob_bytes as f64)];

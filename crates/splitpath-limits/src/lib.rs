@@ -28,6 +28,8 @@ pub struct Limits {
     pub hot_key_entry_count: usize,
     /// The coordinator has other nodes sum the commits of a span only if there are more than this.
     pub local_commit_count: usize,
+    /// The encoded control state. Beyond it, the commands that saving and publishing do not need are refused.
+    pub max_state_bytes: usize,
 }
 
 impl Limits {
@@ -42,10 +44,14 @@ impl Limits {
         target_chunk_bytes: 32 << 20,
         hot_key_entry_count: 512,
         local_commit_count: 8,
+        max_state_bytes: 8 << 20,
     };
 
     /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
     pub const MAX_DIVISOR: usize = 1024;
+
+    /// The control state of a few nodes and taps fits into this size, at any traffic.
+    const MIN_STATE_BYTES: usize = 64 << 10;
 
     /// Returns these limits divided by `divisor`, so that a small test reaches them. Headers keep their limit, because
     /// their size depends on the cluster and not on the traffic.
@@ -62,6 +68,7 @@ impl Limits {
             target_chunk_bytes: self.target_chunk_bytes / divisor,
             hot_key_entry_count: 2 + (self.hot_key_entry_count - 2) / divisor,
             local_commit_count: self.local_commit_count.div_ceil(divisor),
+            max_state_bytes: Self::MIN_STATE_BYTES + (self.max_state_bytes - Self::MIN_STATE_BYTES) / divisor,
         }
     }
 
@@ -70,6 +77,7 @@ impl Limits {
             && self.target_batch_bytes < self.max_batch_bytes
             && self.target_transfer_bytes + self.max_batch_bytes <= self.max_body_bytes
             && self.target_chunk_bytes + self.max_batch_bytes <= self.max_body_bytes
+            && 2 * self.max_state_bytes <= self.max_header_bytes
             && 4 * self.target_page_bytes <= self.max_body_bytes
     }
 }

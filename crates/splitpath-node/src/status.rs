@@ -159,7 +159,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         publication: state.get_publication_number(),
         cluster_version: state.cluster_version,
         billing_version: state.billing.version,
-        links_version: state.links.get_current().version,
+        links_version: state.links.get_version(),
         is_caught_up: engine.is_caught_up,
         waiting_for: engine.waiting_for,
         alarms: conditions.iter().map(|alarm| alarm.message.clone()).collect(),

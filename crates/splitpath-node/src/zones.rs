@@ -1,7 +1,7 @@
 //! Decides whether the cluster would survive the loss of any one zone now.
 
 use serde::Serialize;
-use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{ClusterState, ControlClient, Member};
 use splitpath_record::NodeId;
 use splitpath_storage::ReplicationStatus;
@@ -52,9 +52,7 @@ pub async fn fetch_zone_status(
         .collect();
     if state.membership.has_two_zones() {
         let mut streams = state.streams.streams.iter();
-        if let Some((stream, _)) =
-            streams.find(|(_, stream)| stream.status != StreamStatus::Sealed && stream.zones.is_empty())
-        {
+        if let Some((stream, _)) = streams.find(|(_, stream)| !stream.has_known_end() && stream.zones.is_empty()) {
             causes.push(format!(
                 "tap {:?} saves both copies in one zone",
                 state.streams.taps[&stream.tap].name

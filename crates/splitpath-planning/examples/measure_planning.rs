@@ -84,16 +84,22 @@ async fn main() -> Result<()> {
 async fn measure_queries(client: &ControlClient) -> Result<()> {
     let (link, month) = ("all".to_owned(), "2027-12".to_owned());
     let capacities = list_tap_names().map(|name| (name, 100_000_000_000)).collect();
+    let settings = LinkSettings::from_undated(
+        1,
+        capacities,
+        [
+            (link.clone(), list_tap_names().collect()),
+            ("half".to_owned(), list_tap_names().take(12).collect()),
+        ]
+        .into(),
+    );
     client
-        .propose(Command::SetLinks(LinkSettings::from_undated(
-            1,
-            capacities,
-            [
-                (link.clone(), list_tap_names().collect()),
-                ("half".to_owned(), list_tap_names().take(12).collect()),
-            ]
-            .into(),
-        )))
+        .propose(
+            client
+                .fetch_state()
+                .await?
+                .create_links_command(&LinkSettings::default(), settings)?,
+        )
         .await?;
     let change = ContractChange {
         currency: Some("USD".to_owned()),

@@ -11,8 +11,6 @@ const MAX_GROUP_COUNT: usize = 1024;
 const MAX_GROUP_NAME_BYTES: usize = 255;
 /// Summed over all groups and their periods.
 const MAX_MEMBER_COUNT: usize = 16_384;
-/// Of capacities and outages together.
-const MAX_PERIOD_COUNT: usize = 16_384;
 /// 1 Pbit/s, which JavaScript still represents exactly.
 const MAX_CAPACITY: u64 = 1_000_000_000_000_000;
 
@@ -165,8 +163,29 @@ impl LinkSettings {
             .collect()
     }
 
+    /// Returns this version with only the timelines that differ from those of `previous`. A removed one is empty.
+    pub fn compute_difference(&self, previous: &Self) -> Self {
+        Self {
+            version: self.version,
+            capacities: select_changed_timelines(&previous.capacities, &self.capacities),
+            groups: select_changed_timelines(&previous.groups, &self.groups),
+            outages: select_changed_timelines(&previous.outages, &self.outages),
+            inactive_periods: select_changed_timelines(&previous.inactive_periods, &self.inactive_periods),
+        }
+    }
+
+    /// Inverse of [`compute_difference`](Self::compute_difference).
+    pub fn apply_difference(&mut self, difference: &Self) {
+        self.version = difference.version;
+        replace_timelines(&mut self.capacities, &difference.capacities);
+        replace_timelines(&mut self.groups, &difference.groups);
+        replace_timelines(&mut self.outages, &difference.outages);
+        replace_timelines(&mut self.inactive_periods, &difference.inactive_periods);
+    }
+
     /// Checks the size limits, and that `is_tap` holds for every link name and for no group name.
-    pub fn check_names(&self, is_tap: impl Fn(&str) -> bool) -> Result<()> {
+    /// `max_period_count` applies to capacities and outages together.
+    pub fn check_names(&self, max_period_count: usize, is_tap: impl Fn(&str) -> bool) -> Result<()> {
         let member_sets = self
             .groups
             .values()
@@ -196,8 +215,8 @@ impl LinkSettings {
             }
         }
         ensure!(
-            period_count <= MAX_PERIOD_COUNT,
-            "{period_count} capacities and outages exceed the limit of {MAX_PERIOD_COUNT}"
+            period_count <= max_period_count,
+            "{period_count} capacities and outages exceed the limit of {max_period_count}"
         );
         for name in self.groups.keys() {
             ensure!(
@@ -208,5 +227,28 @@ impl LinkSettings {
             ensure!(!is_tap(name), "group {name:?} has the name of a link");
         }
         Ok(())
+    }
+}
+
+type Timelines<T> = BTreeMap<String, Timeline<T>>;
+
+fn select_changed_timelines<T: Clone + Default + PartialEq>(
+    previous: &Timelines<T>,
+    next: &Timelines<T>,
+) -> Timelines<T> {
+    let names = previous.keys().chain(next.keys());
+    names
+        .filter(|name| previous.get(*name) != next.get(*name))
+        .map(|name| (name.clone(), next.get(name).cloned().unwrap_or_default()))
+        .collect()
+}
+
+fn replace_timelines<T: Clone + Default + PartialEq>(timelines: &mut Timelines<T>, changed: &Timelines<T>) {
+    for (name, timeline) in changed {
+        if timeline.is_empty() {
+            timelines.remove(name);
+        } else {
+            timelines.insert(name.clone(), timeline.clone());
+        }
     }
 }

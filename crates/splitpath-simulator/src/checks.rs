@@ -42,6 +42,9 @@ pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster, finished_at_ms: &
     if member_count + world.destroyed_nodes.len() < cluster.nodes.len() {
         return Some("a node has not rejoined the cluster".into());
     }
+    if state.measure_size_bytes() > cluster.scenario.limits.max_state_bytes {
+        return Some("the control state still exceeds its budget".into());
+    }
     let finished_at_ms = *finished_at_ms.get_or_insert(world.now_ms);
     if world.caught_up_at_ms < finished_at_ms {
         return Some("the reports are not final".into());

@@ -440,9 +440,10 @@ impl SimulatedCluster {
         let name = format_node_name(machine);
         let bootstrap = BootstrapConfig {
             taps: trace.tap_names().to_vec(),
-            rules_text: self.scenario.format_initial_rules(),
+            rules_text: self.scenario.format_initial_rules() + &self.scenario.format_rules_padding(),
             ..<_>::default()
         };
+        self.world.lock().processing.record_rules(&bootstrap.rules_text);
         let config = NodeConfig {
             name: name.clone(),
             address: format_address(machine),

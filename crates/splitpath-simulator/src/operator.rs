@@ -170,6 +170,7 @@ impl Operator {
     ) -> Result<()> {
         let state = self.client.fetch_state().await?;
         let from_ms = from_ms.unwrap_or_else(|| get_reclassifiable_from_ms(&state));
+        self.world.lock().processing.record_rules(&text);
         let change_index = state.processing.rules.change_count;
         let change = RuleChange {
             change_index,

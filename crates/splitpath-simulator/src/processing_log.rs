@@ -4,8 +4,8 @@ use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlockSelection, CorrectionKind, CorrectionPhase, PolicySchedule, Revision, Withdrawals, list_stale_policies,
 };
-use splitpath_record::SequenceSet;
 use splitpath_record::time::HOUR_MS;
+use splitpath_record::{Digest, SequenceSet};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ pub(crate) struct ProcessingLog {
     pub state: Arc<ClusterState>,
     /// The text of the rules in force from each event time on.
     pub schedule: BTreeMap<u64, Arc<str>>,
+    /// Every text that the operator has proposed.
+    rule_texts: BTreeMap<Digest, Arc<str>>,
     /// The start times of the flows that keep their labels because a loss has ended their reclassification.
     pub unreclassified_ms: SequenceSet,
     /// The blocks that arrived below the retention floor, by the correction that joined them with each other.
@@ -35,6 +37,11 @@ pub(crate) struct UnjoinedGroup {
 impl ProcessingLog {
     pub fn get_floor_ms(&self) -> u64 {
         self.state.processing.live.get_floor().0
+    }
+
+    pub fn record_rules(&mut self, text: &str) {
+        self.rule_texts
+            .insert(Digest::from_content(text.as_bytes()), text.into());
     }
 
     /// Ignores `state` unless it is the newest.
@@ -60,7 +67,7 @@ impl ProcessingLog {
                 .into_iter()
                 .chain(rules.schedule.range(kept_from_ms..));
             self.schedule
-                .extend(periods.map(|(time_ms, digest)| (*time_ms, rules.texts[digest].clone())));
+                .extend(periods.map(|(time_ms, digest)| (*time_ms, self.rule_texts[digest].clone())));
         }
         // `state` has dropped the rules before `kept_from_ms`.
         let floor_ms = self.get_floor_ms();
@@ -106,10 +113,12 @@ impl ProcessingLog {
             self.unreclassified_ms.insert_range(start_ms..end_ms);
             self.schedule.insert(
                 start_ms,
-                rules.texts[&rules.applied.get_policy(time_ms.start).rules].clone(),
+                self.rule_texts[&rules.applied.get_policy(time_ms.start).rules].clone(),
             );
-            self.schedule
-                .insert(end_ms, rules.texts[&scheduled.get_policy(time_ms.end).rules].clone());
+            self.schedule.insert(
+                end_ms,
+                self.rule_texts[&scheduled.get_policy(time_ms.end).rules].clone(),
+            );
         }
     }
 

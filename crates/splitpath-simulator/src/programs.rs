@@ -11,11 +11,14 @@ use splitpath_engine::fetch_status;
 use splitpath_history::Event;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::{Environment, Router};
-use splitpath_tap::{TapEvent, TapObserver, run_tap};
+use splitpath_tap::{TapConfig, TapEvent, TapObserver, run_tap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 const READ_INTERVAL: Duration = Duration::from_millis(500);
+/// A finite source is first sent in this many short runs, which pause and continue one stream like file commands.
+const SHORT_RUN_COUNT: usize = 2;
+const SHORT_RUN_DURATION: Duration = Duration::from_secs(4);
 
 /// Runs a node, and records each control state that it has. Sets `started_node` for the simulator's inspection.
 pub(crate) async fn run_node_process(
@@ -73,14 +76,32 @@ pub(crate) async fn run_tap_process(
     if let Some(live_tap) = live_tap {
         return live_tap.run_process(client, config, observer).await;
     }
-    run_tap(
-        client.environment().clone(),
-        client,
-        config,
-        scenario.create_source(tap_index),
-        observer,
-    )
-    .await?;
+    for run_index in 0.. {
+        let config = TapConfig {
+            shutdown: Default::default(),
+            ..config.clone()
+        };
+        let shutdown = config.shutdown.clone();
+        if run_index < SHORT_RUN_COUNT {
+            let shutdown = shutdown.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(SHORT_RUN_DURATION).await;
+                shutdown.cancel();
+            });
+        }
+        let source = scenario.create_source(tap_index);
+        run_tap(
+            client.environment().clone(),
+            client.clone(),
+            config,
+            source,
+            observer.clone(),
+        )
+        .await?;
+        if !shutdown.is_cancelled() {
+            break;
+        }
+    }
     Ok(())
 }
 

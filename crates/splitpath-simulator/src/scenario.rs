@@ -218,6 +218,12 @@ impl Scenario {
         scenario
     }
 
+    /// Returns a comment that makes the first control state exceed the smallest budget, until the rules have left it.
+    pub fn format_rules_padding(&self) -> String {
+        let is_smallest = self.limits == Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR);
+        "#".repeat(if is_smallest { self.limits.max_state_bytes } else { 0 })
+    }
+
     fn add_tap(&mut self, random: &mut Rng, tap_index: usize) {
         let send_duration_ms =
             self.fault_duration_ms * choose_value(random, &[1, 50, 70, MAX_SEND_PERCENT, MAX_SEND_PERCENT]) / 100;

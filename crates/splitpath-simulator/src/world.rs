@@ -98,6 +98,19 @@ impl World {
     pub fn record_state(&mut self, state: Arc<ClusterState>) {
         let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
         let (version, hash) = (state.version, xxh3_64(&encoded));
+        let size_bytes = encoded.len()
+            - state
+                .documents
+                .pending
+                .values()
+                .map(|content| content.len())
+                .sum::<usize>();
+        let max_bytes = splitpath_limits::get_limits().max_state_bytes;
+        if size_bytes > max_bytes {
+            self.failures.push(format!(
+                "the control state has {size_bytes} bytes without its documents, and exceeds its budget of {max_bytes}"
+            ));
+        }
         for transition in self.processing.list_transitions(&state) {
             self.count_race(transition);
             self.count_event(transition);

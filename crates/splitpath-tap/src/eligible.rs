@@ -98,6 +98,7 @@ fn is_degraded(membership: &MembershipState, destinations: &[Destination]) -> bo
 pub(crate) async fn maintain_eligible_set(
     client: &ControlClient,
     sender: &Sender,
+    version: u64,
     home_node: Option<&str>,
 ) -> Result<Infallible> {
     let destinations = sender.window.lock().list_destinations();
@@ -105,7 +106,7 @@ pub(crate) async fn maintain_eligible_set(
     let mut committed = CommittedSet {
         client,
         sender,
-        version: 0,
+        version,
         nodes,
         zones,
     };

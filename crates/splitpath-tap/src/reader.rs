@@ -92,7 +92,7 @@ impl SourceReader {
             environment,
             input,
             end,
-            sent_batch_count: 0,
+            sent_batch_count: resume_point.batch_count,
             kind,
             saved_prefix,
             clock,

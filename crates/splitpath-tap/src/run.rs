@@ -35,6 +35,9 @@ struct OpenedStream {
     tap_position: bytes::Bytes,
     destinations: Vec<Destination>,
     cluster_version: u8,
+    eligible_version: u64,
+    /// `None` if the cluster version does not allow the stream to be paused.
+    writer_id: Option<u64>,
 }
 
 /// Saves the records of `source` that no earlier run of the tap has saved, and returns once all are saved.
@@ -48,6 +51,7 @@ pub async fn run_tap(
     mut source: Box<dyn Source>,
     observer: TapObserver,
 ) -> Result<TapSummary> {
+    let client = client.for_tap(&config.name);
     let clock = if config.watermark.is_bounded_by_clock {
         Some(fetch_clock(&client, &config).await?)
     } else {
@@ -61,6 +65,8 @@ pub async fn run_tap(
         tap_position,
         destinations,
         cluster_version,
+        eligible_version,
+        writer_id,
     } = retry_startup(&config, || open_stream(&client, &config)).await??;
     observer(TapEvent::StreamOpened {
         stream,
@@ -97,7 +103,7 @@ pub async fn run_tap(
         reader.read_batches(&config, batch_sender).map(Ok),
         sender.send_batches(batch_receiver),
     );
-    let maintenance = maintain_eligible_set(&client, &sender, config.home_node.as_deref());
+    let maintenance = maintain_eligible_set(&client, &sender, eligible_version, config.home_node.as_deref());
     let report_periodically = async {
         loop {
             tokio::time::sleep(DIAGNOSTICS_INTERVAL).await;
@@ -117,11 +123,16 @@ pub async fn run_tap(
     }
     let (read_result, summary) = result?;
 
-    let command = StreamsCommand::Seal {
-        stream,
-        saved_prefix: sender.window.lock().saved_prefix().clone(),
+    let saved_prefix = sender.window.lock().saved_prefix().clone();
+    let command = match writer_id {
+        Some(writer_id) => StreamsCommand::Pause {
+            stream,
+            writer_id,
+            saved_prefix,
+        },
+        None => StreamsCommand::Seal { stream, saved_prefix },
     };
-    retry_operation("seal the stream", None, || {
+    retry_operation("end the stream", None, || {
         client.propose(Command::Streams(command.clone()))
     })
     .await?;
@@ -178,7 +189,7 @@ async fn retry_startup<T, F: Future<Output = Result<T>>>(
 }
 
 pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<ClusterState>, TapId)> {
-    let state = client.fetch_state().await.map_err(|error| match error {
+    let state = client.for_tap(name).fetch_state().await.map_err(|error| match error {
         ControlError::Unavailable(_) => anyhow!("fewer than two nodes, or no majority of the voters, respond: {error}"),
         _ => error.into(),
     })?;
@@ -224,26 +235,45 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         destinations.len()
     );
     let registration = &state.streams.taps[&tap];
-    let stream = StreamId {
-        tap,
-        epoch: registration.next_epoch,
-    };
     let writer_id = client.environment().host.generate_random();
-    client
-        .propose(Command::Streams(StreamsCommand::Open {
+    let eligible = collect_nodes(&destinations);
+    let zones = collect_zones(&destinations);
+    let paused = state
+        .streams
+        .find_paused_stream(tap)
+        .filter(|(_, paused)| paused.kind == kind);
+    let stream = paused.map_or(
+        StreamId {
+            tap,
+            epoch: registration.next_epoch,
+        },
+        |(stream, _)| stream,
+    );
+    let command = match paused {
+        Some((_, paused)) => StreamsCommand::Continue {
+            stream,
+            previous_writer_id: paused.writer_id,
+            writer_id,
+            eligible,
+            zones,
+        },
+        None => StreamsCommand::Open {
             stream,
             kind,
             writer_id,
-            eligible: collect_nodes(&destinations),
-            zones: collect_zones(&destinations),
-        }))
-        .await?;
+            eligible,
+            zones,
+        },
+    };
+    client.propose(Command::Streams(command)).await?;
+    let paused_prefix = paused.map(|(_, paused)| paused.saved_prefix.clone());
     let resume_point = match &live_prefix {
         Some(prefix) => SavedPrefix {
             watermark_ms: prefix.watermark_ms,
-            ..SavedPrefix::default()
+            source_position: Default::default(),
+            ..paused_prefix.unwrap_or_default()
         },
-        None => registration.get_resume_point(),
+        None => paused_prefix.unwrap_or_else(|| registration.get_resume_point()),
     };
     let tap_position = live_prefix.as_deref().unwrap_or(&resume_point).source_position.clone();
     Ok(Ok(OpenedStream {
@@ -253,5 +283,7 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         tap_position,
         destinations,
         cluster_version: state.cluster_version,
+        eligible_version: paused.map_or(0, |(_, paused)| paused.get_next_writer_version()),
+        writer_id: (state.cluster_version >= 3).then_some(writer_id),
     }))
 }

@@ -46,6 +46,9 @@ pub(crate) async fn seal_stream(
     mut state: Arc<ClusterState>,
     stream_id: StreamId,
 ) -> Result<Arc<ClusterState>> {
+    // A seal can repeat the source position that the state has, and the caller's state may lack it.
+    let client = &client.for_tap(&state.streams.taps[&stream_id.tap].name);
+    state = client.fetch_state().await?;
     while let Some(stream) = state
         .streams
         .streams

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpath_archive::{Archive, HourQuery};
-use splitpath_control::{ArchiveCommand, BootstrapConfig, Command, Control, ControlClient, ControlConfig};
+use splitpath_control::{ArchiveCommand, BootstrapConfig, Command, Control, ControlClient, ControlConfig, Rejection};
+use splitpath_record::LinkSettings;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::{HourContent, HourReport};
 use splitpath_runtime::{Environment, Router};
@@ -97,6 +98,13 @@ impl ArchiveNode {
         let command = self.prepare_hours(hours).await.unwrap();
         self.control.propose(Command::Archive(command.clone())).await.unwrap();
         command
+    }
+
+    /// Returns the command that makes `group` with `link` the only link setting.
+    pub async fn create_group_command(&self, version: u32, group: &str, link: &str) -> Result<Command, Rejection> {
+        let state = self.archive.synchronize_catalog().await.unwrap();
+        let settings = LinkSettings::from_undated(version, [].into(), [(group.into(), [link.into()].into())].into());
+        state.create_links_command(&self.archive.get_links(&state), settings)
     }
 
     pub async fn query_reports(&self, query: HourQuery) -> Vec<HourReport> {

@@ -1,21 +1,12 @@
 //! Version lists, diffs, reproduced statements and link settings.
 
 use splitpath_archive::{DiffQuery, HourQuery, VersionListQuery, VersionSelection, fetch_result};
-use splitpath_control::Command;
+use splitpath_record::Direction;
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{Direction, LinkSettings};
 use splitpath_report::range::{QueryError, RangeParameters, StatementQuery};
 use splitpath_report::testing::{START_MS, add_flow, create_hour};
 
 use crate::cluster::start_cluster;
-
-fn build_group_command(version: u32, group: &str, link: &str) -> Command {
-    Command::SetLinks(LinkSettings::from_undated(
-        version,
-        [].into(),
-        [(group.into(), [link.into()].into())].into(),
-    ))
-}
 
 #[tokio::test]
 async fn statement_is_reproduced_after_corrections_and_changed_groups() {
@@ -39,7 +30,7 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
     };
     nodes[0]
         .control
-        .propose(build_group_command(1, "peer", "link0"))
+        .propose(nodes[0].create_group_command(1, "peer", "link0").await.unwrap())
         .await
         .unwrap();
     nodes[0].publish_hours(vec![create_hour(START_MS, 10)]).await;
@@ -65,7 +56,7 @@ async fn statement_is_reproduced_after_corrections_and_changed_groups() {
         .await;
     nodes[0]
         .control
-        .propose(build_group_command(2, "peer", "link1"))
+        .propose(nodes[0].create_group_command(2, "peer", "link1").await.unwrap())
         .await
         .unwrap();
     let corrected = fetch_statement(None, None).await.unwrap();
@@ -153,32 +144,4 @@ async fn versions_are_listed_and_compared() {
         error.to_string(),
         "hour 2027-01-01T00:00:00Z has no version 3: its version count is 2"
     );
-}
-
-#[tokio::test]
-async fn link_settings_are_checked_and_retries_change_nothing() {
-    let control = &start_cluster(2).await[0].control;
-    for (version, link) in [(1, "link0"), (2, "link1"), (1, "link0")] {
-        control
-            .propose(build_group_command(version, "peer", link))
-            .await
-            .unwrap();
-    }
-    assert_eq!(control.get_state().links.get_current().version, 2);
-    for (command, cause) in [
-        (
-            build_group_command(2, "peer", "link2"),
-            "the link settings have version 2, expected 3",
-        ),
-        (
-            build_group_command(3, "peer", "missing"),
-            "link \"missing\" is not a registered tap",
-        ),
-        (
-            build_group_command(3, "link0", "link1"),
-            "group \"link0\" has the name of a link",
-        ),
-    ] {
-        assert_eq!(control.propose(command).await.unwrap_err().to_string(), cause);
-    }
 }

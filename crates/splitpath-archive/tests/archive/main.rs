@@ -1,6 +1,7 @@
 //! Tests of archives that run on real disks, sockets and Raft.
 
 mod cluster;
+mod documents;
 mod history;
 mod hung_disk;
 mod pausable_disk;

@@ -12,8 +12,12 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
 use splitpath_runtime::{Access, NEWEST_CLUSTER_VERSION, Peer, Request, Router, RpcError};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::timeout;
 
+const BUDGET_TIMEOUT: Duration = Duration::from_secs(2);
+/// Nodes that start together share one snapshot, until this many commands follow it.
+const MAX_COMMANDS_AFTER_SNAPSHOT: usize = 512;
 const MAX_AUDIT_CHARACTERS: usize = 400;
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
@@ -30,6 +34,12 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
             Err(redirection) => return Ok(Err(redirection)),
         };
         authorize_command(&request.peer, &command, &state)?;
+        if let Err(rejection) = wait_for_budget(&service, &command).await {
+            return Ok(Ok(ApplyOutcome {
+                version: state.version,
+                result: Err(rejection),
+            }));
+        }
         if matches!(request.peer, Peer::Admin(_)) {
             (service.audit_sink)(
                 &request.peer,
@@ -68,16 +78,27 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
                 cluster_id: state.settings.cluster_id,
                 term,
                 version: state.version,
+                scope: request.header.scope.clone(),
             };
             (current != request.header).then(|| {
-                let mut state = Arc::unwrap_or_clone(state);
-                (state.settings.hash_seed, state.history_checksum) = (0, 0);
-                state.processing.remove_work_details();
-                state.billing.documents = Arc::default();
-                (current, state)
+                (
+                    current,
+                    Arc::unwrap_or_clone(state).into_client_view(&request.header.scope),
+                )
             })
         }))
     });
+}
+
+/// Fails if `command` does not fit into the state, even after its pending documents have had time to leave it.
+async fn wait_for_budget(service: &ControlService, command: &Command) -> Result<(), Rejection> {
+    let mut result = Ok(());
+    let is_decided = |applied: &AppliedState| {
+        result = applied.state.check_budget(command);
+        result.is_ok() || applied.state.documents.pending.is_empty()
+    };
+    _ = timeout(BUDGET_TIMEOUT, service.applied.clone().wait_for(is_decided)).await;
+    result
 }
 
 fn authorize_command(peer: &Peer, command: &Command, state: &ClusterState) -> Result<(), RpcError> {
@@ -192,6 +213,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
         node,
         version,
         is_connected,
+        accepts_pages,
         ..
     } = request;
     let is_registered = state
@@ -211,11 +233,30 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
     let applied = service.applied.borrow();
     let update = match applied.list_commands_after(version) {
         Some(commands) if version > 0 => Update::Commands(commands),
-
+        _ if accepts_pages => offer_snapshot(service, &applied),
         _ => Update::State(applied.state.clone()),
     };
     Ok(Ok(FollowResponse {
         leader: service.node.id,
         update,
     }))
+}
+
+fn offer_snapshot(service: &ControlService, applied: &AppliedState) -> Update {
+    let mut offered = service.follower_snapshot.lock();
+    let reusable = offered
+        .as_ref()
+        .and_then(|(version, snapshot)| Some((snapshot.clone(), applied.list_commands_after(*version)?)));
+    let (snapshot, commands) = reusable
+        .filter(|(snapshot, commands)| {
+            commands.len() <= MAX_COMMANDS_AFTER_SNAPSHOT && service.pages.is_offered(snapshot)
+        })
+        .unwrap_or_else(|| {
+            let snapshot = service
+                .pages
+                .offer_content(&service.node.address, applied.state.encode_snapshot());
+            *offered = Some((applied.state.version, snapshot.clone()));
+            (snapshot, Vec::new())
+        });
+    Update::Snapshot(snapshot, commands)
 }

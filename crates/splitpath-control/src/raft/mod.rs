@@ -61,10 +61,10 @@ impl EncodedCommand {
                 "the command needs cluster version {required}, but the cluster is at {current}; upgrade all nodes first"
             ))));
         }
+        state.cluster_version = state.cluster_version.max(required);
         if let Err(rejection) = state.apply_command(decode_with_version(&self.0)?) {
             return Ok(Err(rejection));
         }
-        state.cluster_version = state.cluster_version.max(required);
         splitpath_runtime::check_cluster_version(state.cluster_version).map_err(io::Error::other)?;
         state.history_checksum = self.extend_checksum(state.history_checksum);
         Ok(Ok(()))

@@ -1,6 +1,7 @@
 //! Carries openraft's messages between voters.
 
 use super::{LogId, MovedAddresses, Snapshot, SnapshotMeta, Types, Vote};
+use crate::paging::{PageServer, PagedContent};
 use crate::recovery::gate::RecoveryGate;
 use crate::service::ControlService;
 use anyhow::ensure;
@@ -45,11 +46,13 @@ struct RequestVote {
     is_pre_vote: bool,
 }
 
-/// The body is the snapshot.
+/// The body is the snapshot, unless that is `paged`.
 #[derive(Serialize, Deserialize)]
 struct InstallSnapshot {
     vote: Vote,
     meta: SnapshotMeta,
+    #[serde(with = "splitpath_record::since_v3")]
+    paged: Option<PagedContent>,
 }
 
 define_rpc!(Envelope<AppendEntriesRequest<Types>> => RaftAppendResponse, method = 110, lane = Consensus, access = Node);
@@ -89,16 +92,14 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
         })
     });
     service.register_handler(router, async |service, request: Request<Envelope<InstallSnapshot>>| {
-        let InstallSnapshot { vote, meta } = open_envelope(&service, request.header)?;
+        let InstallSnapshot { vote, meta, paged } = open_envelope(&service, request.header)?;
+        let snapshot = match paged {
+            Some(content) => content.download_pages(&service.environment).await?,
+            None => request.body,
+        };
         Ok(service
             .raft
-            .install_full_snapshot(
-                vote,
-                Snapshot {
-                    meta,
-                    snapshot: request.body,
-                },
-            )
+            .install_full_snapshot(vote, Snapshot { meta, snapshot })
             .await?)
     });
     service.register_handler(
@@ -129,6 +130,7 @@ pub struct ClientFactory {
     pub gate: Arc<RecoveryGate>,
     pub own_address: String,
     pub moved_addresses: MovedAddresses,
+    pub pages: PageServer,
 }
 
 impl RaftNetworkFactory<Types> for ClientFactory {
@@ -227,10 +229,19 @@ impl RaftNetworkV2<Types> for Client {
         cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // A snapshot starts with its cluster version. Before version 3, the receiver may be unable to read pages.
+        let (paged, body) = if snapshot.first() >= Some(&3) {
+            (
+                Some(self.factory.pages.offer_content(&self.factory.own_address, snapshot)),
+                Vec::new(),
+            )
+        } else {
+            (None, vec![snapshot])
+        };
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
-            response = self.send_message(InstallSnapshot { vote, meta }, vec![snapshot], option.hard_ttl()) => Ok(response?),
+            response = self.send_message(InstallSnapshot { vote, meta, paged }, body, option.hard_ttl()) => Ok(response?),
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::ControlClient;
 use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::locator::REQUEST_TIMEOUT;
+use crate::paging::PagedContent;
 use crate::service::ControlService;
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -13,7 +14,17 @@ use serde::{Deserialize, Serialize};
 pub type ControlFiles = Vec<(String, Bytes)>;
 
 #[derive(Serialize, Deserialize)]
-pub struct BackUpControlState;
+pub struct BackUpControlState {
+    #[serde(with = "splitpath_record::since_v3")]
+    accepts_pages: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ControlBackup {
+    files: ControlFiles,
+    #[serde(with = "splitpath_record::since_v3")]
+    paged_files: Vec<(String, PagedContent)>,
+}
 
 impl ControlClient {
     /// Returns a control directory with every command committed before this call.
@@ -23,14 +34,20 @@ impl ControlClient {
             .membership
             .get_address(leader)
             .context("the leader is not a member yet")?;
-        Ok(self
-            .environment()
-            .call(address, &BackUpControlState, REQUEST_TIMEOUT)
-            .await?)
+        let request = BackUpControlState { accepts_pages: true };
+        let ControlBackup { mut files, paged_files } =
+            self.environment().call(address, &request, REQUEST_TIMEOUT).await?;
+        for (name, content) in paged_files {
+            files.push((name, content.download_pages(self.environment()).await?));
+        }
+        Ok(files)
     }
 }
 
-pub(super) async fn encode_control_files(service: &ControlService) -> Result<ControlFiles> {
+pub(super) async fn encode_control_files(
+    service: &ControlService,
+    request: BackUpControlState,
+) -> Result<ControlBackup> {
     service
         .raft
         .ensure_linearizable(ReadPolicy::ReadIndex)
@@ -46,11 +63,18 @@ pub(super) async fn encode_control_files(service: &ControlService) -> Result<Con
         .raft
         .with_raft_state(|state| state.local_committed().copied().next_index())
         .await?;
-    Ok(vec![
-        (IDENTITY_FILE_NAME.to_owned(), identity.encode_file()?.into()),
-        (
-            identity.format_raft_file_name(),
-            service.store.encode_prefix(end_index).into(),
-        ),
-    ])
+    let mut backup = ControlBackup {
+        files: vec![(IDENTITY_FILE_NAME.to_owned(), identity.encode_file()?.into())],
+        paged_files: Vec::new(),
+    };
+    let name = identity.format_raft_file_name();
+    let content = service.store.encode_prefix(end_index).into();
+    if request.accepts_pages {
+        backup
+            .paged_files
+            .push((name, service.pages.offer_content(&service.node.address, content)));
+    } else {
+        backup.files.push((name, content));
+    }
+    Ok(backup)
 }

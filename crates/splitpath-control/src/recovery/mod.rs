@@ -48,7 +48,7 @@ struct Fence {
 define_rpc!(ReadVoterState => VoterState, method = 120, lane = Consensus, access = Read);
 define_rpc!(Fence => VoterState, method = 121, lane = Consensus, access = Node);
 define_rpc!(force::ForceVoters => (), method = 122, lane = Consensus, access = Admin);
-define_rpc!(backup::BackUpControlState => backup::ControlFiles, method = 123, lane = Consensus, access = Admin);
+define_rpc!(backup::BackUpControlState => backup::ControlBackup, method = 123, lane = Consensus, access = Admin);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, _: Request<ReadVoterState>| {
@@ -65,8 +65,8 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<force::ForceVoters>| {
         force::append_configuration(&service, request.header).await
     });
-    service.register_handler(router, async |service, _: Request<backup::BackUpControlState>| {
-        backup::encode_control_files(&service).await
+    service.register_handler(router, async |service, request: Request<backup::BackUpControlState>| {
+        backup::encode_control_files(&service, request.header).await
     });
 }
 

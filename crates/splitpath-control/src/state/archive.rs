@@ -14,6 +14,15 @@ pub struct PublicationId {
     pub digest: Digest,
 }
 
+impl PublicationId {
+    /// Documents have a chain of their own, so that writing one never delays a report. It starts at this sequence.
+    pub const FIRST_DOCUMENT_SEQUENCE: u64 = 1 << 62;
+
+    pub fn has_documents(self) -> bool {
+        self.sequence >= Self::FIRST_DOCUMENT_SEQUENCE
+    }
+}
+
 /// What has been published.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveState {

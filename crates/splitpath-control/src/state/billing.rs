@@ -9,6 +9,9 @@ use std::sync::Arc;
 /// The whole state must fit into one message.
 const MAX_TOTAL_BYTES: usize = 8 << 20;
 
+/// Precedes the keys of the billing data among all [documents](super::documents).
+pub const BILLING_KEY_PREFIX: &str = "billing/";
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BillingState {
     /// The number of writes so far.

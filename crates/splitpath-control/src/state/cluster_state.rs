@@ -1,7 +1,9 @@
 //! The whole replicated state, and the blobs that it refers to.
 
 use super::processing::BlobPurpose;
-use super::{archive, billing, credentials, encoding, links, membership, processing, restores, settings, streams};
+use super::{
+    archive, billing, credentials, documents, encoding, links, membership, processing, restores, settings, streams,
+};
 use serde::{Deserialize, Serialize};
 use splitpath_record::BlobRef;
 use splitpath_runtime::ClusterVersion;
@@ -25,6 +27,8 @@ pub struct ClusterState {
     pub credentials: credentials::CredentialsState,
     pub links: links::LinksState,
     pub billing: billing::BillingState,
+    #[serde(with = "splitpath_record::since_v3")]
+    pub documents: documents::DocumentsState,
 }
 
 impl ClusterState {
@@ -35,6 +39,10 @@ impl ClusterState {
     /// Returns the number of the newest publication, or 0 if there is none.
     pub fn get_publication_number(&self) -> u64 {
         self.restores.get_publication_number(self.archive.latest_id)
+    }
+
+    pub(super) fn get_next_links_version(&self) -> u32 {
+        self.restores.raise_number(self.links.get_version() + 1)
     }
 
     /// Returns every blob that this state refers to. A blob can occur more than once.

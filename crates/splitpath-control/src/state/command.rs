@@ -1,11 +1,16 @@
 //! The commands of the state machine, and their dispatch.
 
 use super::{
-    ClusterState, Rejection, archive, billing, credentials, initialization, membership, processing, settings,
-    stream_changes, streams,
+    ClusterState, Rejection, archive, billing, credentials, documents, initialization, links, membership, processing,
+    settings, stream_changes, streams,
 };
 use serde::{Deserialize, Serialize};
+use splitpath_record::LinkSettings;
 use splitpath_runtime::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS};
+use std::collections::BTreeSet;
+
+/// Of the capacities and outages in the link settings together.
+const MAX_LINK_PERIOD_COUNT: usize = 1 << 18;
 
 /// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,8 +24,11 @@ pub enum Command {
     Processing(processing::ProcessingCommand),
     Archive(archive::ArchiveCommand),
     Credentials(credentials::CredentialsCommand),
-    SetLinks(splitpath_record::LinkSettings),
+    /// Exists only at cluster version 2.
+    SetLinks(LinkSettings),
     WriteBilling(billing::BillingWrite),
+    ChangeLinks(links::LinksChange),
+    ArchiveDocuments(documents::ArchivedDocuments),
 }
 
 impl Command {
@@ -29,12 +37,33 @@ impl Command {
         match self {
             Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
             Self::Processing(command) if command.needs_version_3() => 3,
+            Self::ChangeLinks(_)
+            | Self::ArchiveDocuments(_)
+            | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
             _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
         }
     }
 }
 
 impl ClusterState {
+    /// Returns the command that replaces the `current` link settings by `next`, whose version must follow theirs.
+    pub fn create_links_command(&self, current: &LinkSettings, next: LinkSettings) -> Result<Command, Rejection> {
+        if self.cluster_version < 3 {
+            return Ok(Command::SetLinks(next));
+        }
+        let tap_names: BTreeSet<&str> = self.streams.taps.values().map(|tap| tap.name.as_str()).collect();
+        next.check_names(MAX_LINK_PERIOD_COUNT, |name| tap_names.contains(name))
+            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        links::check_next_version(current.version, next.version)?;
+        Ok(Command::ChangeLinks(links::LinksChange {
+            expected_version: current.version,
+            difference: LinkSettings {
+                version: self.get_next_links_version(),
+                ..next.compute_difference(current)
+            },
+        }))
+    }
+
     /// Applies `command`. Raft calls this on a copy that it discards after a rejection, so commands are atomic.
     pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
         match command {
@@ -47,6 +76,9 @@ impl ClusterState {
                 .map_err(|error| Rejection::Invalid(error.to_string())),
             _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
             Command::RaiseClusterVersion(version) => {
+                if self.cluster_version < 3 && version >= 3 {
+                    self.compact_history();
+                }
                 self.cluster_version = self.cluster_version.max(version);
                 Ok(())
             }
@@ -54,16 +86,21 @@ impl ClusterState {
                 .membership
                 .apply_command(command)
                 .map(|()| processing::reassign_pending(self)),
-            Command::Streams(command @ streams::StreamsCommand::ChangeTap { .. }) => {
-                stream_changes::apply_command(self, command).map(|()| self.links.record_inactive_periods(&self.streams))
-            }
             Command::Streams(command) => stream_changes::apply_command(self, command),
             Command::Processing(command) => processing::apply_command(self, command),
             Command::Archive(command) => self.archive.apply_command(command),
             Command::Credentials(command) => self.credentials.apply_command(command),
+            Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),
+            Command::ArchiveDocuments(archived) => Ok(self.documents.remove_archived(archived)?),
+            Command::SetLinks(_) if self.cluster_version >= 3 => Err(Rejection::Invalid(
+                "the cluster was upgraded meanwhile; repeat the command".into(),
+            )),
             Command::SetLinks(settings) => self.links.set_settings(settings, &self.streams),
             Command::WriteBilling(write) => self.billing.apply_write(write),
         }?;
+        if self.cluster_version >= 3 {
+            self.move_content_to_documents();
+        }
         self.version += 1;
         Ok(())
     }

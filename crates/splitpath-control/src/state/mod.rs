@@ -2,11 +2,17 @@
 
 pub mod archive;
 pub mod billing;
+mod budget;
+mod client_view;
 mod cluster_state;
 mod command;
+mod compaction;
 pub mod credentials;
+pub mod documents;
 pub mod encoding;
 pub mod file_ledger;
+#[cfg(test)]
+mod growth_tests;
 mod initialization;
 pub mod links;
 pub mod membership;
@@ -20,6 +26,7 @@ mod tap;
 pub mod tap_changes;
 mod tap_registry;
 
+pub use client_view::StateScope;
 pub use cluster_state::ClusterState;
 pub use command::Command;
 pub use rejection::{Conflict, Rejection};

@@ -1,6 +1,7 @@
 //! Applies the commands of streams. They also depend on the progress of processing.
 
 use super::streams::{COPY_COUNT, StreamKind, StreamStatus, StreamsCommand, check_position};
+use super::tap_changes::TapChange;
 use super::tap_registry::change_tap;
 use super::{ClusterState, Rejection};
 use splitpath_record::{NodeId, SavedPrefix, StreamId};
@@ -19,12 +20,15 @@ fn check_eligible(eligible: &BTreeSet<NodeId>) -> Result<(), Rejection> {
     )))
 }
 
-fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
+/// Records that the writer of `stream_id`, which is unsealed, has ended at `saved_prefix`.
+fn end_run(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
     check_position(&saved_prefix)?;
     let planned_count = state.processing.get_planned_batch_count(stream_id);
-    let Some(stream) = state.streams.get_unsealed_mut(stream_id)? else {
-        return Ok(());
-    };
+    let stream = state
+        .streams
+        .streams
+        .get_mut(&stream_id)
+        .expect("the stream is unsealed");
     let known_count = planned_count.max(stream.saved_prefix.batch_count);
     if saved_prefix.batch_count < known_count {
         return Err(Rejection::Invalid(format!(
@@ -32,23 +36,100 @@ fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: Save
             saved_prefix.batch_count
         )));
     }
-    stream.status = StreamStatus::Sealed;
+    stream.is_paused = true;
     stream.zones.clear();
     stream.saved_prefix.extend_to(&saved_prefix);
     let kind = stream.kind;
     let tap = state.streams.get_tap_mut(stream_id.tap)?;
     tap.ledger.release_sealed_holder(stream_id, &saved_prefix);
-    let watermark_ms = tap.last_seal.watermark_ms.max(saved_prefix.watermark_ms);
-    if saved_prefix.batch_count == 0 {
-        state.streams.streams.remove(&stream_id);
-    } else if kind == StreamKind::Supplement {
-        tap.supplement_quality += saved_prefix.cumulative_quality;
+    if saved_prefix.batch_count > 0 {
+        let watermark_ms = tap.last_seal.watermark_ms.max(saved_prefix.watermark_ms);
+        if kind != StreamKind::Supplement {
+            tap.last_seal = saved_prefix;
+        }
         tap.last_seal.watermark_ms = watermark_ms;
-    } else {
-        tap.last_seal = SavedPrefix {
-            watermark_ms,
-            ..saved_prefix
+    }
+    Ok(())
+}
+
+impl ClusterState {
+    /// Has no effect unless the stream is paused.
+    pub(crate) fn seal_paused_stream(&mut self, stream_id: StreamId) {
+        let Some(stream) = self
+            .streams
+            .streams
+            .get_mut(&stream_id)
+            .filter(|stream| stream.is_paused)
+        else {
+            return;
         };
+        stream.is_paused = false;
+        stream.status = StreamStatus::Sealed;
+        if self.cluster_version >= 3 {
+            stream.saved_prefix.source_position = Default::default();
+        }
+        if stream.saved_prefix.batch_count == 0 {
+            self.streams.streams.remove(&stream_id);
+        } else if stream.kind == StreamKind::Supplement {
+            let tap = self.streams.taps.get_mut(&stream_id.tap).expect("a stream has a tap");
+            tap.supplement_quality += stream.saved_prefix.cumulative_quality;
+        }
+    }
+}
+
+fn seal_stream(state: &mut ClusterState, stream_id: StreamId, saved_prefix: SavedPrefix) -> Result<(), Rejection> {
+    check_position(&saved_prefix)?;
+    if state
+        .streams
+        .get_unsealed_mut(stream_id)?
+        .is_some_and(|stream| !stream.is_paused)
+    {
+        end_run(state, stream_id, saved_prefix)?;
+    }
+    state.seal_paused_stream(stream_id);
+    Ok(())
+}
+
+/// Has no effect once the stream has ended, or has another writer than `writer_id`.
+fn pause_stream(
+    state: &mut ClusterState,
+    stream_id: StreamId,
+    writer_id: u64,
+    saved_prefix: SavedPrefix,
+) -> Result<(), Rejection> {
+    let is_newest = state.streams.get_tap_mut(stream_id.tap)?.next_epoch.checked_sub(1) == Some(stream_id.epoch);
+    let stream = state.streams.get_unsealed_mut(stream_id)?;
+    let Some(stream) = stream.filter(|stream| stream.writer_id == writer_id && !stream.is_paused) else {
+        return Ok(());
+    };
+    if is_newest
+        && stream.status == StreamStatus::Open
+        && stream.kind != StreamKind::Live
+        && saved_prefix.batch_count > 0
+    {
+        end_run(state, stream_id, saved_prefix)
+    } else {
+        seal_stream(state, stream_id, saved_prefix)
+    }
+}
+
+fn change_registry(
+    state: &mut ClusterState,
+    name: &str,
+    change_index: usize,
+    change: TapChange,
+) -> Result<(), Rejection> {
+    let is_repeated = state
+        .streams
+        .find_tap(name)
+        .is_some_and(|tap| change_index < state.streams.taps[&tap].changes.len());
+    change_tap(&mut state.streams, name, change_index, change)?;
+    if state.cluster_version < 3 {
+        state.links.record_inactive_periods(&state.streams);
+    } else if !is_repeated {
+        let version = state.get_next_links_version();
+        let tap = &state.streams.taps[&state.streams.require_tap(name)?];
+        state.links.write_inactive_periods(version, tap, &mut state.documents);
     }
     Ok(())
 }
@@ -63,7 +144,44 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             zones,
         } => {
             check_eligible(&eligible)?;
+            if let Some((paused, _)) = state
+                .streams
+                .find_paused_stream(stream.tap)
+                .filter(|(paused, _)| *paused < stream)
+            {
+                state.seal_paused_stream(paused);
+            }
             state.streams.open_stream(stream, kind, writer_id, eligible, zones)?;
+        }
+        StreamsCommand::Pause {
+            stream,
+            writer_id,
+            saved_prefix,
+        } => pause_stream(state, stream, writer_id, saved_prefix)?,
+        StreamsCommand::Continue {
+            stream: stream_id,
+            previous_writer_id,
+            writer_id,
+            eligible,
+            zones,
+        } => {
+            check_eligible(&eligible)?;
+            match state.streams.get_unsealed_mut(stream_id)? {
+                Some(stream) if stream.writer_id == writer_id => {}
+                Some(stream) if stream.is_paused && stream.writer_id == previous_writer_id => {
+                    stream.is_paused = false;
+                    stream.writer_id = writer_id;
+                    stream.eligible_version = stream.get_next_writer_version();
+                    stream.eligible = eligible;
+                    stream.zones = zones;
+                }
+                _ => {
+                    let name = &state.streams.taps[&stream_id.tap].name;
+                    return Err(Rejection::Invalid(format!(
+                        "another process has opened a stream of tap {name:?}"
+                    )));
+                }
+            }
         }
         StreamsCommand::SetEligible {
             stream: stream_id,
@@ -82,6 +200,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             }
         }
         StreamsCommand::Fence { stream } => {
+            state.seal_paused_stream(stream);
             if let Some(stream) = state.streams.get_unsealed_mut(stream)? {
                 stream.status = StreamStatus::Fenced;
             }
@@ -108,7 +227,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             name,
             change_index,
             change,
-        } => change_tap(&mut state.streams, &name, change_index, change)?,
+        } => change_registry(state, &name, change_index, change)?,
         StreamsCommand::LockLedger { stream, version } => {
             state.streams.get_open_mut(stream)?;
             let tap = state.streams.get_tap_mut(stream.tap)?;
@@ -141,4 +260,100 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Command;
+    use crate::state::processing::ProcessingCommand;
+    use crate::state::processing::testing::StateFixture;
+
+    /// Sends files beside the fixture's live stream.
+    const SUPPLEMENT: StreamId = StreamId { tap: 0, epoch: 1 };
+
+    fn create_pause(writer_id: u64, batch_count: u64) -> Command {
+        let saved_prefix = SavedPrefix {
+            batch_count,
+            source_position: "position".into(),
+            ..SavedPrefix::default()
+        };
+        Command::Streams(StreamsCommand::Pause {
+            stream: SUPPLEMENT,
+            writer_id,
+            saved_prefix,
+        })
+    }
+
+    fn create_continuation(previous_writer_id: u64, writer_id: u64) -> Command {
+        Command::Streams(StreamsCommand::Continue {
+            stream: SUPPLEMENT,
+            previous_writer_id,
+            writer_id,
+            eligible: [2, 3].into(),
+            zones: Default::default(),
+        })
+    }
+
+    /// Writer 1 has paused [`SUPPLEMENT`] after 5 batches.
+    fn create_paused_fixture() -> StateFixture {
+        let mut fixture = StateFixture::default();
+        let open = StreamsCommand::Open {
+            stream: SUPPLEMENT,
+            kind: StreamKind::Supplement,
+            writer_id: 1,
+            eligible: [1, 2].into(),
+            zones: Default::default(),
+        };
+        for command in [
+            Command::RaiseClusterVersion(3),
+            Command::Streams(open),
+            create_pause(1, 5),
+        ] {
+            fixture.apply_command(command).unwrap();
+        }
+        fixture
+    }
+
+    #[test]
+    fn one_writer_continues_a_paused_stream_and_delayed_commands_have_no_effect() {
+        let mut fixture = create_paused_fixture();
+        fixture.apply_command(create_continuation(1, 2)).unwrap();
+        let expected = fixture.state.streams.clone();
+        fixture.apply_command(create_continuation(1, 3)).unwrap_err();
+        let change = StreamsCommand::SetEligible {
+            stream: SUPPLEMENT,
+            eligible_version: 1,
+            eligible: [1, 3].into(),
+            zones: Default::default(),
+            saved_prefix: SavedPrefix::default(),
+        };
+        for command in [create_continuation(1, 2), create_pause(1, 5), Command::Streams(change)] {
+            fixture.apply_command(command).unwrap();
+        }
+        assert_eq!(fixture.state.streams, expected);
+        fixture.apply_command(create_pause(2, 9)).unwrap();
+        fixture.apply_command(create_continuation(1, 3)).unwrap_err();
+    }
+
+    #[test]
+    fn fence_or_restore_seals_a_paused_stream_without_its_position() {
+        for command in [
+            Command::Streams(StreamsCommand::Fence { stream: SUPPLEMENT }),
+            Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms: 1 }),
+        ] {
+            let mut fixture = create_paused_fixture();
+            fixture.apply_command(command).unwrap();
+            let stream = &fixture.state.streams.streams[&SUPPLEMENT];
+            assert_eq!(stream.status, StreamStatus::Sealed);
+            assert_eq!(
+                stream.saved_prefix,
+                SavedPrefix {
+                    batch_count: 5,
+                    ..SavedPrefix::default()
+                }
+            );
+            fixture.apply_command(create_continuation(1, 2)).unwrap_err();
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! The tap registry and the life cycle of streams: open, fenced, sealed.
+//! The tap registry and the life cycle of streams: open, paused, fenced, sealed.
 
 use super::Rejection;
 pub use super::tap::Tap;
@@ -55,13 +55,27 @@ pub struct Stream {
     /// Every saved batch beyond `saved_prefix` was acknowledged by two of these nodes.
     pub eligible: BTreeSet<NodeId>,
     pub zones: EligibleZones,
-    /// The number of changes to `eligible`.
+    /// Increases with each change of `eligible`.
     pub eligible_version: u64,
-    /// Exact once the stream is sealed. Until then it is a lower bound, and nodes know a longer one.
+    /// Exact once the stream is sealed. Until then it is a lower bound, and nodes know a longer one. A sealed
+    /// stream has no source position: the last one is in [`Tap::last_seal`].
     pub saved_prefix: SavedPrefix,
+    /// The stream is open, but its writer has ended with all its batches saved. The tap's next run may continue it.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub is_paused: bool,
 }
 
 impl Stream {
+    /// Whether `saved_prefix` is exact: the stream is sealed or paused.
+    pub fn has_known_end(&self) -> bool {
+        self.status == StreamStatus::Sealed || self.is_paused
+    }
+
+    /// Returns the first `eligible_version` of the next writer. No delayed change of an earlier writer reaches it.
+    pub fn get_next_writer_version(&self) -> u64 {
+        (self.eligible_version + 1).next_multiple_of(1 << 32)
+    }
+
     /// Returns each pair of nodes whose acknowledgements can have saved a batch beyond `saved_prefix`.
     pub fn list_copy_pairs(&self) -> impl Iterator<Item = [NodeId; COPY_COUNT]> {
         let pairs = self
@@ -141,6 +155,21 @@ pub enum StreamsCommand {
         saved_prefix: SavedPrefix,
         wall_time_ms: u64,
     },
+    /// Ends a run whose batches are all saved. The tap's next run can then use the same stream, so the number of
+    /// streams does not grow with the number of file commands. Seals a stream that cannot be continued.
+    Pause {
+        stream: StreamId,
+        writer_id: u64,
+        saved_prefix: SavedPrefix,
+    },
+    /// Makes `writer_id` the writer of the stream that `previous_writer_id` has paused.
+    Continue {
+        stream: StreamId,
+        previous_writer_id: u64,
+        writer_id: u64,
+        eligible: BTreeSet<NodeId>,
+        zones: EligibleZones,
+    },
 }
 
 impl StreamsCommand {
@@ -150,6 +179,8 @@ impl StreamsCommand {
             Self::Open { stream, .. }
             | Self::SetEligible { stream, .. }
             | Self::Fence { stream }
+            | Self::Pause { stream, .. }
+            | Self::Continue { stream, .. }
             | Self::LockLedger { stream, .. }
             | Self::CommitLedger { stream, .. }
             | Self::ReportFence { stream, .. }
@@ -185,9 +216,24 @@ impl StreamsState {
             .map(|(stream_id, stream)| (*stream_id, stream))
     }
 
-    pub fn list_unsealed_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
+    /// Returns the paused stream of `tap`, which is its newest one.
+    pub fn find_paused_stream(&self, tap: TapId) -> Option<(StreamId, &Stream)> {
         self.list_streams(tap)
-            .filter(|(_, stream)| stream.status != StreamStatus::Sealed)
+            .next_back()
+            .filter(|(_, stream)| stream.is_paused)
+    }
+
+    pub(super) fn remove_sealed_positions(&mut self) {
+        for stream in self.streams.values_mut() {
+            if stream.status == StreamStatus::Sealed {
+                stream.saved_prefix.source_position = Default::default();
+            }
+        }
+    }
+
+    /// Returns the streams of `tap` that are neither sealed nor paused.
+    pub fn list_unsealed_streams(&self, tap: TapId) -> impl DoubleEndedIterator<Item = (StreamId, &Stream)> {
+        self.list_streams(tap).filter(|(_, stream)| !stream.has_known_end())
     }
 
     /// Returns the unsealed stream of `tap` that is no supplement.
@@ -259,7 +305,7 @@ impl StreamsState {
     pub(super) fn get_open_mut(&mut self, stream: StreamId) -> Result<&mut Stream, Rejection> {
         let open = self
             .get_unsealed_mut(stream)?
-            .filter(|stream| stream.status == StreamStatus::Open);
+            .filter(|stream| stream.status == StreamStatus::Open && !stream.is_paused);
         open.ok_or_else(|| Rejection::Invalid(format!("stream {stream} is no longer open")))
     }
 
@@ -300,6 +346,7 @@ impl StreamsState {
                 eligible,
                 zones,
                 eligible_version: 0,
+                is_paused: false,
                 saved_prefix,
             },
         );

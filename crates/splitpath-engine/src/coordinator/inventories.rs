@@ -157,6 +157,11 @@ impl Inventories {
                 StreamKind::Finite | StreamKind::Live => quality = quality.max(reported),
             }
         }
+        if let Some((_, paused)) = state.streams.find_paused_stream(tap_id)
+            && paused.kind == StreamKind::Supplement
+        {
+            supplement_quality += paused.saved_prefix.cumulative_quality;
+        }
         quality += supplement_quality;
         quality
     }

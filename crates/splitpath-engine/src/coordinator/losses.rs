@@ -3,6 +3,7 @@
 use super::Coordinator;
 use super::sums::push_unique;
 use anyhow::Result;
+use splitpath_archive::Archive;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::ProcessingCommand;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
@@ -10,11 +11,11 @@ use splitpath_report::{HourContent, Interval};
 use std::collections::BTreeSet;
 
 /// Adds the notes of the reported losses to `hour`, and marks their intervals. A second call changes nothing.
-pub(super) fn mark_losses(state: &ClusterState, hour: &mut HourContent) {
+pub(super) fn mark_losses(archive: &Archive, state: &ClusterState, hour: &mut HourContent) {
     for time_ms in &state.processing.released.unlabelled_times_ms {
         hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
     }
-    for loss in &state.processing.losses.entries {
+    for loss in archive.select_losses(state, |loss| loss.time_ms.end > hour.hour_start_ms) {
         let start_ms = align_down(loss.time_ms.start, INTERVAL_MS).max(hour.hour_start_ms);
         for interval_ms in (start_ms..loss.time_ms.end.min(hour.hour_start_ms + HOUR_MS)).step_by(INTERVAL_MS as usize)
         {
@@ -64,11 +65,12 @@ impl Coordinator {
         }
         for hour_start_ms in hours_ms {
             if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
-                mark_losses(&state, &mut hour);
+                mark_losses(archive, &state, &mut hour);
                 draft.add_noted_hour(hour).await?;
             }
         }
-        let (entry_count, publication) = (losses.entries.len(), draft.finish().await?);
+        let entry_count = losses.archived_count + losses.entries.len();
+        let publication = draft.finish().await?;
         let command = ProcessingCommand::PublishLosses {
             entry_count,
             publication,

@@ -13,7 +13,6 @@ use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlockSelection, BlockStatus, BlockStatuses, Plan, PrefetchChange, Revision, TrackChange, get_closed_until_ms,
 };
-use splitpath_control::state::streams::StreamStatus;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
@@ -347,7 +346,7 @@ fn select_batches(stream: StreamId, sequences: SequenceSet) -> BlockSelection {
 /// Whether a seal or an earlier plan gives a stream more batches than `get_batch_count` returns for it.
 pub(super) fn has_batches_beyond(state: &ClusterState, get_batch_count: impl Fn(StreamId) -> u64) -> bool {
     state.streams.streams.iter().any(|(&stream_id, stream)| {
-        let sealed_count = if stream.status == StreamStatus::Sealed {
+        let sealed_count = if stream.has_known_end() {
             stream.saved_prefix.batch_count
         } else {
             0

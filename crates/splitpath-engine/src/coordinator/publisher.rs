@@ -8,6 +8,7 @@ use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join;
+use splitpath_archive::Archive;
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
@@ -165,7 +166,12 @@ fn may_lack_blocks(hour: &HourContent, late: &LateBlocks) -> bool {
 }
 
 /// Adds the tap names and notes. `counted` are the late blocks that the version being prepared is the first to count.
-pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut hour: HourContent) -> HourContent {
+pub(super) fn describe_hour(
+    archive: &Archive,
+    state: &ClusterState,
+    counted: &[LateBlocks],
+    mut hour: HourContent,
+) -> HourContent {
     let count_lacking =
         |late: &mut dyn Iterator<Item = &LateBlocks>| late.filter(|late| may_lack_blocks(&hour, late)).count();
     let is_incomplete =
@@ -180,7 +186,7 @@ pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut ho
     {
         push_unique(&mut hour.notes, &note);
     }
-    mark_losses(state, &mut hour);
+    mark_losses(archive, state, &mut hour);
     super::withdrawal::add_withdrawal_notes(state, &mut hour);
     hour.tap_names = state
         .streams
@@ -188,7 +194,7 @@ pub(super) fn describe_hour(state: &ClusterState, counted: &[LateBlocks], mut ho
         .iter()
         .map(|(&tap_id, tap)| (tap_id, tap.name.clone()))
         .collect();
-    hour.update_plausibility_notes(&state.links.get_current());
+    hour.update_plausibility_notes(&archive.get_links(state));
     hour
 }
 
@@ -232,6 +238,6 @@ async fn load_closed_hours(
     Ok(hours
         .0
         .into_values()
-        .map(|hour| describe_hour(state, &[], hour))
+        .map(|hour| describe_hour(&services.archive, state, &[], hour))
         .collect())
 }

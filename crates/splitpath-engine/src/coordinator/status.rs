@@ -120,7 +120,7 @@ format!("the disk budget or retention period holds less than the open hour: late
             format_time(from_ms)
         )
     });
-    retention.into_iter().chain(overload)
+    retention.into_iter().chain(overload).chain(state.find_size_alarm())
 }
 
 fn describe_clock_alarm(state: &ClusterState, offset: &ClockOffset) -> Option<String> {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest};
-use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{ClusterState, Command, ControlError, Rejection};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{StreamId, TapCounters, TapId};
@@ -158,7 +158,7 @@ impl Coordinator {
     async fn count_held_batches(&self, state: &ClusterState, tap: TapId) -> Result<BTreeMap<StreamId, u64>> {
         let mut batch_counts = BTreeMap::new();
         for (stream_id, stream) in state.streams.list_streams(tap) {
-            let nodes = stream.eligible.iter().filter(|_| stream.status != StreamStatus::Sealed);
+            let nodes = stream.eligible.iter().filter(|_| !stream.has_known_end());
             let polls = nodes.map(async |&node| {
                 let request = PollNode {
                     node,

@@ -1,12 +1,10 @@
 //! The cluster's status and link settings.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use splitpath_control::Command;
+use splitpath_control::ControlError;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
 use splitpath_record::{LinkChange, LinkSettings};
 use splitpath_report::{DateParameters, LinkOverview};
@@ -29,7 +27,8 @@ pub async fn get_links(
     State(state): State<HttpState>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let settings = state.node.control.fetch_state().await?.links.get_current();
+    let archive = &state.node.archive;
+    let settings = archive.get_links(&*archive.synchronize_catalog().await?);
     output
         .build_response(
             "links",
@@ -75,17 +74,21 @@ async fn commit_changes(
     plan_changes: impl FnOnce(LinkOverview) -> (u32, Vec<LinkChange>),
 ) -> Result<StatusCode, ApiError> {
     let dates = dates.resolve_dates(state.client.fetch_clock().await?.get_time_ms())?;
-    let current = state.node.control.fetch_state().await?.links.get_current();
+    let cluster_state = state.node.archive.synchronize_catalog().await?;
+    let current = state.node.archive.get_links(&cluster_state);
     let (version, changes) = plan_changes(LinkOverview::new(&current, dates.now_ms));
     let mut settings = LinkSettings {
         version,
-        ..Arc::unwrap_or_clone(current)
+        ..LinkSettings::clone(&current)
     };
     for change in changes {
         settings
             .apply_change(&change, dates)
             .map_err(|error| ApiError::new(StatusCode::CONFLICT, error))?;
     }
-    state.node.control.propose(Command::SetLinks(settings)).await?;
+    let command = cluster_state
+        .create_links_command(&current, settings)
+        .map_err(ControlError::from)?;
+    state.node.control.propose(command).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -55,7 +55,7 @@ impl BillingStore<'_> {
             time_ms.end = u64::MAX;
         }
 
-        let settings = self.state.links.get_current();
+        let settings = self.archive.get_links(self.state);
         let mut history = old_history.clone();
         let message = match change {
             Some(change) => {

@@ -110,7 +110,7 @@ impl BillingStore<'_> {
             format_quantity(adjustment_count as u64, "adjustment"),
         );
         outcome.warnings.extend(describe_double_billing(
-            &self.state.links.get_current(),
+            &self.archive.get_links(self.state),
             &contracts,
             None,
         ));

@@ -68,7 +68,7 @@ async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<C
         contracts: selected
             .flat_map(|(link, contract)| DatedContract::list_periods(link, contract))
             .collect(),
-        warnings: describe_double_billing(&state.links.get_current(), &contracts, query.link.as_deref()),
+        warnings: describe_double_billing(&archive.get_links(&state), &contracts, query.link.as_deref()),
     })
 }
 

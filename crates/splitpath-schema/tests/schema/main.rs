@@ -30,6 +30,11 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         &["netflow/src/collector.rs"],
     ),
     (
+        "documents",
+        "document_manifest.rs#FORMAT_VERSION;",
+        &["document_manifest.rs"],
+    ),
+    (
         "file-ledger",
         "files/pages.rs#PAGE_TAG;",
         &["source/src/files/entry.rs"],

@@ -72,7 +72,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let (change, ChangeArguments { cluster, dates }) = match arguments.action {
         Action::List { cluster, output } => {
             let client = cluster.connect()?;
-            let settings = client.fetch_state().await?.links.get_current();
+            let settings = splitpath_archive::fetch_links(&client).await?;
             return output.write_report(&LinkOverview::new(&settings, client.fetch_clock().await?.get_time_ms()));
         }
         Action::SetCapacity {
@@ -111,14 +111,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let client = cluster.connect()?;
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_time_ms())?;
-    let current = client.fetch_state().await?.links.get_current();
+    let current = splitpath_archive::fetch_links(&client).await?;
     let version = current.version + 1;
     let mut settings = LinkSettings {
         version,
         ..LinkSettings::clone(&current)
     };
     let periods = settings.apply_change(&change, dates)?;
-    client.propose(Command::SetLinks(settings)).await?;
+    let command = client.fetch_state().await?.create_links_command(&current, settings)?;
+    let version = match &command {
+        Command::ChangeLinks(change) => change.difference.version,
+        _ => version,
+    };
+    client.propose(command).await?;
     for (name, time_ms) in periods {
         eprintln!("The change of {name:?} applies {}.", EffectivePeriod::from(time_ms));
     }

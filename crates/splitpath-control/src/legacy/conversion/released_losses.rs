@@ -29,6 +29,7 @@ impl From<&ReleasedLossesV1> for ReportedLosses {
         });
         Self {
             entries: entries.collect(),
+            archived_count: 0,
             published_count: old.notes.len(),
         }
     }

@@ -20,6 +20,7 @@ pub fn convert_links(history: VecDeque<Arc<LinkSettingsV1>>) -> LinksState {
         Arc::new(LinkSettings::from_undated(version, capacities, groups))
     };
     LinksState {
+        latest_document: Default::default(),
         history: Arc::new(history.into_iter().map(convert_settings).collect()),
     }
 }

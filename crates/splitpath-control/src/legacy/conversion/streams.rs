@@ -70,6 +70,7 @@ impl From<StreamV1> for Stream {
             eligible,
             zones: Default::default(),
             eligible_version,
+            is_paused: false,
             saved_prefix: saved_prefix.into(),
         }
     }

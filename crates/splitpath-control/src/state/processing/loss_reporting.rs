@@ -98,6 +98,10 @@ pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
     for tap in state.streams.taps.values_mut() {
         tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);
     }
+    // Nodes may hold batches by which a paused stream was continued after the backup.
+    for stream in Vec::from_iter(state.streams.streams.keys().copied()) {
+        state.seal_paused_stream(stream);
+    }
     // A tap that is still running restarts, and sends again whatever its source still has.
     for stream in state
         .streams
@@ -116,6 +120,8 @@ pub(super) fn publish_notes(
 ) -> Result<(), Rejection> {
     super::publishing::check_archive(state, &publication)?;
     let losses = &mut state.processing.losses;
-    losses.published_count = entry_count.clamp(losses.published_count, losses.entries.len());
+    losses.published_count = entry_count
+        .saturating_sub(losses.archived_count)
+        .clamp(losses.published_count, losses.entries.len());
     state.archive.apply_command(publication)
 }

@@ -48,9 +48,9 @@ pub use plan::{
 };
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 pub use publishing::find_publishable_hours;
-pub use reported_losses::{ReleasedLosses, ReportedLoss, ReportedLosses};
+pub use reported_losses::{ReleasedLosses, ReportedLoss, ReportedLosses, format_loss_key};
 pub use rule_changes::{RuleChange, RuleChangeMode, get_next_step_policy, get_reclassifiable_from_ms};
-pub use rules::{RulesState, get_rules_at};
+pub use rules::{RulesState, format_rules_key, get_rules_at};
 pub use state::{ExpiredCounts, ProcessingState, TrackState};
 pub use stored_data::BlobPurpose;
 pub use track::{

@@ -41,6 +41,9 @@ pub struct ReportedLosses {
     pub entries: Vec<ReportedLoss>,
     /// The hours that were already published have the notes of this many entries.
     pub published_count: usize,
+    /// The number of earlier entries, which have become documents.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub archived_count: usize,
 }
 
 impl ReportedLosses {
@@ -73,4 +76,9 @@ impl ReleasedLosses {
     pub fn get_sequences(&self, stream: StreamId) -> SequenceSet {
         self.batches.get(&stream).cloned().unwrap_or_default()
     }
+}
+
+/// Returns the key of the document that has the [`ReportedLoss`] which `index` others precede.
+pub fn format_loss_key(index: usize) -> String {
+    format!("losses/{index:010}")
 }

@@ -14,7 +14,7 @@ pub struct RulesState {
     pub applied: PolicySchedule,
     /// What `schedule` would be without the reclassification that is not published yet.
     pub replaced_schedule: Option<RuleSchedule>,
-    /// The TOML of every rule set that a schedule or a step refers to.
+    /// The TOML of every rule set that a schedule or a step refers to. From cluster version 3 on, they are documents.
     pub texts: BTreeMap<Digest, Arc<str>>,
 }
 
@@ -36,4 +36,9 @@ pub fn get_rules_at(schedule: &RuleSchedule, time_ms: u64) -> Digest {
         .next_back()
         .expect("a schedule starts at time 0")
         .1
+}
+
+/// Returns the key of the document that has the text of the rules `digest`.
+pub fn format_rules_key(digest: Digest) -> String {
+    format!("rules/{digest}")
 }

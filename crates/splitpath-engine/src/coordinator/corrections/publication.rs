@@ -256,10 +256,14 @@ impl SumsEditor<'_> {
         let mut sums = read_published_hour(self.services, hour_start_ms).await?;
         sums.apply_masks(masks);
         self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1, u64::MAX);
-        let hours = sums
-            .0
-            .into_values()
-            .map(|hour| describe_hour(self.state, self.correction.get_late_blocks(), hour));
+        let hours = sums.0.into_values().map(|hour| {
+            describe_hour(
+                &self.services.archive,
+                self.state,
+                self.correction.get_late_blocks(),
+                hour,
+            )
+        });
         self.draft.add_hours(hours.collect()).await
     }
 

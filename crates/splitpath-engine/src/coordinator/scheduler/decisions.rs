@@ -7,7 +7,7 @@ use splitpath_control::state::processing::{
     Correction, CorrectionKind, CorrectionPhase, CorrectionScope, LateBlocks, ProcessingCommand, TrackChange,
     TrackState, get_closed_until_ms, list_stale_policies,
 };
-use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_control::state::streams::{COPY_COUNT, Stream};
 use splitpath_record::time::HOUR_MS;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -94,6 +94,14 @@ fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)>
     }
 }
 
+/// Returns the checkpoint after the floor while the control state has too many sealed streams, and otherwise 0.
+fn find_stream_excess_until_ms(state: &ClusterState) -> u64 {
+    let next_checkpoint = state.processing.live.list_usable_checkpoints().nth(1);
+    next_checkpoint
+        .filter(|_| state.has_excess_streams())
+        .map_or(0, |(time_ms, _)| time_ms)
+}
+
 impl Scheduler {
     pub fn new(config: EngineConfig, now: Instant) -> Self {
         let create_throttle = || Throttle::new(Duration::from_millis(config.correction_interval_ms), now);
@@ -118,7 +126,8 @@ impl Scheduler {
         }
         let target_ms = self
             .find_expired_until_ms(state, conditions)
-            .max(self.find_excess_until_ms(state, conditions));
+            .max(self.find_excess_until_ms(state, conditions))
+            .max(find_stream_excess_until_ms(state));
         // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
         let target_ms = target_ms.min(conditions.max_watermark_ms);
         if let Some(floor_ms) = self.choose_floor(state, conditions.now, target_ms) {
@@ -251,7 +260,11 @@ impl Scheduler {
         list_queued(state, false).for_each(|late| hours.entry(late.blocks.time_ms.start).or_default().push(late));
         hours.retain(|_, queued| {
             let is_complete = |late: &&LateBlocks| {
-                state.streams.get_status(late.blocks.stream) == Some(StreamStatus::Sealed)
+                state
+                    .streams
+                    .streams
+                    .get(&late.blocks.stream)
+                    .is_none_or(Stream::has_known_end)
                     || wall_time_ms.abs_diff(*late.queued_at_ms.end()) >= self.config.correction_interval_ms / 2
             };
             // An open hour has no version that would be out of date.

@@ -4,7 +4,6 @@ mod planning;
 
 use anyhow::{Context, Result, ensure};
 use splitpath_archive::{DiffQuery, FeedQuery, HourQuery, fetch_reports, fetch_result};
-use splitpath_control::Command;
 use splitpath_deployment::arguments::print_report;
 use splitpath_deployment::local::{ClusterPlan, LocalCluster, run_with_cluster};
 use splitpath_deployment::progress::Progress;
@@ -90,10 +89,13 @@ async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()
         capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
         groups.entry(group.to_owned()).or_default().insert(link.clone());
     }
-    Ok(cluster
+    let settings = LinkSettings::from_undated(1, capacities, groups);
+    let command = cluster
         .client
-        .propose(Command::SetLinks(LinkSettings::from_undated(1, capacities, groups)))
-        .await?)
+        .fetch_state()
+        .await?
+        .create_links_command(&LinkSettings::default(), settings)?;
+    Ok(cluster.client.propose(command).await?)
 }
 
 /// Sends the on-time records, issues the bills, and then sends the late records, which correct reports and one bill.

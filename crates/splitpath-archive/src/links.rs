@@ -1,0 +1,26 @@
+//! Lets a client read the current link settings.
+
+use crate::archive::Archive;
+use crate::client::fetch_result;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splitpath_control::ControlClient;
+use splitpath_record::LinkSettings;
+use std::sync::Arc;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LinksQuery;
+
+crate::define_query!(LinksQuery => Arc<LinkSettings>, read_links, method = 1000, timeout_seconds = 30, access = Read);
+
+async fn read_links(archive: &Archive, _: LinksQuery) -> Result<Arc<LinkSettings>> {
+    Ok(archive.get_links(&*archive.synchronize_catalog().await?))
+}
+
+pub async fn fetch_links(client: &ControlClient) -> Result<Arc<LinkSettings>> {
+    let links = &client.fetch_state().await?.links;
+    match links.find_version(links.get_version()) {
+        Some(settings) => Ok(settings),
+        None => fetch_result(client, LinksQuery).await,
+    }
+}
