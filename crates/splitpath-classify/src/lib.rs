@@ -9,6 +9,7 @@ mod classifier;
 mod default_rules;
 mod parser;
 mod range_index;
+mod range_tree;
 mod regex_index;
 mod rule_set;
 mod suffix_index;

@@ -1,6 +1,7 @@
 //! Maps a number to the rules whose ranges contain it.
 
 use crate::RuleIndex;
+use crate::range_tree::RangeTree;
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
 use splitpath_record::Address;
@@ -47,16 +48,39 @@ pub(crate) fn split_subranges(ranges: &[(RangeInclusive<u128>, RuleIndex)], max_
     Ok(subranges)
 }
 
+/// The prefixes of one address family.
+struct FamilyIndex {
+    tree: RangeTree,
+    rules: Vec<Box<[RuleIndex]>>,
+    /// For each subrange, the first of its `rules` that has no name condition, or `RuleIndex::MAX`.
+    nameless_rules: Vec<RuleIndex>,
+}
+
+impl FamilyIndex {
+    fn new(subranges: Vec<Subrange>, is_nameless: impl Fn(RuleIndex) -> bool) -> Self {
+        let find_nameless = |subrange: &Subrange| subrange.rules.iter().copied().find(|&rule| is_nameless(rule));
+        Self {
+            tree: RangeTree::build(&Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start))),
+            nameless_rules: subranges
+                .iter()
+                .map(|subrange| find_nameless(subrange).unwrap_or(RuleIndex::MAX))
+                .collect(),
+            rules: subranges.into_iter().map(|subrange| subrange.rules).collect(),
+        }
+    }
+}
+
 /// The `server_prefix` conditions. An IPv6 prefix contains no IPv4 address, unless it is itself IPv4-mapped.
 pub(crate) struct PrefixIndex {
-    ipv4_starts: Vec<u32>,
-    ipv4_rules: Vec<Box<[RuleIndex]>>,
-    ipv6_starts: Vec<u128>,
-    ipv6_rules: Vec<Box<[RuleIndex]>>,
+    ipv4: FamilyIndex,
+    ipv6: FamilyIndex,
 }
 
 impl PrefixIndex {
-    pub fn build<'a>(prefixes: impl Iterator<Item = (&'a IpNet, RuleIndex)>) -> Result<Self> {
+    pub fn build<'a>(
+        prefixes: impl Iterator<Item = (&'a IpNet, RuleIndex)>,
+        is_nameless: impl Fn(RuleIndex) -> bool,
+    ) -> Result<Self> {
         let (mut ipv4_ranges, mut ipv6_ranges) = (Vec::new(), Vec::new());
         for (prefix, rule) in prefixes {
             let bounds = [prefix.network(), prefix.broadcast()].map(Address::from);
@@ -67,34 +91,33 @@ impl PrefixIndex {
                 ipv6_ranges.push((first..=last, rule));
             }
         }
-        let (ipv4_starts, ipv4_rules) = (split_subranges(&ipv4_ranges, u32::MAX.into())?.into_iter())
-            .map(|subrange| (subrange.start as u32, subrange.rules))
-            .unzip();
-        let (ipv6_starts, ipv6_rules) = split_subranges(&ipv6_ranges, u128::MAX)?
-            .into_iter()
-            .map(|subrange| (subrange.start, subrange.rules))
-            .unzip();
         Ok(Self {
-            ipv4_starts,
-            ipv4_rules,
-            ipv6_starts,
-            ipv6_rules,
+            ipv4: FamilyIndex::new(split_subranges(&ipv4_ranges, u32::MAX.into())?, &is_nameless),
+            ipv6: FamilyIndex::new(split_subranges(&ipv6_ranges, u128::MAX)?, &is_nameless),
         })
     }
 
     /// Returns the rules with a prefix that contains `address`, ascending.
     #[inline(always)]
     pub fn find_rules(&self, address: Address) -> &[RuleIndex] {
+        let (family, subrange) = self.find_subrange(address);
+        &family.rules[subrange]
+    }
+
+    /// Returns the first rule of `find_rules` that has no name condition, or `RuleIndex::MAX`.
+    #[inline(always)]
+    pub fn find_nameless_rule(&self, address: Address) -> RuleIndex {
+        let (family, subrange) = self.find_subrange(address);
+        family.nameless_rules[subrange]
+    }
+
+    #[inline(always)]
+    fn find_subrange(&self, address: Address) -> (&FamilyIndex, usize) {
         let bits = u128::from_be_bytes(address.0);
         if address.is_ipv4() {
-            &self.ipv4_rules[find_subrange(&self.ipv4_starts, bits as u32)]
+            (&self.ipv4, self.ipv4.tree.find_subrange((bits as u32).into()))
         } else {
-            &self.ipv6_rules[find_subrange(&self.ipv6_starts, bits)]
+            (&self.ipv6, self.ipv6.tree.find_subrange(bits))
         }
     }
-}
-
-#[inline]
-fn find_subrange<T: Ord + Copy>(starts: &[T], value: T) -> usize {
-    starts.partition_point(|&start| start <= value) - 1
 }

@@ -1,0 +1,105 @@
+//! Finds the subrange that contains a number, usually in one to three table look-ups.
+//!
+//! A node divides only the span between its lowest and highest boundary, so clustered prefixes need no chain of nodes
+//! for their common bits.
+
+/// A node has at most this many slots for each of its boundaries.
+const SLOTS_PER_BOUNDARY: usize = 4;
+const MIN_SLOT_COUNT: usize = 16;
+/// Slot flag: the other bits are the index of a node, and not that of a subrange.
+const IS_NODE: u32 = 1 << 31;
+
+struct TreeNode {
+    /// The start of the first slot, which also has all lower numbers.
+    base: u128,
+    /// Each slot covers 2^`shift` numbers.
+    shift: u32,
+    first_slot: u32,
+    /// The last slot also has all higher numbers.
+    last_slot_offset: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct RangeTree {
+    root_slot: u32,
+    nodes: Vec<TreeNode>,
+    slots: Vec<u32>,
+}
+
+impl RangeTree {
+    /// `boundaries` are the ascending starts of all subranges but the first, which starts at 0.
+    pub fn build(boundaries: &[u128]) -> Self {
+        let mut tree = Self::default();
+        tree.root_slot = tree.add_subtree(0, boundaries);
+        tree
+    }
+
+    /// Returns the slot for the numbers that `boundaries` divide, of which the lowest are in `first_subrange`.
+    fn add_subtree(&mut self, first_subrange: usize, boundaries: &[u128]) -> u32 {
+        let Some((first, last)) = boundaries.first().zip(boundaries.last()) else {
+            return first_subrange as u32;
+        };
+        let max_slot_count = (boundaries.len() * SLOTS_PER_BOUNDARY).max(MIN_SLOT_COUNT);
+        let get_last_offset = |shift| (last >> shift) - ((first - 1) >> shift);
+        // With this width, no boundary is inside a slot.
+        let mut shift = boundaries
+            .iter()
+            .fold(0, |bits, boundary| bits | boundary)
+            .trailing_zeros();
+        while get_last_offset(shift) >= max_slot_count as u128 {
+            shift += 1;
+        }
+        let base = (first - 1) >> shift << shift;
+        let first_slot = self.slots.len();
+        let last_slot_offset = get_last_offset(shift) as usize;
+        self.slots.resize(first_slot + last_slot_offset + 1, 0);
+        for offset in 0..=last_slot_offset {
+            let lowest = base + ((offset as u128) << shift);
+            let highest = lowest + ((1 << shift) - 1);
+            let [start, end] =
+                [lowest, highest].map(|number| boundaries.partition_point(|&boundary| boundary <= number));
+            self.slots[first_slot + offset] = self.add_subtree(first_subrange + start, &boundaries[start..end]);
+        }
+        self.nodes.push(TreeNode {
+            base,
+            shift,
+            first_slot: first_slot as u32,
+            last_slot_offset: last_slot_offset as u32,
+        });
+        IS_NODE | (self.nodes.len() - 1) as u32
+    }
+
+    #[inline(always)]
+    pub fn find_subrange(&self, number: u128) -> usize {
+        let mut slot = self.root_slot;
+        while let Some(node) = self.nodes.get((slot ^ IS_NODE) as usize) {
+            let offset = (number.saturating_sub(node.base) >> node.shift).min(node.last_slot_offset.into());
+            slot = self.slots[node.first_slot as usize + offset as usize];
+        }
+        slot as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn tree_equals_binary_search(seeds: Vec<(u128, u8, u8, bool)>) {
+            let create_number = |(bits, right, left, is_high): (u128, u8, u8, bool)| {
+                let number = bits >> (right % 128) << (left % 128);
+                if is_high { !number } else { number }.max(1)
+            };
+            let boundaries = Vec::from_iter(std::collections::BTreeSet::from_iter(seeds.into_iter().map(create_number)));
+            let tree = RangeTree::build(&boundaries);
+            let numbers = boundaries.iter().flat_map(|&boundary| [boundary - 1, boundary, boundary.saturating_add(1)]);
+            for number in numbers.chain([0, u128::MAX]) {
+                assert_eq!(tree.find_subrange(number), boundaries.partition_point(|&boundary| boundary <= number));
+            }
+        }
+    }
+}
