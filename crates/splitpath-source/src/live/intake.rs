@@ -2,6 +2,8 @@
 
 mod frame_group;
 mod staging_file;
+mod staging_recovery;
+mod staging_slot;
 
 use super::clock::LiveClock;
 use super::reject_file::RejectFile;
@@ -17,7 +19,8 @@ use parking_lot::{Condvar, Mutex};
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
 use splitpath_runtime::Host;
-use staging_file::{StagingFile, recover_staged_frames};
+use staging_file::StagingFile;
+use staging_recovery::recover_staged_frames;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
@@ -44,14 +47,60 @@ pub(super) struct SyncedState {
 
 pub(super) struct IntakeBuffer {
     /// The frames that the writer has not taken yet.
-    pub group: FrameGroup,
+    pub groups: VecDeque<FrameGroup>,
     /// The number of frames appended in this run.
-    pub frame_count: u64,
+    frame_count: u64,
     /// The time of the latest overrun, or 0.
     overrun_ms: u64,
-    staging_file: Option<StagingFile>,
+    staging_file: StagingFile,
+    /// Reused for each frame.
+    encoded_entry: Vec<u8>,
     /// The arrival time of each exporter's latest message.
     arrival_times_ms: BTreeMap<IpAddr, u64>,
+}
+
+impl IntakeBuffer {
+    pub fn get_size_bytes(&self) -> usize {
+        self.groups.iter().map(FrameGroup::get_size_bytes).sum()
+    }
+
+    /// Returns a group without frames that follows the first `frame_count` ones.
+    pub fn create_empty_group(&mut self, frame_count: u64) -> FrameGroup {
+        FrameGroup::new(&mut self.staging_file, frame_count, 0)
+    }
+
+    #[inline]
+    fn append_entry(&mut self, run_id: u64, entry: &SpoolEntry, payload: &[u8]) {
+        self.encoded_entry.clear();
+        postcard::to_extend(entry, &mut self.encoded_entry).expect("an entry is serializable");
+        let content_bytes = self.encoded_entry.len() + payload.len();
+        if self.groups.back().is_none_or(|group| !group.has_space(content_bytes)) {
+            self.commit_frames();
+            self.groups
+                .push_back(FrameGroup::new(&mut self.staging_file, self.frame_count, content_bytes));
+        }
+        let group = self.groups.back_mut().expect("a group was just added");
+        group.append_frame(run_id, &self.encoded_entry, payload);
+        self.frame_count = group.frame_count;
+        if let SpoolEntry::Message { exporter, received_ms } = *entry
+            && let Some(address) = exporter.get_address()
+            && (self.arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || self.arrival_times_ms.contains_key(&address))
+        {
+            self.arrival_times_ms.insert(address, received_ms);
+        }
+    }
+
+    fn commit_frames(&mut self) {
+        self.groups.back_mut().into_iter().for_each(FrameGroup::commit_frames);
+    }
+}
+
+fn compute_segment_bytes(options: &LiveOptions) -> u64 {
+    (options.max_spool_bytes / 16).min(MAX_SEGMENT_BYTES)
+}
+
+fn compute_group_bytes(options: &LiveOptions) -> usize {
+    MAX_GROUP_BYTES.min(compute_segment_bytes(options) as usize)
 }
 
 pub(super) struct Intake {
@@ -105,6 +154,7 @@ impl Intake {
         let min_run_id = segment_lengths
             .last_key_value()
             .map_or(0, |(segment, _)| segment.run_id + 1);
+        let staging_file = StagingFile::new(compute_group_bytes(&options));
         Ok(Self {
             options,
             reject_file: RejectFile::new(&directory),
@@ -115,10 +165,11 @@ impl Intake {
             run_id: min_run_id.max(started_ms << 20) + host.generate_random() % (1 << 20),
             host,
             buffer: Mutex::new(IntakeBuffer {
-                group: FrameGroup::with_capacity(0),
+                groups: VecDeque::new(),
                 frame_count: 0,
                 overrun_ms: 0,
-                staging_file: None,
+                staging_file,
+                encoded_entry: Vec::new(),
                 arrival_times_ms: BTreeMap::new(),
             }),
             buffer_changed: Condvar::new(),
@@ -137,21 +188,17 @@ impl Intake {
 
     /// From here on, buffered input survives a crash of the process. Needs the real file system.
     pub fn create_staging_file(&self) -> std::io::Result<()> {
-        self.buffer.lock().staging_file = Some(StagingFile::create(&self.directory, self.options.max_spool_bytes)?);
+        self.buffer.lock().staging_file = StagingFile::create(&self.directory, compute_group_bytes(&self.options))?;
         Ok(())
     }
 
     pub fn delete_staging_file(&self) -> std::io::Result<()> {
-        self.buffer
-            .lock()
-            .staging_file
-            .take()
-            .map_or(Ok(()), |file| file.delete(&self.directory))
+        self.buffer.lock().staging_file.delete_file(&self.directory)
     }
 
     /// Returns whether `buffer` must be written without waiting for the end of the sync interval.
     pub fn is_group_full(&self, buffer: &IntakeBuffer) -> bool {
-        buffer.group.get_size_bytes() >= MAX_GROUP_BYTES.min(self.get_segment_bytes() as usize)
+        buffer.get_size_bytes() >= compute_group_bytes(&self.options)
     }
 
     pub fn request_stop(&self) {
@@ -180,13 +227,13 @@ impl Intake {
 
     /// Also the limit of the buffer.
     pub fn get_segment_bytes(&self) -> u64 {
-        (self.options.max_spool_bytes / 16).min(MAX_SEGMENT_BYTES)
+        compute_segment_bytes(&self.options)
     }
 
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
         let (mut buffer, started_ms) = (self.buffer.lock(), self.clock.get_time_ms());
-        while buffer.group.get_size_bytes() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
+        while buffer.get_size_bytes() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
             let now_ms = self.clock.get_time_ms();
             if now_ms >= (started_ms + OVERRUN_TIMEOUT_MS).max(buffer.overrun_ms + MIN_OVERRUN_INTERVAL_MS) {
@@ -206,23 +253,23 @@ impl Intake {
 
     pub fn append_entry(&self, entry: &SpoolEntry, payload: &[u8]) {
         let buffer = &mut *self.buffer.lock();
-        let frame = buffer.group.append_frame(self.run_id, entry, payload);
-        if let Some(file) = &mut buffer.staging_file {
-            file.append_frame(buffer.frame_count, frame);
+        buffer.append_entry(self.run_id, entry, payload);
+        self.commit_frames(buffer);
+    }
+
+    /// Appends IPFIX or NetFlow `messages`, each with its sender.
+    pub fn append_messages<'a>(&self, received_ms: u64, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
+        let buffer = &mut *self.buffer.lock();
+        for (exporter, message) in messages {
+            buffer.append_entry(self.run_id, &SpoolEntry::Message { exporter, received_ms }, message);
         }
-        buffer.frame_count += 1;
+        self.commit_frames(buffer);
+    }
+
+    fn commit_frames(&self, buffer: &mut IntakeBuffer) {
+        buffer.commit_frames();
         if self.is_group_full(buffer) {
             self.buffer_changed.notify_all();
-        }
-        let arrival_times_ms = &mut buffer.arrival_times_ms;
-        if let SpoolEntry::Message {
-            exporter: Exporter::Udp(sender) | Exporter::Tcp(sender),
-            received_ms,
-        } = *entry
-            && let address = sender.ip().to_canonical()
-            && (arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || arrival_times_ms.contains_key(&address))
-        {
-            arrival_times_ms.insert(address, received_ms);
         }
     }
 

@@ -25,6 +25,7 @@ mod spool_writer;
 mod standby_cursor;
 mod stream_receiver;
 mod udp_receiver;
+mod udp_socket;
 
 pub use directory_source::DirectorySource;
 pub use intake::IntakeHandle;

@@ -3,12 +3,13 @@
 use super::clock::LiveClock;
 use super::intake::{FrameGroup, Intake};
 use super::spool_directory::SpoolSegmentId;
-use super::spool_entry::{RunSettings, SpoolEntry, append_frame};
+use super::spool_entry::{FRAME_PREFIX_BYTES, RunSettings, SpoolEntry, write_frame};
 use super::spool_position::SpoolOffset;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -27,7 +28,9 @@ pub struct SpoolWriter {
     length: u64,
     /// What belongs at `length`. A failed write may have left a part of it there, so it must not move or change.
     unsynced_frames: Bytes,
-    /// The number of frames taken from the buffer.
+    /// The groups that are taken from the buffer, and follow `unsynced_frames`.
+    groups: VecDeque<FrameGroup>,
+    /// The number of frames up to the end of `unsynced_frames`.
     frame_count: u64,
     has_reached_until: bool,
 }
@@ -47,21 +50,21 @@ impl SpoolWriter {
             mappings,
             started_ms: *started_ms,
         });
-        let (clock, segment, mut frame) = (
-            *clock,
-            SpoolSegmentId {
-                run_id: *run_id,
-                index: 0,
-            },
-            Vec::new(),
-        );
-        append_frame(&mut frame, *run_id, &entry, &[]);
+        let clock = *clock;
+        let segment = SpoolSegmentId {
+            run_id: *run_id,
+            index: 0,
+        };
+        let encoded_entry = entry.encode();
+        let mut frame = vec![0; FRAME_PREFIX_BYTES + encoded_entry.len()];
+        write_frame(&mut frame, *run_id, &encoded_entry, &[]);
         let mut writer = Self {
             intake,
             clock,
             segment,
             length: 0,
             unsynced_frames: frame.into(),
+            groups: VecDeque::new(),
             frame_count: 0,
             has_reached_until: false,
         };
@@ -71,13 +74,8 @@ impl SpoolWriter {
 
     /// Buffers one IPFIX or NetFlow message that arrives now.
     pub fn append_message(&self, exporter: Exporter, message: &[u8]) {
-        self.intake.append_entry(
-            &SpoolEntry::Message {
-                exporter,
-                received_ms: self.clock.get_time_ms(),
-            },
-            message,
-        );
+        self.intake
+            .append_messages(self.clock.get_time_ms(), [(exporter, message)]);
     }
 
     /// Buffers the records of a whole binary trace.
@@ -100,33 +98,41 @@ impl SpoolWriter {
 
     /// Syncs the buffer. Returns false while the spool is full. After an error, the next call repeats the write.
     pub fn sync_group(&mut self) -> Result<bool> {
-        self.sync_frames()?;
-        let size_bytes = self.intake.buffer.lock().group.get_size_bytes();
-        if size_bytes == 0 {
+        self.sync_taken_groups()?;
+        if self.intake.buffer.lock().groups.is_empty() {
             return Ok(true);
         }
         let space = self.check_space();
         let was_full = self.intake.is_spool_full.swap(space.is_err(), Ordering::AcqRel);
-        let group = match &space {
+        match &space {
             Err(_) if was_full => return Ok(false),
             Err(error) => {
                 tracing::warn!("the spool is full: {error:#}; streams wait, and datagrams are dropped and counted");
                 // A segment can be deleted only when an entry of a later one is saved.
-                FrameGroup::with_capacity(0)
+                self.groups
+                    .push_back(self.intake.buffer.lock().create_empty_group(self.frame_count));
             }
             Ok(()) => {
-                let next_group = FrameGroup::with_capacity(size_bytes + size_bytes / 2);
                 let mut buffer = self.intake.buffer.lock();
                 self.intake.buffer_changed.notify_all();
-                self.frame_count = buffer.frame_count;
-                std::mem::replace(&mut buffer.group, next_group)
+                std::mem::swap(&mut self.groups, &mut buffer.groups);
             }
-        };
-        if space.is_err() || self.length >= self.intake.get_segment_bytes() {
-            (self.segment.index, self.length) = (self.segment.index + 1, 0);
         }
-        self.unsynced_frames = group.into_bytes(self.segment.run_id, self.frame_count, self.length);
-        self.sync_frames().map(|()| space.is_ok())
+        self.sync_taken_groups().map(|()| space.is_ok())
+    }
+
+    fn sync_taken_groups(&mut self) -> Result<()> {
+        self.sync_frames()?;
+        while let Some(group) = self.groups.pop_front() {
+            if group.get_size_bytes() == 0 || self.length >= self.intake.get_segment_bytes() {
+                self.segment.index += 1;
+                self.length = 0;
+            }
+            self.frame_count = group.frame_count;
+            self.unsynced_frames = group.into_bytes(self.segment.run_id, self.length);
+            self.sync_frames()?;
+        }
+        Ok(())
     }
 
     /// Syncs the rest of the input, whatever the limits, and ends the sources. Unless the intake was stopped early, the

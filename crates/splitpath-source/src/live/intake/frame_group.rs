@@ -1,6 +1,8 @@
 //! The frames that one write adds to a segment. The same memory is then decoded, so it is never copied or read back.
 
-use crate::live::spool_entry::{SpoolEntry, append_frame};
+use super::staging_file::{PooledSlot, StagingFile};
+use super::staging_slot::{FRAMES_OFFSET, FrameDigest, GROUP_OFFSET};
+use crate::live::spool_entry::{FRAME_PREFIX_BYTES, SpoolEntry, prefetch_frames, write_frame};
 use bytes::Bytes;
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 
@@ -9,69 +11,114 @@ pub(crate) const MAX_GROUP_BYTES: usize = 4 << 20;
 const ALIGNMENT: usize = DIRECT_IO_ALIGNMENT as usize;
 /// A smaller group goes through the page cache, because padding would be a large part of it.
 const MIN_ALIGNED_BYTES: usize = 64 << 10;
-/// The frame of a `SpoolEntry::Group`.
-const HEADER_BYTES: usize = 21;
 /// The frame of a `SpoolEntry::Padding` without a payload.
 const MIN_PADDING_BYTES: usize = 13;
-
-/// Fetches the first `length` bytes of `destination`, for the next frame, while its datagram is received.
-#[inline]
-pub(super) fn prefetch_destination<Byte>(destination: &[Byte], length: usize) {
-    const CACHE_LINE_BYTES: usize = 64;
-    (0..length)
-        .step_by(CACHE_LINE_BYTES)
-        .for_each(|index| splitpath_record::prefetch_element(destination, index));
-}
+/// What the last frame of a slot needs besides its content.
+const FRAME_OVERHEAD_BYTES: usize = FRAME_PREFIX_BYTES + MIN_PADDING_BYTES + ALIGNMENT;
 
 pub(in crate::live) struct FrameGroup {
-    /// From `start` on, space for the header and then the frames.
-    content: Vec<u8>,
-    /// Aligned in memory for direct I/O, unless `content` has outgrown its first allocation.
-    start: usize,
+    slot: PooledSlot,
+    /// The end of the frames in `slot`.
+    end: usize,
+    committed_end: usize,
+    digest: FrameDigest,
+    /// The number of frames of the run up to the end of this group.
+    pub frame_count: u64,
 }
 
 impl FrameGroup {
-    pub fn with_capacity(size_bytes: usize) -> Self {
-        let mut content = Vec::<u8>::with_capacity((size_bytes + MIN_ALIGNED_BYTES).next_power_of_two());
-        let start = content.as_ptr().align_offset(ALIGNMENT);
-        content.resize(start + HEADER_BYTES, 0);
-        Self { content, start }
+    /// Returns an empty group after `frame_count` frames, with space for a frame of `content_bytes`.
+    pub fn new(staging: &mut StagingFile, frame_count: u64, content_bytes: usize) -> Self {
+        let mut slot = staging.take_slot(FRAMES_OFFSET + content_bytes + FRAME_OVERHEAD_BYTES);
+        Self {
+            digest: slot.begin_group(frame_count),
+            slot,
+            end: FRAMES_OFFSET,
+            committed_end: FRAMES_OFFSET,
+            frame_count,
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.content.len() - self.start - HEADER_BYTES
+        self.end - FRAMES_OFFSET
     }
 
-    /// Returns the new frame.
     #[inline]
-    pub fn append_frame(&mut self, run_id: u64, entry: &SpoolEntry, payload: &[u8]) -> &[u8] {
-        let offset = self.content.len();
-        append_frame(&mut self.content, run_id, entry, payload);
-        let length = self.content.len() - offset;
-        prefetch_destination(self.content.spare_capacity_mut(), length);
-        &self.content[offset..]
+    pub fn has_space(&self, content_bytes: usize) -> bool {
+        self.end + content_bytes + FRAME_OVERHEAD_BYTES <= self.slot.memory.len()
     }
 
-    /// Returns what to write at `offset` of a segment. The run has `frame_count` frames up to the end of this group.
-    pub fn into_bytes(mut self, run_id: u64, frame_count: u64, offset: u64) -> Bytes {
-        let mut header = Vec::with_capacity(HEADER_BYTES);
-        append_frame(
-            &mut header,
+    #[inline]
+    pub fn append_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload: &[u8]) {
+        let destination = &mut self.slot.memory[self.end..];
+        prefetch_frames(destination, payload.len());
+        self.end += write_frame(destination, run_id, encoded_entry, payload);
+        self.digest.add_frame(destination);
+        self.frame_count += 1;
+    }
+
+    /// Makes the frames so far survive a crash of the process.
+    pub fn commit_frames(&mut self) {
+        let start = std::mem::replace(&mut self.committed_end, self.end);
+        self.slot.commit_frames(start..self.end, self.digest);
+    }
+
+    /// Returns what to write at `offset` of a segment.
+    pub fn into_bytes(mut self, run_id: u64, offset: u64) -> Bytes {
+        let header = SpoolEntry::Group {
+            frame_count: self.frame_count.to_le_bytes(),
+        };
+        write_frame(
+            &mut self.slot.memory[GROUP_OFFSET..FRAMES_OFFSET],
             run_id,
-            &SpoolEntry::Group {
-                frame_count: frame_count.to_le_bytes(),
-            },
+            &header.encode(),
             &[],
         );
-        self.content[self.start..][..HEADER_BYTES].copy_from_slice(&header);
         if self.get_size_bytes() >= MIN_ALIGNED_BYTES {
-            let end = offset as usize + self.content.len() - self.start + MIN_PADDING_BYTES;
-            self.append_frame(
-                run_id,
-                &SpoolEntry::Padding,
-                &[0; ALIGNMENT][..end.next_multiple_of(ALIGNMENT) - end],
-            );
+            let end = offset as usize + self.end - GROUP_OFFSET + MIN_PADDING_BYTES;
+            let padding = &[0; ALIGNMENT][..end.next_multiple_of(ALIGNMENT) - end];
+            self.append_frame(run_id, &SpoolEntry::Padding.encode(), padding);
         }
-        Bytes::from(self.content).slice(self.start..)
+        Bytes::from_owner(self.slot).slice(GROUP_OFFSET..self.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::staging_slot::parse_slot;
+    use super::*;
+
+    const RUN_ID: u64 = 7;
+
+    /// Returns the slot's memory after `frame_count` committed frames of equal size, and one that is not committed.
+    fn fill_slot(staging: &mut StagingFile, first_number: u64, frame_count: u64) -> Vec<u8> {
+        let mut group = FrameGroup::new(staging, first_number, 0);
+        for number in first_number..=first_number + frame_count {
+            group.commit_frames();
+            group.append_frame(RUN_ID, &SpoolEntry::Records.encode(), &[number as u8; 1000]);
+        }
+        group.slot.memory.to_vec()
+    }
+
+    #[test]
+    fn reused_slot_yields_only_its_committed_frames_and_none_with_old_content() {
+        let mut staging = StagingFile::new(0);
+        let old_content = fill_slot(&mut staging, 0, 20);
+        let content = fill_slot(&mut staging, 21, 10);
+        let frames = parse_slot(&content, RUN_ID).unwrap();
+        assert!(
+            frames
+                .iter()
+                .map(|(number, frame)| (*number, frame[500]))
+                .eq((21..31).zip(21..))
+        );
+        assert!(parse_slot(&content, RUN_ID + 1).is_none());
+        for new_length in (0..10)
+            .map(|index| FRAMES_OFFSET + index * frames[0].1.len())
+            .chain([16, 2 * ALIGNMENT])
+        {
+            let mixed_content = [&content[..new_length], &old_content[new_length..]].concat();
+            assert!(parse_slot(&mixed_content, RUN_ID).is_none(), "{new_length} new bytes");
+        }
     }
 }

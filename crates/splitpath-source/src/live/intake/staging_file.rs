@@ -1,33 +1,29 @@
-//! Keeps the frames that are not yet in a segment across a crash of the process, without a system call.
+//! Keeps the frames that are not yet in a segment across a crash of the process.
 //!
-//! The file is a memory-mapped ring of tagged frames, and is never synced. After a power loss, any of its pages can be
-//! old, so each frame proves its own number, and recovery only ever appends to a segment.
+//! The file's mapped slots are the only memory of those frames: receivers fill them, the writer passes them to the
+//! disk, and the decoder reads them.
 
-use super::frame_group::{FrameGroup, prefetch_destination};
-use crate::live::spool_directory::{SpoolDirectory, SpoolSegmentId};
-use crate::live::spool_entry::{FRAME_MARKER, SpoolEntry, get_frame_length, parse_frame};
-use crate::live::spool_reader::{SpoolFrame, SpoolSegmentReader};
-use memmap2::MmapMut;
+use super::staging_slot::{GROUP_OFFSET, SLOT_MAGIC, StagingSlot};
+use crate::live::spool_directory::SpoolDirectory;
+use memmap2::{MmapMut, MmapOptions};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io::{self, Write};
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-/// Holds a group that is being written and the next one.
-const MAX_FILE_BYTES: usize = 2 * super::MAX_GROUP_BYTES;
-const TAG_BYTES: usize = size_of::<u64>();
+/// For the group that is being filled, the one that is being written, and the two that readers get from memory.
+const MAPPED_SLOT_COUNT: usize = 4;
+/// Further groups exist only while the disk is slower than the input, and a crash loses them.
+const MAX_SLOT_COUNT: usize = 8;
+/// Input continues to arrive while the writer wakes up for a full group.
+const SLOT_MARGIN_BYTES: usize = 256 << 10;
 
-fn get_path(directory: &SpoolDirectory) -> PathBuf {
+pub(super) fn get_staging_path(directory: &SpoolDirectory) -> PathBuf {
     directory.path.join("staging")
-}
-
-/// Turns the number of `frame` into its tag, and back. The tag of another frame gives a number that is out of range.
-fn toggle_tag(value: u64, frame: &[u8]) -> u64 {
-    value
-        ^ frame[FRAME_MARKER.len()..]
-            .first_chunk()
-            .map_or(0, |prefix| u64::from_le_bytes(*prefix))
 }
 
 /// Returns whether a write to an allocated block of `file` needs no free space.
@@ -37,134 +33,124 @@ fn is_overwritten_in_place(file: &File) -> io::Result<bool> {
     Ok(IN_PLACE_TYPES.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)))
 }
 
+/// By index. The lowest is used first, so that few pages are ever touched.
+type FreeSlots = Arc<Mutex<BTreeMap<usize, StagingSlot>>>;
+
+/// A slot that returns to its pool when it is dropped.
+pub(super) struct PooledSlot {
+    slot: Option<StagingSlot>,
+    /// `None` for a slot that is used once.
+    pool: Option<(usize, FreeSlots)>,
+}
+
+impl Deref for PooledSlot {
+    type Target = StagingSlot;
+
+    fn deref(&self) -> &StagingSlot {
+        self.slot.as_ref().expect("only drop takes the slot")
+    }
+}
+
+impl DerefMut for PooledSlot {
+    fn deref_mut(&mut self) -> &mut StagingSlot {
+        self.slot.as_mut().expect("only drop takes the slot")
+    }
+}
+
+impl AsRef<[u8]> for PooledSlot {
+    fn as_ref(&self) -> &[u8] {
+        &self.memory
+    }
+}
+
+impl Drop for PooledSlot {
+    fn drop(&mut self) {
+        if let Some(((index, free_slots), slot)) = self.pool.take().zip(self.slot.take()) {
+            free_slots.lock().insert(index, slot);
+        }
+    }
+}
+
 pub(in crate::live) struct StagingFile {
-    file: File,
-    /// Absent if a write can need space, because a store to a mapping then raises SIGBUS on a full disk.
-    mapping: Option<MmapMut>,
-    size_bytes: usize,
-    offset: usize,
+    /// Without one, the slots are only memory.
+    file: Option<Arc<File>>,
+    slot_bytes: usize,
+    slot_count: usize,
+    free_slots: FreeSlots,
 }
 
 impl StagingFile {
-    /// `directory` must be locked, and its earlier staging file recovered.
-    pub fn create(directory: &SpoolDirectory, max_spool_bytes: u64) -> io::Result<Self> {
-        let mut options = File::options();
-        let mut file = options
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(get_path(directory))?;
-        let size_bytes = MAX_FILE_BYTES.min(max_spool_bytes as usize / 2);
-        // The write allocates the blocks.
-        let mapping = if is_overwritten_in_place(&file)? && file.write_all(&vec![0; size_bytes]).is_ok() {
-            // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
-            Some(unsafe { MmapMut::map_mut(&file)? })
-        } else {
-            file.set_len(0)?;
-            None
-        };
-        Ok(Self {
-            file,
-            mapping,
-            size_bytes,
-            offset: 0,
-        })
+    /// Returns slots for groups of `group_bytes`, without a file.
+    pub fn new(group_bytes: usize) -> Self {
+        Self {
+            file: None,
+            slot_bytes: (GROUP_OFFSET + group_bytes).next_multiple_of(SLOT_MARGIN_BYTES),
+            slot_count: 0,
+            free_slots: FreeSlots::default(),
+        }
     }
 
-    /// Overwrites the oldest frames with `frame`, which has `number` earlier ones in its run.
-    #[inline]
-    pub fn append_frame(&mut self, number: u64, frame: &[u8]) {
-        let length = TAG_BYTES + frame.len();
-        if length > self.size_bytes {
-            return;
+    /// `directory` must be locked, and its earlier staging file recovered.
+    pub fn create(directory: &SpoolDirectory, group_bytes: usize) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(true).mode(0o600);
+        let mut file = options.open(get_staging_path(directory))?;
+        let mut staging = Self::new(group_bytes);
+        let mut empty_slot = vec![0; staging.slot_bytes];
+        empty_slot[..SLOT_MAGIC.len()].copy_from_slice(SLOT_MAGIC);
+        // A store to a mapping raises SIGBUS if it needs space on a full disk, so the blocks are allocated first.
+        if is_overwritten_in_place(&file)? && (0..MAPPED_SLOT_COUNT).all(|_| file.write_all(&empty_slot).is_ok()) {
+            for index in 0..MAPPED_SLOT_COUNT {
+                let mut mapping = MmapOptions::new();
+                mapping
+                    .offset((index * staging.slot_bytes) as u64)
+                    .len(staging.slot_bytes);
+                // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
+                let memory = unsafe { mapping.map_mut(&file)? };
+                staging
+                    .free_slots
+                    .lock()
+                    .insert(index, StagingSlot { memory, copy: None });
+            }
+            staging.slot_count = MAPPED_SLOT_COUNT;
+        } else {
+            file.set_len(0)?;
         }
-        let start = if self.offset + length <= self.size_bytes {
-            self.offset
-        } else {
-            0
+        staging.file = Some(Arc::new(file));
+        Ok(staging)
+    }
+
+    /// Returns a slot of at least `min_bytes`.
+    pub(super) fn take_slot(&mut self, min_bytes: usize) -> PooledSlot {
+        let allocate_slot = |size_bytes, copy| StagingSlot {
+            memory: MmapMut::map_anon(size_bytes).expect("cannot allocate the spool's buffer"),
+            copy,
         };
-        let tag = toggle_tag(number, frame).to_le_bytes();
-        self.offset = start + length;
-        if let Some(mapping) = &mut self.mapping {
-            mapping[start..][..TAG_BYTES].copy_from_slice(&tag);
-            mapping[start + TAG_BYTES..self.offset].copy_from_slice(frame);
-            prefetch_destination(&mapping[self.offset..], length);
-        } else {
-            // The frame is still in memory, and the spool's writer reports a failing disk.
-            _ = self.file.write_all_at(&[&tag, frame].concat(), start as u64);
+        let mut free_slots = self.free_slots.lock();
+        if free_slots.is_empty() && self.slot_count < MAX_SLOT_COUNT {
+            let copy = self
+                .file
+                .clone()
+                .map(|file| (file, (self.slot_count * self.slot_bytes) as u64));
+            free_slots.insert(self.slot_count, allocate_slot(self.slot_bytes, copy));
+            self.slot_count += 1;
+        }
+        match free_slots.first_entry().filter(|_| min_bytes <= self.slot_bytes) {
+            Some(entry) => PooledSlot {
+                pool: Some((*entry.key(), self.free_slots.clone())),
+                slot: Some(entry.remove()),
+            },
+            None => PooledSlot {
+                pool: None,
+                slot: Some(allocate_slot(min_bytes.max(self.slot_bytes), None)),
+            },
         }
     }
 
     /// Deletes the file, once all its frames are in segments. It holds subscriber addresses.
-    pub fn delete(self, directory: &SpoolDirectory) -> io::Result<()> {
-        directory.disk.remove_file(&get_path(directory))
+    pub fn delete_file(&mut self, directory: &SpoolDirectory) -> io::Result<()> {
+        self.file
+            .take()
+            .map_or(Ok(()), |_| directory.disk.remove_file(&get_staging_path(directory)))
     }
-}
-
-/// Appends the staged frames that the last run did not write to its last segment, and updates `segment_lengths`.
-pub(in crate::live) fn recover_staged_frames(
-    directory: &SpoolDirectory,
-    segment_lengths: &mut BTreeMap<SpoolSegmentId, u64>,
-) -> io::Result<()> {
-    let content = match directory.disk.read_file(&get_path(directory)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        result => result?,
-    };
-    let Some((&segment, &length)) = segment_lengths.last_key_value() else {
-        return Ok(());
-    };
-    let Some(written_count) = count_written_frames(directory, segment.run_id, segment_lengths)? else {
-        return Ok(());
-    };
-    let (mut frames, mut offset) = (BTreeMap::new(), TAG_BYTES);
-    while let Some(distance) = content
-        .get(offset..)
-        .and_then(|rest| memchr::memmem::find(rest, FRAME_MARKER))
-    {
-        let (preceding, frame) = content.split_at(offset + distance);
-        offset += distance + 1;
-        if let Some((tag, parsed)) = preceding.last_chunk().zip(parse_frame(frame, segment.run_id)) {
-            frames.insert(toggle_tag(u64::from_le_bytes(*tag), frame), parsed);
-            offset += get_frame_length(frame) - 1;
-        }
-    }
-    let (mut group, mut frame_count) = (FrameGroup::with_capacity(0), written_count);
-    for (number, (entry, payload)) in frames.range(written_count..written_count + u64::from(u32::MAX)) {
-        group.append_frame(segment.run_id, entry, payload);
-        frame_count = number + 1;
-    }
-    if frame_count > written_count {
-        // No frame ends later than it did in the run itself, so an old copy of the spool repeats no saved frame.
-        let group = group.into_bytes(segment.run_id, frame_count, length);
-        directory.write_frames(segment, length, &group)?;
-        segment_lengths.insert(segment, length + group.len() as u64);
-    }
-    Ok(())
-}
-
-/// Returns the number of frames of the run that were written to segments, or `None` if damage may hide a later group.
-fn count_written_frames(
-    directory: &SpoolDirectory,
-    run_id: u64,
-    segment_lengths: &BTreeMap<SpoolSegmentId, u64>,
-) -> io::Result<Option<u64>> {
-    for (&segment, &length) in segment_lengths.range(SpoolSegmentId { run_id, index: 0 }..).rev() {
-        let (mut reader, mut result) = (SpoolSegmentReader::open(directory, segment)?, None);
-        reader.synced_length = length;
-        while let Some(SpoolFrame { entry, .. }) = reader.read_frame()? {
-            match entry {
-                Some(SpoolEntry::Group { frame_count }) => result = Some(Some(u64::from_le_bytes(frame_count))),
-                None => result = Some(None),
-                Some(_) => {}
-            }
-        }
-        if let Some(frame_count) = result {
-            return Ok(frame_count);
-        }
-    }
-    Ok(segment_lengths
-        .contains_key(&SpoolSegmentId { run_id, index: 0 })
-        .then_some(0))
 }
