@@ -90,7 +90,10 @@ impl ControlClient {
     }
 
     pub async fn report_diagnostics(&self, report: &DiagnosticsReport) -> Result<(), ControlError> {
-        self.call_leader(report).await
+        match self.locator.call_standby(&report.tap, report).await {
+            Some(()) => Ok(()),
+            None => self.call_leader(report).await,
+        }
     }
 
     /// Returns the latest report of each running tap process, and of those that have stopped within the last hour.

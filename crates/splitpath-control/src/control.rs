@@ -14,7 +14,7 @@ use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
-use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, upgrade};
+use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, standby, upgrade};
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Lane, Router};
@@ -97,6 +97,7 @@ impl Control {
             state: Default::default(),
             leader: Default::default(),
             last_leader_contact: Default::default(),
+            standby_lease: Default::default(),
             is_ready: Default::default(),
             failure: Default::default(),
         });
@@ -232,6 +233,7 @@ async fn run_consensus_tasks(service: Arc<ControlService>, polls: mpsc::Sender<P
         recovery::force::complete_restore(&service),
         recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
+        standby::forward_heartbeats(&service),
         follower::follow_leader(&service, &polls),
     )
     .map(drop)

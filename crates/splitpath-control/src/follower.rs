@@ -1,16 +1,15 @@
-//! Keeps a node's copy of the state current, by long polls to the leader.
+//! Keeps a node's copy of the state current, by long polls to the leader, or in a large cluster to a standby leader.
 //!
 //! Every node does this, the leader too. A node that does not vote therefore needs no Raft log and no disk writes.
 //! The polls are heartbeats, so they run on the consensus thread, and do not wait until their commands are applied.
 
-use crate::ClusterState;
-use crate::ControlError;
 use crate::identity::Identity;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::paging::PagedContent;
 use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Update};
 use crate::raft::EncodedCommand;
 use crate::service::ControlService;
+use crate::{ClusterState, ControlError, MembershipState};
 use anyhow::{Context, Result, ensure};
 use splitpath_runtime::{Request, Router};
 use std::mem;
@@ -55,15 +54,9 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
     };
     let mut rejection_count = 0;
     loop {
-        let next_poll_at =
-            Instant::now() + POLL_INTERVAL_PER_MEMBER * service.state.borrow().membership.members.len() as u32;
+        let next_poll_at = Instant::now() + get_poll_interval(&service.state.borrow().membership);
         request.cluster_id = service.identity.lock().cluster_id;
-        let timeout = if request.is_connected {
-            Duration::ZERO
-        } else {
-            REQUEST_TIMEOUT
-        };
-        let response = match poll_leader(service, &request, timeout).await {
+        let response = match poll_leader(service, &request).await {
             Ok(response) => {
                 rejection_count = 0;
                 record_response(service, &response, &mut request).await?;
@@ -105,9 +98,8 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
 async fn poll_leader(
     service: &ControlService,
     request: &Follow,
-    timeout: Duration,
 ) -> Result<FollowResponse<StateChange>, ControlError> {
-    let FollowResponse { leader, update } = service.locator.call_leader(request, timeout).await??;
+    let FollowResponse { leader, update } = send_poll(service, request).await?;
     let update = match update {
         Update::Commands(commands) => StateChange::Commands(commands),
         Update::State(state) => StateChange::State(state),
@@ -129,6 +121,33 @@ async fn download_state(
         command.apply_to(&mut state)??;
     }
     Ok(Arc::new(state))
+}
+
+fn get_poll_interval(membership: &MembershipState) -> Duration {
+    // Four standby leaders share the polls, so each gets half of the leader's limit.
+    let divisor = if membership.dedicated_voters.is_empty() { 1 } else { 2 };
+    (POLL_INTERVAL_PER_MEMBER * membership.members.len() as u32 / divisor).min(POLL_DURATION)
+}
+
+async fn send_poll(service: &ControlService, request: &Follow) -> Result<FollowResponse, ControlError> {
+    let is_dedicated = service
+        .state
+        .borrow()
+        .membership
+        .dedicated_voters
+        .contains(&service.node.id);
+    if request.is_connected
+        && !is_dedicated
+        && let Some(response) = service.locator.call_standby(&service.node.name, request).await
+    {
+        return Ok(response?);
+    }
+    let timeout = if request.is_connected {
+        Duration::ZERO
+    } else {
+        REQUEST_TIMEOUT
+    };
+    Ok(service.locator.call_leader(request, timeout).await??)
 }
 
 /// Makes `request` continue after `response`. The first response also binds the data directory to the cluster.
@@ -192,6 +211,10 @@ fn apply_update(service: &ControlService, update: StateChange) -> Result<()> {
         }
         StateChange::State(state) => drop(service.state.send_replace(state)),
     }
+    service
+        .locator
+        .relay_client
+        .update_addresses(&service.state.borrow().membership);
     if service.state.borrow().membership.is_up(service.node.id) {
         service
             .is_ready

@@ -17,7 +17,9 @@ mod paging;
 mod protocol;
 mod raft;
 mod recovery;
+mod relay_client;
 mod service;
+mod standby;
 pub mod state;
 mod upgrade;
 

@@ -1,6 +1,7 @@
 //! Finds the leader, and sends requests to it.
 
 use crate::protocol::{Announcement, LeaderResult, NotLeader, ReadWallClock};
+use crate::relay_client::RelayClient;
 use crate::{ControlError, MembershipState, Rejection};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,6 +17,8 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The next candidate is probed as well if the previous one has not answered for this long.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// During an election every process tries its candidates in turn. With all members, that would connect all to all.
+const MAX_LARGE_CLUSTER_CANDIDATE_COUNT: usize = 8;
 
 struct Candidates {
     /// The most likely leader comes first.
@@ -40,6 +43,7 @@ impl Candidates {
 
 pub struct Locator {
     pub environment: Environment,
+    pub relay_client: RelayClient,
     seeds: Vec<String>,
     candidates: Mutex<Candidates>,
     /// The highest announced term. A rise interrupts the attempts that wait for an earlier leader.
@@ -54,6 +58,7 @@ impl Locator {
         });
         Self {
             environment,
+            relay_client: RelayClient::default(),
             seeds,
             candidates,
             term: watch::Sender::default(),
@@ -65,17 +70,28 @@ impl Locator {
     }
 
     /// Replaces the candidates after the first by the members that are up, the other members, and the seeds.
+    /// In a large cluster, they are the dedicated voters and a few others.
     pub fn update_addresses(&self, membership: &MembershipState) {
-        let mut members: Vec<_> = membership.members.values().collect();
-        members.sort_by_key(|member| !member.is_up());
+        self.relay_client.update_addresses(membership);
+        let mut members: Vec<_> = membership.members.iter().collect();
+        members.sort_by_key(|(node, member)| (!member.is_up(), !membership.dedicated_voters.contains(node)));
+        let max_count = if membership.dedicated_voters.is_empty() {
+            usize::MAX
+        } else {
+            MAX_LARGE_CLUSTER_CANDIDATE_COUNT
+        };
         let mut candidates = self.candidates.lock();
         let first = candidates.addresses.pop_front();
         let mut seen = BTreeSet::new();
         let addresses = first
             .iter()
-            .chain(members.iter().map(|member| &member.address))
+            .chain(members.iter().map(|(_, member)| &member.address))
             .chain(&self.seeds);
-        candidates.addresses = addresses.filter(|address| seen.insert(*address)).cloned().collect();
+        candidates.addresses = addresses
+            .filter(|address| seen.insert(*address))
+            .take(max_count)
+            .cloned()
+            .collect();
     }
 
     pub fn accept_announcement(&self, Announcement { term, address }: Announcement) {
@@ -84,6 +100,10 @@ impl Locator {
                 return false;
             }
             self.candidates.lock().move_to_front(address);
+            // Within a term, the leader announces itself again only to a node whose heartbeats do not arrive.
+            if term == *highest_term {
+                self.relay_client.bypass_standbys();
+            }
             term > std::mem::replace(highest_term, term)
         });
     }
@@ -110,6 +130,18 @@ impl Locator {
                 Ok(Some(None)) | Err(_) => {}
             }
         }
+    }
+
+    /// Returns the response of the standby leader that `caller_name` selects, or `None` if the leader must be asked.
+    pub async fn call_standby<T, R: Rpc<Response = LeaderResult<T>>>(
+        &self,
+        caller_name: &str,
+        request: &R,
+    ) -> Option<T> {
+        let leader_address = self.candidates.lock().addresses.front().cloned()?;
+        self.relay_client
+            .call_standby(&self.environment, &leader_address, caller_name, request)
+            .await
     }
 
     /// Sends `request` to one candidate after another. No further attempt starts after `timeout`.
@@ -169,6 +201,8 @@ impl Locator {
             }
             Err(error) => {
                 candidates.skip_address(&address);
+                // A node that cannot reach the leader cannot commit, so a standby must not keep it up.
+                self.relay_client.bypass_standbys();
                 candidates.last_failure = Some((address, Instant::now()));
                 error.to_string()
             }

@@ -22,6 +22,7 @@ define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Consensus, ac
 define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method = 105, lane = Control, access = Read);
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
 define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);
+define_rpc!(ForwardHeartbeats => LeaderResult<(NodeId, u64)>, method = 1702, lane = Consensus, access = Node);
 define_rpc!(ReadWallClock => u64, method = 130, lane = Control, access = Read);
 
 /// The node is not the leader, or cannot confirm that it is.
@@ -64,6 +65,10 @@ pub struct Follow {
     #[serde(with = "splitpath_record::since_v3")]
     pub accepts_pages: bool,
 }
+
+/// The nodes that have polled a standby leader. The response has the leader's id and the version of its state.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardHeartbeats(pub BTreeSet<NodeId>);
 
 #[derive(Serialize, Deserialize)]
 pub struct FollowResponse<U = Update> {

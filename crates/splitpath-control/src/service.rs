@@ -44,6 +44,8 @@ pub struct ControlService {
     pub leader: watch::Sender<Option<NodeId>>,
     /// The last other node that answered a poll as the leader, and when.
     pub last_leader_contact: Mutex<Option<(NodeId, Instant)>>,
+    /// The leader on whose behalf this node may answer polls, and until when.
+    pub standby_lease: Mutex<Option<(NodeId, Instant)>>,
     pub is_ready: watch::Sender<bool>,
     pub failure: watch::Sender<Option<String>>,
 }
@@ -55,6 +57,12 @@ impl ControlService {
 
     pub fn encode_command(&self, command: &Command) -> Result<EncodedCommand, Rejection> {
         EncodedCommand::from_command(command, self.get_applied_state().cluster_version)
+    }
+
+    /// Returns the leader if this node is a standby that is in contact with it.
+    pub fn find_relayed_leader(&self) -> Option<NodeId> {
+        let (leader, deadline) = (*self.standby_lease.lock())?;
+        (Instant::now() < deadline && !self.raft.is_leader()).then_some(leader)
     }
 
     pub fn list_other_up_voters(&self) -> Vec<NodeId> {

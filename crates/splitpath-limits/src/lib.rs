@@ -30,6 +30,8 @@ pub struct Limits {
     pub local_commit_count: usize,
     /// The encoded control state. Beyond it, the commands that saving and publishing do not need are refused.
     pub max_state_bytes: usize,
+    /// From this many members on, the voters own no partitions.
+    pub large_cluster_member_count: usize,
 }
 
 impl Limits {
@@ -45,6 +47,7 @@ impl Limits {
         hot_key_entry_count: 512,
         local_commit_count: 8,
         max_state_bytes: 8 << 20,
+        large_cluster_member_count: 64,
     };
 
     /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
@@ -69,6 +72,7 @@ impl Limits {
             hot_key_entry_count: 2 + (self.hot_key_entry_count - 2) / divisor,
             local_commit_count: self.local_commit_count.div_ceil(divisor),
             max_state_bytes: Self::MIN_STATE_BYTES + (self.max_state_bytes - Self::MIN_STATE_BYTES) / divisor,
+            large_cluster_member_count: 7 + (self.large_cluster_member_count - 7) / divisor,
         }
     }
 

@@ -58,8 +58,14 @@ impl Storage {
         Message::check_lengths(0, content.len())?;
         let digest = self.compute_digest(content.clone()).await;
         let own_id = self.control.node_id();
+        let dedicated_voters = self.control.get_state().membership.dedicated_voters.clone();
         let candidates = self.rank_members(digest, |node, member| {
-            (!member.is_up(), member.is_draining, node != own_id)
+            (
+                !member.is_up(),
+                member.is_draining,
+                node != own_id,
+                dedicated_voters.contains(&node),
+            )
         });
         let write_copy = |node| self.write_copy(WriteBlob { node, digest, purpose }, content.clone());
         let zones = divide_by_zone(&self.control.get_state().membership, &candidates);

@@ -33,6 +33,9 @@ pub struct AppendBatches {
     pub known_incarnation: Option<u64>,
     /// The node is not in the zone of the tap.
     pub crosses_zones: bool,
+    /// The tap runs on the machine of the node.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub is_from_home_tap: bool,
     pub first_sequence: u64,
     pub headers: Vec<BatchHeader>,
 }

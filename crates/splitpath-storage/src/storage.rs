@@ -34,6 +34,9 @@ const WRITE_ALARM_DELAY: Duration = Duration::from_secs(10);
 pub struct Inventory {
     pub streams: BTreeMap<StreamId, StreamInventory>,
     pub usage: DiskUsage,
+    /// See [`StorageCounters::home_tap_bytes`].
+    #[serde(with = "splitpath_record::since_v3")]
+    pub home_tap_bytes: u64,
 }
 
 /// Totals since the node started.
@@ -43,6 +46,8 @@ pub struct StorageCounters {
     pub appended_bytes: u64,
     /// The payload bytes that taps of other zones have sent.
     pub cross_zone_append_bytes: u64,
+    /// The payload bytes that the taps on this node's machine have sent to it.
+    pub home_tap_bytes: u64,
     pub append_count: u64,
     /// The time that those appends waited for their write and sync.
     pub append_duration: Duration,
@@ -120,6 +125,7 @@ impl Storage {
         Inventory {
             streams: self.log.describe_streams(),
             usage: self.get_disk_usage(),
+            home_tap_bytes: self.counters.lock().home_tap_bytes,
         }
     }
 

@@ -105,6 +105,7 @@ impl StreamService {
             saved_prefix,
             known_incarnation,
             crosses_zones,
+            is_from_home_tap,
             first_sequence,
             headers,
         } = request.header;
@@ -114,6 +115,9 @@ impl StreamService {
         }
         if crosses_zones {
             self.storage.counters.lock().cross_zone_append_bytes += request.body.len() as u64;
+        }
+        if is_from_home_tap {
+            self.storage.counters.lock().home_tap_bytes += request.body.len() as u64;
         }
         let batches = AppendBatches::split_body(headers, request.body)?;
         let end_sequence = first_sequence

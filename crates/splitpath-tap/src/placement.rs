@@ -50,7 +50,10 @@ impl Placement<'_> {
             rings[0].retain(|(_, member)| member.is_up());
         }
         for ring in &mut rings {
-            ring.sort_by_key(|(node, member)| (!member.is_up(), self.avoided_nodes.contains(node)));
+            ring.sort_by_key(|(node, member)| {
+                let is_dedicated = membership.dedicated_voters.contains(node) && !self.is_home(member);
+                (!member.is_up(), self.avoided_nodes.contains(node), is_dedicated)
+            });
         }
         // A hedge must stay in the zone of the copy that it replaces, so each copy needs its own.
         let spans_zones = rings.len() > 1;
@@ -60,9 +63,14 @@ impl Placement<'_> {
             node,
             address: member.address.clone(),
             zone: spans_zones.then(|| member.profile.zone.clone()),
+            is_home: self.is_home(member),
             is_remote: Some(&member.profile.zone) != home_zone,
         };
         members.take(eligible_count).map(create_destination).collect()
+    }
+
+    fn is_home(&self, member: &Member) -> bool {
+        Some(member.name.as_str()) == self.home_node
     }
 
     /// Returns the members of each zone in order of preference, the home node and its zone first.
@@ -80,9 +88,7 @@ impl Placement<'_> {
             .for_each(|&entry| zones.entry(&entry.1.profile.zone).or_default().push(entry));
         // Within one zone, taps without a home node start two nodes apart.
         let default_index = usize::from(self.tap) * if zones.len() > 1 { 1 } else { COPY_COUNT } % members.len().max(1);
-        let home = members
-            .iter()
-            .find(|(_, member)| Some(member.name.as_str()) == self.home_node);
+        let home = members.iter().find(|(_, member)| self.is_home(member));
         let Some(&(home_node, home)) = home.or(members.get(default_index)) else {
             return Vec::new();
         };
@@ -176,6 +182,14 @@ mod tests {
         membership.members.get_mut(&10).unwrap().status = MemberStatus::Down;
         membership.members.get_mut(&0).unwrap().is_draining = true;
         assert_eq!(choose_nodes(&membership, create_placement("node-9")), [9, 11, 1, 2]);
+    }
+
+    #[test]
+    fn dedicated_voter_stores_only_the_batches_of_its_own_tap() {
+        let mut membership = MembershipState::from_zone_letters(&"a".repeat(12));
+        membership.dedicated_voters = [3, 4].into();
+        assert_eq!(choose_nodes(&membership, create_placement("node-2")), [2, 5, 6, 7]);
+        assert_eq!(choose_nodes(&membership, create_placement("node-3")), [3, 5, 6, 7]);
     }
 
     #[test]

@@ -57,6 +57,8 @@ pub(crate) struct Destination {
     pub zone: Option<String>,
     /// The node is not in the zone of the tap's home node.
     pub is_remote: bool,
+    /// The node is the configured home node of the tap.
+    pub is_home: bool,
 }
 
 impl Destination {
@@ -305,6 +307,7 @@ impl SendWindow {
             saved_prefix: self.saved_prefix.clone(),
             known_incarnation: replica.incarnation,
             crosses_zones: replica.destination.is_remote,
+            is_from_home_tap: replica.destination.is_home,
             first_sequence,
             headers,
         };

@@ -21,6 +21,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 const RETENTION: Duration = Duration::from_hours(1);
 const MAX_REPORT_BYTES: usize = 256 << 10;
 const MAX_REPORTS_PER_TAP: usize = 8;
+/// How long a standby leader collects reports before it forwards them.
+const FORWARD_DELAY: Duration = Duration::from_millis(500);
+const MAX_FORWARDED_REPORT_COUNT: usize = 48;
 
 /// Tells the processes of one tap apart. A report replaces the previous one of its role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +43,11 @@ pub struct DiagnosticsReport {
 #[derive(Serialize, Deserialize)]
 pub struct ListDiagnostics;
 
+/// The reports that a standby leader has accepted.
+#[derive(Serialize, Deserialize)]
+struct ForwardDiagnostics(Vec<DiagnosticsReport>);
+
+define_rpc!(ForwardDiagnostics => LeaderResult<()>, method = 1703, lane = Control, access = Node);
 define_rpc!(DiagnosticsReport => LeaderResult<()>, method = 140, lane = Control, access = Tap);
 define_rpc!(ListDiagnostics => LeaderResult<Vec<DiagnosticsReport>>, method = 141, lane = Control, access = Read);
 
@@ -81,29 +89,70 @@ fn check_leadership(service: &ControlService) -> LeaderResult<()> {
     }
 }
 
+#[derive(Default)]
+struct DiagnosticsService {
+    table: Mutex<DiagnosticsTable>,
+    /// What this node has accepted as a standby leader.
+    unforwarded: Mutex<DiagnosticsTable>,
+}
+
+impl DiagnosticsService {
+    async fn accept_report(
+        self: Arc<Self>,
+        service: Arc<ControlService>,
+        request: Request<DiagnosticsReport>,
+    ) -> anyhow::Result<LeaderResult<()>> {
+        let report = request.header;
+        request.peer.authorize_tap(&report.tap)?;
+        service.state.borrow().streams.require_tap(&report.tap)?;
+        let length = postcard::to_vec(&report)?.len();
+        ensure!(
+            length <= MAX_REPORT_BYTES,
+            "diagnostics of {length} bytes exceed the limit of {MAX_REPORT_BYTES}"
+        );
+        if service.find_relayed_leader().is_none() {
+            return Ok(self.insert_reports(&service, vec![report]));
+        }
+        let mut unforwarded = self.unforwarded.lock();
+        if unforwarded.0.is_empty() {
+            tokio::spawn(self.clone().forward_reports(service));
+        }
+        unforwarded.insert_report(report);
+        Ok(Ok(()))
+    }
+
+    /// A failure is ignored, since the taps' next reports replace these.
+    async fn forward_reports(self: Arc<Self>, service: Arc<ControlService>) {
+        tokio::time::sleep(FORWARD_DELAY).await;
+        let reports = Vec::from_iter(std::mem::take(&mut self.unforwarded.lock().0).into_values().flatten());
+        for reports in reports.chunks(MAX_FORWARDED_REPORT_COUNT) {
+            let request = ForwardDiagnostics(reports.iter().map(|(_, report)| report.clone()).collect());
+            _ = service.locator.call_leader(&request, Duration::ZERO).await;
+        }
+    }
+
+    fn insert_reports(&self, service: &ControlService, reports: Vec<DiagnosticsReport>) -> LeaderResult<()> {
+        check_leadership(service)?;
+        reports
+            .into_iter()
+            .for_each(|report| self.table.lock().insert_report(report));
+        Ok(())
+    }
+}
+
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
-    let table = Arc::new(Mutex::new(DiagnosticsTable::default()));
-    let written_table = table.clone();
-    service.register_handler(
-        router,
-        move |service,
-              Request::<DiagnosticsReport> {
-                  peer, header: report, ..
-              }| {
-            let table = written_table.clone();
-            async move {
-                peer.authorize_tap(&report.tap)?;
-                service.state.borrow().streams.require_tap(&report.tap)?;
-                let length = postcard::to_vec(&report)?.len();
-                ensure!(
-                    length <= MAX_REPORT_BYTES,
-                    "diagnostics of {length} bytes exceed the limit of {MAX_REPORT_BYTES}"
-                );
-                Ok(check_leadership(&service).map(|()| table.lock().insert_report(report)))
-            }
-        },
-    );
+    let diagnostics = Arc::new(DiagnosticsService::default());
+    let handle = diagnostics.clone();
+    service.register_handler(router, move |service, request| {
+        handle.clone().accept_report(service, request)
+    });
+    let handle = diagnostics.clone();
+    service.register_handler(router, move |service, request: Request<ForwardDiagnostics>| {
+        std::future::ready(Ok(handle.insert_reports(&service, request.header.0)))
+    });
     service.register_handler(router, move |service, _: Request<ListDiagnostics>| {
-        std::future::ready(Ok(check_leadership(&service).map(|()| table.lock().list_reports())))
+        std::future::ready(Ok(
+            check_leadership(&service).map(|()| diagnostics.table.lock().list_reports())
+        ))
     });
 }

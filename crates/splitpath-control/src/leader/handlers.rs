@@ -1,8 +1,8 @@
 //! Serves proposals, reads and the nodes' long polls.
 
 use crate::protocol::{
-    Follow, FollowResponse, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose, ReadMembership, ReadState,
-    ReadVersion, ReadWallClock, Update, VoterList,
+    Follow, FollowResponse, ForwardHeartbeats, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose,
+    ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
 };
 use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
@@ -26,6 +26,16 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     });
     service.register_handler(router, async |service, request: Request<Follow>| {
         Ok(serve_poll(&service, request.header).await)
+    });
+    service.register_handler(router, async |service, request: Request<ForwardHeartbeats>| {
+        Ok(read_state(&service, create_lease_policy()).await.map(|state| {
+            request
+                .header
+                .0
+                .into_iter()
+                .for_each(|node| service.heartbeats.record_heartbeat(node));
+            (service.node.id, state.version)
+        }))
     });
     service.register_handler(router, async |service, request: Request<Propose>| {
         let Propose(command) = request.header;
@@ -196,10 +206,30 @@ fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Reject
             "it has applied commands that were lost in a forced quorum, and must be restarted".into(),
         ));
     }
+    if state.membership.is_registered(&request.node) {
+        return Ok(());
+    }
     state.membership.check_registration(&request.node)
 }
 
+/// Answers a poll on a standby leader. Returns `None` if only the leader can answer it.
+async fn relay_poll(service: &ControlService, request: &Follow) -> Option<FollowResponse> {
+    let leader = service.find_relayed_leader()?;
+    if !request.is_connected || !service.get_applied_state().membership.is_registered(&request.node) {
+        return None;
+    }
+    service.heartbeats.record_heartbeat(request.node.id);
+    wait_for_version_after(service, request.version).await;
+    let applied = service.applied.borrow();
+    check_follower(&applied, request).ok()?;
+    let update = Update::Commands(applied.list_commands_after(request.version)?);
+    Some(FollowResponse { leader, update })
+}
+
 async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
+    if let Some(response) = relay_poll(service, &request).await {
+        return Ok(Ok(response));
+    }
     let policy = if request.is_connected {
         create_lease_policy()
     } else {
@@ -216,11 +246,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
         accepts_pages,
         ..
     } = request;
-    let is_registered = state
-        .membership
-        .members
-        .get(&node.id)
-        .is_some_and(|member| member.is_up() && member.profile == node.profile);
+    let is_registered = state.membership.is_registered(&node);
     drop(state);
     if is_connected {
         service.heartbeats.record_heartbeat(node.id);

@@ -1,8 +1,8 @@
 //! Chooses the Raft voters among the members, and replaces those that are gone.
 
-use crate::service::ControlService;
+use crate::service::{ControlService, commit_command};
 pub use crate::state::membership::{MAX_VOTER_COUNT, choose_voters};
-use crate::{Member, MembershipState};
+use crate::{Command, Member, MembershipCommand, MembershipState};
 use anyhow::{Context, Result};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, EntryPayload, Membership, Precondition};
@@ -60,6 +60,20 @@ pub async fn transfer_leadership(
     Ok(successor)
 }
 
+/// Takes the partitions from the voters of a large cluster, and gives them back to former voters.
+async fn dedicate_voters(service: &ControlService, voters: &BTreeSet<NodeId>) -> Result<()> {
+    let state = service.get_applied_state();
+    let dedicated_voters = state.membership.choose_dedicated_voters(voters);
+    if state.cluster_version < 3 || dedicated_voters == state.membership.dedicated_voters {
+        return Ok(());
+    }
+    commit_command(
+        service,
+        Command::Membership(MembershipCommand::SetDedicatedVoters(dedicated_voters)),
+    )
+    .await
+}
+
 async fn update_voters(
     service: &ControlService,
     membership: &MembershipState,
@@ -108,7 +122,10 @@ async fn update_voters(
             .await?;
     }
     let up_count = voters.iter().filter(|&&node| membership.is_up(node)).count();
-    if group.get_joint_config().iter().eq([&voters]) || up_count <= voters.len() / 2 {
+    if group.get_joint_config().iter().eq([&voters]) {
+        return dedicate_voters(service, &voters).await;
+    }
+    if up_count <= voters.len() / 2 {
         return Ok(());
     }
     // A node that only votes would transfer the leadership back at once.

@@ -40,6 +40,9 @@ impl Command {
             Self::ChangeLinks(_)
             | Self::ArchiveDocuments(_)
             | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
+            Self::Membership(
+                membership::MembershipCommand::SetDedicatedVoters(_) | membership::MembershipCommand::SetTapLoads(_),
+            ) => 3,
             _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
         }
     }

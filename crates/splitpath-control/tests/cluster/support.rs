@@ -49,6 +49,8 @@ struct TestTopology {
     /// Pairs of source and destination address whose messages are dropped.
     blocked_links: BTreeSet<(String, String)>,
     /// A node that runs, and can connect to others, but refuses their connections.
+    /// The requests that each address has received from others.
+    request_counts: BTreeMap<String, usize>,
     refusing_address: Option<String>,
 }
 
@@ -96,6 +98,8 @@ impl Network for MemoryNetwork {
                 .filter(|_| !is_killed && !is_refused)
                 .cloned();
             let router = router.ok_or_else(|| RpcError::Unreachable(format!("{address} refused the connection")))?;
+            *self.topology.lock().request_counts.entry(address.into()).or_default() +=
+                usize::from(address != self.address);
             let response =
                 tokio::spawn(router.dispatch_request(self.peer.clone(), NEWEST_CLUSTER_VERSION, method, request))
                     .await
@@ -270,6 +274,13 @@ impl ControlCluster {
             .lock()
             .blocked_links
             .insert(("client".into(), address.into()));
+    }
+
+    /// Returns the number of requests that each node receives from others during the next `duration`.
+    pub async fn count_requests(&self, duration: Duration) -> BTreeMap<String, usize> {
+        self.topology.lock().request_counts.clear();
+        sleep(duration).await;
+        self.topology.lock().request_counts.clone()
     }
 
     pub fn find_leader(&self) -> Option<usize> {

@@ -15,6 +15,7 @@ mod scheduler;
 mod status;
 mod steps;
 mod sums;
+mod tap_loads;
 mod throttle;
 pub(crate) mod withdrawal;
 
@@ -22,7 +23,7 @@ use crate::protocol::ListCopies;
 use crate::rules::GetDryRun;
 use crate::services::Services;
 use crate::status::GetStatus;
-use futures::future::{join, join4};
+use futures::future::{join, join5};
 use inventories::Inventories;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
@@ -80,11 +81,12 @@ impl Coordinator {
                 join(coordinator.plan_track(revision), coordinator.publish_track(revision)).await;
             }
         });
-        join4(
+        join5(
             tracks,
             self.run_scheduler(),
             self.drive_corrections(),
             self.publish_losses(),
+            self.track_tap_loads(),
         )
         .await;
     }

@@ -136,6 +136,7 @@ impl StorageNode {
             .unzip();
         let request = AppendBatches {
             crosses_zones: false,
+            is_from_home_tap: false,
             node: self.id,
             stream: STREAM,
             saved_prefix: create_prefix(saved_count),

@@ -10,6 +10,7 @@ fn list_destinations(nodes: &[NodeId]) -> Vec<Destination> {
             address: format!("node-{node}"),
             zone: None,
             is_remote: false,
+            is_home: false,
         })
         .collect()
 }

@@ -14,6 +14,8 @@ impl From<MembershipStateV1> for MembershipState {
             removed_nodes,
         } = old;
         Self {
+            dedicated_voters: Default::default(),
+            tap_millicores: Default::default(),
             members: convert_values(members),
             assignment,
             home_assignment,

@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub const MAX_MEMBER_COUNT: usize = 2048;
 const MAX_NAME_BYTES: usize = 255;
+/// However busy its taps are, an owner keeps the weight of its cores divided by this.
+const MIN_WEIGHT_DIVISOR: usize = 4;
 
 /// A running node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +83,12 @@ pub struct MembershipState {
     pub moved_partition_count: u64,
     /// The ids that an operator has removed. They cannot join again.
     pub(crate) removed_nodes: BTreeSet<NodeId>,
+    /// The voters of a large cluster. They own no partitions, so whichever becomes the leader has its cores for that.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub dedicated_voters: BTreeSet<NodeId>,
+    /// The thousandths of a core that taps take on each member that has been a tap's home node.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub tap_millicores: BTreeMap<NodeId, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +110,9 @@ pub enum MembershipCommand {
     },
     /// Drains nodes, and also takes their votes where no other node can replace them.
     PrepareRemoval(Vec<NodeId>),
+    SetDedicatedVoters(BTreeSet<NodeId>),
+    /// Replaces these entries of [`MembershipState::tap_millicores`].
+    SetTapLoads(BTreeMap<NodeId, u32>),
 }
 
 impl MembershipState {
@@ -194,6 +205,16 @@ impl MembershipState {
     /// Whether data on `holders` is in two zones, or no second zone is available.
     pub fn has_enough_zones(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
         self.spans_zones(holders) || !self.has_two_zones()
+    }
+
+    /// Whether registering `node` would change nothing.
+    pub(crate) fn is_registered(&self, node: &NodeDescriptor) -> bool {
+        self.members.get(&node.id).is_some_and(|member| {
+            member.is_up()
+                && member.name == node.name
+                && member.address == node.address
+                && member.profile == node.profile
+        })
     }
 
     /// Fails if `node` may not join.
@@ -301,12 +322,16 @@ impl MembershipState {
         Ok(())
     }
 
-    /// All owners have equal weights until every member has stated its cores.
+    /// Weighs each owner by the cores that its taps leave. Weights are equal until every member has stated its cores.
     fn weigh_owners(&self, owners: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, usize> {
         let is_known = self.members.values().all(|member| member.profile.core_count > 0);
         let get_weight = |node| {
             if is_known {
-                self.members[&node].profile.core_count.into()
+                let millicores = usize::from(self.members[&node].profile.core_count) * 1000;
+                let tap_millicores = self.tap_millicores.get(&node).map_or(0, |&load| load as usize);
+                millicores
+                    .saturating_sub(tap_millicores)
+                    .max(millicores / MIN_WEIGHT_DIVISOR)
             } else {
                 1
             }
@@ -320,7 +345,11 @@ impl MembershipState {
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
             .find(|owners| !owners.is_empty())
             .ok_or_else(|| Rejection::Invalid("no node would be left to own the partitions".into()))?;
+        if !owners.is_subset(&self.dedicated_voters) {
+            owners = &owners - &self.dedicated_voters;
+        }
         let home_owners = self.select_nodes(|member| !member.is_draining && !member.profile.is_vote_only);
+        let home_owners = home_owners.filter(|node| !self.dedicated_voters.contains(node));
         let home_owners = self.weigh_owners(home_owners.chain(owners.iter().copied()));
         self.home_assignment = assignment::assign_partitions(&self.home_assignment, &home_owners, &BTreeMap::new());
         // If most nodes have failed repeatedly, the cause is common to them, and the rest could not bear the load.
@@ -364,6 +393,8 @@ impl MembershipState {
                 self.set_draining(nodes, true)?;
             }
             MembershipCommand::Remove(nodes) => nodes.into_iter().try_for_each(|node| self.remove_node(node))?,
+            MembershipCommand::SetDedicatedVoters(voters) => self.dedicated_voters = voters,
+            MembershipCommand::SetTapLoads(loads) => self.tap_millicores.extend(loads),
             MembershipCommand::ReplaceVoter { former, successor } => {
                 // Only the latest former voter is avoided, so that it is the one that the successor displaces.
                 for member in self.members.values_mut() {
@@ -382,6 +413,8 @@ impl MembershipState {
                 member.voter_priority = VoterPriority::Preferred;
             }
         }
+        self.dedicated_voters.retain(|node| self.members.contains_key(node));
+        self.tap_millicores.retain(|node, _| self.members.contains_key(node));
         self.update_assignment()
     }
 }

@@ -2,6 +2,7 @@
 
 use super::members::{Member, MembershipState, VoterPriority};
 use splitpath_record::NodeId;
+use splitpath_runtime::get_limits;
 use std::collections::BTreeSet;
 
 pub const MAX_VOTER_COUNT: usize = 5;
@@ -17,11 +18,31 @@ fn count_in_zone(voters: &[Candidate], member: &Member) -> usize {
         .count()
 }
 
+impl MembershipState {
+    fn is_large(&self) -> bool {
+        self.members.len() >= get_limits().large_cluster_member_count
+    }
+
+    /// Returns what `dedicated_voters` should be while the voters are `voters`.
+    pub fn choose_dedicated_voters(&self, voters: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let can_lead = |node: &NodeId| {
+            self.members
+                .get(node)
+                .is_some_and(|member| !member.profile.is_vote_only)
+        };
+        voters
+            .iter()
+            .copied()
+            .filter(|node| self.is_large() && can_lead(node))
+            .collect()
+    }
+}
+
 /// Returns the voters that should follow `current`.
 ///
-/// Spreads them over the zones. Within that, it prefers stable nodes, then the operator's choice, then the current
-/// voters. A failed voter stays if there is no spare. So does a draining one, unless the others alone survive as many
-/// failures.
+/// Spreads them over the zones. Within that, it prefers stable nodes, then the operator's choice, then in a large
+/// cluster the nodes without a tap, then the current voters. A failed voter stays if there is no spare. So does a
+/// draining one, unless the others alone survive as many failures.
 pub fn choose_voters(
     membership: &MembershipState,
     current: &BTreeSet<NodeId>,
@@ -37,12 +58,13 @@ pub fn choose_voters(
     });
     let mut voters = Vec::new();
     while voters.len() < MAX_VOTER_COUNT && !candidates.is_empty() {
-        candidates.sort_by_cached_key(|&(node, member)| {
+        candidates.select_nth_unstable_by_key(0, |&(node, member)| {
             let preference = (
                 member.is_draining,
                 member.is_suppressed,
                 !member.profile.is_vote_only,
                 member.voter_priority,
+                membership.is_large() && membership.tap_millicores.contains_key(&node),
             );
             (
                 has_failed(node),

@@ -1,0 +1,115 @@
+//! Dedicated voters and standby leaders.
+
+use crate::support::*;
+use splitpath_control::state::streams::StreamKind;
+use splitpath_control::{DiagnosticsReport, ProcessRole};
+use splitpath_runtime::{Peer, get_limits};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Longer than a failure's detection, and than the time for which a node bypasses the standbys.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
+
+async fn start_large_cluster(size_factor: usize) -> ControlCluster {
+    let cluster = ControlCluster::start(size_factor * get_limits().large_cluster_member_count).await;
+    sleep(SETTLING_TIME).await;
+    assert_eq!(cluster.get_state().membership.dedicated_voters.len(), 5);
+    cluster
+}
+
+fn find_standby(cluster: &ControlCluster) -> usize {
+    let dedicated_voters = &cluster.get_state().membership.dedicated_voters;
+    let mut nodes = cluster.nodes.iter();
+    let (index, _) = nodes
+        .find(|(_, node)| dedicated_voters.contains(&node.node_id()) && !node.is_leader())
+        .unwrap();
+    *index
+}
+
+/// Returns the names of the nodes that have ever been marked as down.
+fn list_failed_nodes(cluster: &ControlCluster) -> Vec<String> {
+    let members = cluster.get_state().membership.members.clone().into_values();
+    members
+        .filter(|member| member.recent_failure_count > 0)
+        .map(|member| member.name)
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_rate_of_the_leader_does_not_grow_with_the_cluster() {
+    for size_factor in [1, 2] {
+        let cluster = start_large_cluster(size_factor).await;
+        let counts = cluster.count_requests(Duration::from_secs(10)).await;
+        // Each of four standbys polls once a second, and forwards heartbeats four times a second.
+        let leader_count = counts[&get_name(cluster.find_leader().unwrap())];
+        assert!(leader_count <= 4 * 5 * 10, "{counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_replaces_a_killed_leader_and_no_partition_moves() {
+    let mut cluster = start_large_cluster(1).await;
+    let assignment = cluster.get_state().membership.assignment.clone();
+    let leader = cluster.find_leader().unwrap();
+    cluster.kill_nodes([leader]).await;
+    cluster.wait_until_healthy().await;
+    assert_eq!(cluster.get_state().membership.assignment, assignment);
+    assert!(!assignment.contains_key(&cluster.nodes[&cluster.find_leader().unwrap()].node_id()));
+
+    sleep(2 * SETTLING_TIME).await;
+    let membership = &cluster.get_state().membership;
+    let voters = membership.dedicated_voters.iter();
+    let idle_voters = voters.filter(|node| membership.is_up(**node) && !membership.assignment.contains_key(node));
+    assert_eq!(idle_voters.count(), 5);
+    assert_eq!(list_failed_nodes(&cluster), [get_name(leader)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_of_a_partitioned_standby_stays_up_and_current() {
+    for is_cut_from_all in [true, false] {
+        let cluster = start_large_cluster(1).await;
+        let leader = cluster.find_leader().unwrap();
+        let standby = find_standby(&cluster);
+        cluster.block_links(|source, target| {
+            [source, target].contains(&standby) && (is_cut_from_all || [source, target].contains(&leader))
+        });
+        let version = cluster.commit_commands(leader, 1).await;
+        sleep(SETTLING_TIME).await;
+        assert_eq!(list_failed_nodes(&cluster), [get_name(standby)]);
+        assert!(
+            cluster
+                .nodes
+                .iter()
+                .all(|(&index, node)| index == standby || node.get_state().version >= version)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_cannot_commit_is_marked_as_down_although_it_reaches_a_standby() {
+    const CUT_NODE: usize = 40;
+
+    let cluster = start_large_cluster(1).await;
+    let leader = cluster.find_leader().unwrap();
+    cluster.block_links(|source, target| source == CUT_NODE && target == leader);
+    assert!(cluster.nodes[&CUT_NODE].propose(create_empty_command()).await.is_err());
+    sleep(SETTLING_TIME).await;
+    assert_eq!(list_failed_nodes(&cluster), [get_name(CUT_NODE)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_forwards_the_diagnostics_of_a_tap() {
+    let cluster = start_large_cluster(1).await;
+    let client = cluster.create_client(Peer::Tap("east".into()));
+    client.fetch_membership(&Default::default()).await.unwrap();
+    let report = DiagnosticsReport {
+        tap: "east".into(),
+        role: ProcessRole::Writer(StreamKind::Live),
+        is_running: true,
+        diagnostics: Default::default(),
+    };
+    client.report_diagnostics(&report).await.unwrap();
+    assert!(client.fetch_diagnostics().await.unwrap().is_empty());
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.fetch_diagnostics().await.unwrap()[0].tap, "east");
+}
