@@ -95,10 +95,7 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
     }
 }
 
-async fn poll_leader(
-    service: &ControlService,
-    request: &Follow,
-) -> Result<FollowResponse<StateChange>, ControlError> {
+async fn poll_leader(service: &ControlService, request: &Follow) -> Result<FollowResponse<StateChange>, ControlError> {
     let FollowResponse { leader, update } = send_poll(service, request).await?;
     let update = match update {
         Update::Commands(commands) => StateChange::Commands(commands),

@@ -1,5 +1,6 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
+use crate::node_client::call_node;
 use crate::protocol::{GetReadDelay, HolderPage, ListCopies, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
@@ -17,8 +18,6 @@ use tokio::time::Instant;
 
 /// A holder may be waiting for cache space or for a core. A dead one is noticed sooner, by the failure detector.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
-/// An unreachable node is asked last for this multiple of the time that the failed call took.
-const PENALTY_FACTOR: u32 = 4;
 /// While a call is unanswered, the holder is asked this often whether its disk is the cause.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// All calls of a node to one holder share a probe. Each owner adds this to the time for which they reuse its result.
@@ -45,26 +44,26 @@ pub(crate) fn sort_by_distance(membership: &MembershipState, owner: NodeId, mut 
 }
 
 impl Services {
-    /// Calls `node`, and gives up as soon as the failure detector marks it as down.
+    /// See [`call_node`].
     pub async fn call_node<R: Rpc>(
         &self,
         node: NodeId,
         request: &R,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
-        let create_error = || RpcError::Unreachable(format!("node {node} is down"));
-        let address = self
-            .control
-            .get_state()
-            .membership
-            .get_address(node)
-            .ok_or_else(create_error)?
-            .to_owned();
-        let mut states = self.control.subscribe();
-        tokio::select! {
-            biased;
-            response = self.environment.call_with_body(&address, request, Vec::new(), timeout) => response,
-            _ = states.wait_for(|state| !state.membership.is_up(node)) => Err(create_error()),
+        call_node(&self.environment, &self.control, node, request, timeout).await
+    }
+
+    /// Like `call_node`, for a request that every owner sends to every holder.
+    async fn call_holder<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<(R::Response, Bytes), RpcError> {
+        match self.relay.call_through_relay(node, request, timeout).await {
+            Some(result) => result,
+            None => self.call_node(node, request, timeout).await,
         }
     }
 
@@ -151,7 +150,7 @@ impl Services {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let probe_disk = async {
-                let response = self.call_node(node, &GetReadDelay, QUERY_TIMEOUT).await;
+                let response = self.call_holder(node, &GetReadDelay, QUERY_TIMEOUT).await;
                 response.is_ok_and(|(delay_ms, _)| delay_ms >= STALLED_READ_DELAY_MS)
             };
             let owner_count = self.control.get_state().membership.assignment.len();
@@ -185,7 +184,7 @@ impl Services {
                     .await
             {
                 let (request, started_at) = (create_request(node), Instant::now());
-                calls.push(async move { (node, started_at, self.call_node(node, &request, HOLDER_TIMEOUT).await) });
+                calls.push(async move { (node, started_at, self.call_holder(node, &request, HOLDER_TIMEOUT).await) });
                 tried_nodes.insert(node);
                 unhedged_node = Some(node);
             }
@@ -198,7 +197,7 @@ impl Services {
                 finished_call = calls.next() => finished_call,
                 Some(node) = stalled_node => {
                     tracing::info!("hedging a read of stream {stream}: the disk of node {node:016x} is stalled");
-                    self.holder_history.penalize_node(node, STALL_PENALTY);
+                    self.holder_history.penalties.penalize_node(node, STALL_PENALTY);
                     unhedged_node = None;
                     continue;
                 }
@@ -215,8 +214,7 @@ impl Services {
                 Err(error) => error,
             };
             if matches!(error, RpcError::Unreachable(_)) {
-                self.holder_history
-                    .penalize_node(node, started_at.elapsed() * PENALTY_FACTOR);
+                self.holder_history.penalties.record_failed_call(node, started_at);
             }
             causes.push(error.to_string());
             permanent_errors.extend(Some(error).filter(RpcError::is_permanent));
@@ -252,14 +250,14 @@ impl Services {
                 .iter()
                 .copied()
                 .filter(|node| membership.is_up(*node) && !tried_nodes.contains(node));
-            untried.min_by_key(|&node| history.is_penalized(node))
+            untried.min_by_key(|&node| history.penalties.is_penalized(node))
         };
         let mut candidates = vec![preferred];
         candidates.extend(history.last_holders.lock().get(&stream.tap));
         if let Some(stream) = self.control.get_state().streams.streams.get(&stream) {
             candidates.extend(&stream.eligible);
         }
-        if choose_best(&candidates).is_none_or(|node| history.is_penalized(node)) {
+        if choose_best(&candidates).is_none_or(|node| history.penalties.is_penalized(node)) {
             candidates.extend(self.locate_batch(stream, sequence).await);
         }
         choose_best(&candidates)

@@ -7,27 +7,38 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// An unreachable node is avoided for this multiple of the time that the failed call took.
+const PENALTY_FACTOR: u32 = 4;
+
 /// The outcomes of earlier calls, which order the candidates of later ones.
 #[derive(Default)]
 pub(crate) struct HolderHistory {
     pub last_holders: Mutex<BTreeMap<TapId, NodeId>>,
-    penalty_deadlines: Mutex<BTreeMap<NodeId, Instant>>,
+    pub penalties: Penalties,
     /// Whether the disk of each holder is stalled.
     pub disk_probes: SharedResults<NodeId, bool>,
     /// The batches of each stream that the nodes have reported to the coordinator.
     pub reported_copies: SharedResults<StreamId, Vec<(NodeId, SequenceSet)>>,
 }
 
-impl HolderHistory {
+/// The nodes that are avoided, each until its deadline.
+#[derive(Default)]
+pub(crate) struct Penalties(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl Penalties {
+    pub fn record_failed_call(&self, node: NodeId, started_at: Instant) {
+        self.penalize_node(node, started_at.elapsed() * PENALTY_FACTOR);
+    }
+
     pub fn penalize_node(&self, node: NodeId, duration: Duration) {
         let now = Instant::now();
-        let mut deadlines = self.penalty_deadlines.lock();
+        let mut deadlines = self.0.lock();
         deadlines.retain(|_, deadline| *deadline > now);
         deadlines.insert(node, now + duration);
     }
 
     pub fn is_penalized(&self, node: NodeId) -> bool {
-        self.penalty_deadlines
+        self.0
             .lock()
             .get(&node)
             .is_some_and(|deadline| *deadline > Instant::now())

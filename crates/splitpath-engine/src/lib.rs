@@ -16,8 +16,10 @@ mod holder_client;
 mod holder_history;
 mod live_flows;
 mod load;
+mod node_client;
 mod owner;
 mod protocol;
+mod relay;
 mod rules;
 mod services;
 mod shared_results;
@@ -59,6 +61,7 @@ impl Engine {
         let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
         let memory_budget = config.get_memory_budget(&*environment.host);
         let services = Arc::new(Services {
+            relay: relay::Relay::start(environment.clone(), control.clone(), router),
             memory_budget,
             live_join_bytes: Default::default(),
             compiled_rules: Default::default(),

@@ -6,7 +6,7 @@ use splitpath_control::state::processing::{BlockSelection, InputCounters, Revisi
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
-use splitpath_runtime::define_rpc;
+use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -156,7 +156,17 @@ pub(crate) struct SliceInput {
     pub length: usize,
 }
 
-define_rpc!(FetchRecords => HolderPage<RecordPage>, method = 302, lane = Bulk, access = Node);
+impl Rpc for FetchRecords {
+    const METHOD: u16 = 302;
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Response = HolderPage<RecordPage>;
+
+    /// Live work must not wait for a correction or a replay.
+    fn get_latency_class(&self) -> u64 {
+        2 * self.revision + u64::from(self.is_replay)
+    }
+}
 
 /// Returns the volumes that the records of `selection` contribute to each of `heads`.
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use crate::EngineConfig;
 use crate::holder_history::HolderHistory;
 use crate::load::OwnerLoad;
 use crate::protocol::StageProgress;
+use crate::relay::Relay;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
@@ -40,6 +41,7 @@ pub(crate) struct Services {
     /// The keys by which corrections have last filtered this node's data, with the lists that they came from.
     pub key_sets: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeySet>)>>,
     pub stage_progress: Mutex<StageProgress>,
+    pub relay: Arc<Relay>,
     pub holder_history: HolderHistory,
     pub load: Mutex<OwnerLoad>,
     /// From this node's partitions of live work, which are a random sample of all flows.

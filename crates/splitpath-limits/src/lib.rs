@@ -32,6 +32,8 @@ pub struct Limits {
     pub max_state_bytes: usize,
     /// From this many members on, the voters own no partitions.
     pub large_cluster_member_count: usize,
+    /// From this many members on, owners reach holders through relays.
+    pub relayed_cluster_member_count: usize,
 }
 
 impl Limits {
@@ -48,6 +50,7 @@ impl Limits {
         local_commit_count: 8,
         max_state_bytes: 8 << 20,
         large_cluster_member_count: 64,
+        relayed_cluster_member_count: 400,
     };
 
     /// The largest divisor at which a record and a block's headers still fit between a target and its limit.
@@ -73,6 +76,7 @@ impl Limits {
             local_commit_count: self.local_commit_count.div_ceil(divisor),
             max_state_bytes: Self::MIN_STATE_BYTES + (self.max_state_bytes - Self::MIN_STATE_BYTES) / divisor,
             large_cluster_member_count: 7 + (self.large_cluster_member_count - 7) / divisor,
+            relayed_cluster_member_count: 5 + (self.relayed_cluster_member_count - 5) / divisor,
         }
     }
 

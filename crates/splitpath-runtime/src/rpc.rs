@@ -22,6 +22,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const IS_CANCELLABLE: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 
+    /// Requests of one method and class take about equally long, so they may be answered together.
+    fn get_latency_class(&self) -> u64 {
+        0
+    }
+
     /// The audit log's entry for a request with [`Access::Admin`].
     fn describe_action(&self) -> String {
         std::any::type_name::<Self>()
