@@ -29,7 +29,14 @@ pub async fn send_generated_records(
     if let Some(start_ms) = start_ms {
         let now_ms = environment.host.get_wall_time_ms();
         let start = Instant::now() + Duration::from_millis(start_ms) - Duration::from_millis(now_ms);
-        set_schedule(&mut config, &trace, tap_index, start, lateness.tap_delay_ms);
+        set_schedule(
+            &mut config,
+            &trace,
+            tap_index,
+            start,
+            lateness.tap_delay_ms,
+            workload.get_speed(),
+        );
     }
     let source = LateSource::new(&trace, tap_index, lateness);
     let truth = source.get_truth_handle();
@@ -50,11 +57,18 @@ pub async fn send_generated_records(
     })
 }
 
-fn set_schedule(config: &mut TapConfig, trace: &Trace, tap_index: usize, start: Instant, tap_delay_ms: u64) {
+fn set_schedule(
+    config: &mut TapConfig,
+    trace: &Trace,
+    tap_index: usize,
+    start: Instant,
+    tap_delay_ms: u64,
+    speed: u32,
+) {
     let settings = trace.settings();
     config.records_per_second = NonZeroU64::new(trace.estimate_record_rate(tap_index).ceil() as u64);
     let time_ms = settings.start_ms..settings.start_ms + settings.duration_ms + tap_delay_ms;
-    config.event_time_schedule = Some(EventTimeSchedule { start, time_ms });
+    config.event_time_schedule = Some(EventTimeSchedule { start, time_ms, speed });
 }
 
 /// Generates a sample from the middle of the trace, without sending it.

@@ -115,7 +115,7 @@ pub async fn send_load(arguments: Arguments) -> Result<()> {
         started_at_ms,
         hour_ended_at_ms: real_time_from
             .filter(|_| hour_length_ms < trace.settings().duration_ms)
-            .map(|start_ms| start_ms + hour_length_ms),
+            .map(|start_ms| start_ms + hour_length_ms / u64::from(workload.get_speed())),
         closed_at_ms: saves
             .iter()
             .find(|save| closes_hour(save))

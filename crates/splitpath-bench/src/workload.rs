@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_generator::{ExporterStyle, Lateness, LatenessModel, Trace, TraceSettings};
 use splitpath_record::time::parse_duration_ms;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
@@ -42,6 +42,9 @@ pub struct BenchWorkload {
     /// Deliver all records of the first tap this far behind its watermark
     #[arg(long = "late-tap", value_name = "DURATION", value_parser = parse_duration_ms)]
     late_tap_ms: Option<u64>,
+    /// With --real-time, play the generator's event time this many times faster [default: 1]
+    #[arg(long, value_name = "FACTOR")]
+    speed: Option<NonZeroU32>,
     #[command(flatten)]
     pub trace: TraceSettings,
 }
@@ -59,7 +62,15 @@ impl BenchWorkload {
             self.input != BenchInput::Netflow9 || self.trace.exporter_style != Some(ExporterStyle::Probe),
             "--exporter-style probe needs IPFIX, because NetFlow v9 has no reverse elements"
         );
+        ensure!(
+            self.speed.is_none() || self.input == BenchInput::Generator,
+            "--speed needs --input generator"
+        );
         Trace::new(self.trace.clone())
+    }
+
+    pub fn get_speed(&self) -> u32 {
+        self.speed.map_or(1, NonZeroU32::get)
     }
 
     pub fn has_late_records(&self) -> bool {

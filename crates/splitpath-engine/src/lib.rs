@@ -65,7 +65,7 @@ impl Engine {
             memory_budget,
             live_join_bytes: Default::default(),
             compiled_rules: Default::default(),
-            key_sets: Default::default(),
+            key_filters: Default::default(),
             stage_progress: Default::default(),
             environment,
             config,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{Part, Patch, Revision};
-use splitpath_join::{Joiner, KeyHash, KeySet, decode_keys};
+use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
 use std::collections::BTreeMap;
@@ -15,14 +15,14 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 
 /// Two corrections can run at once.
-const CACHED_KEY_SET_COUNT: usize = 2;
+const CACHED_FILTER_COUNT: usize = 2;
 const CONCURRENT_FILTERS_PER_HOLDER: usize = 4;
 /// After this long, the caller reads a part and filters it itself.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A stored set of keys.
+/// The pages of a [`KeyFilter`], and the partitions in which the caller needs its keys.
 #[derive(Clone)]
-pub(crate) struct KeyFilter {
+pub(crate) struct StoredFilter {
     pub key_lists: Vec<BlobRef>,
     pub partitions: PartitionSet,
 }
@@ -57,47 +57,54 @@ impl Services {
         Ok(keys)
     }
 
-    pub async fn load_key_set(&self, key_lists: &[BlobRef]) -> Result<Arc<KeySet>> {
-        let mut cache = self.key_sets.lock().await;
-        if let Some((_, keys)) = cache.iter().find(|(cached_lists, _)| cached_lists == key_lists) {
-            return Ok(keys.clone());
+    /// Returns the content of `blobs`, which all nodes read at about the same time.
+    pub async fn load_broadcast_blobs(&self, blobs: &[BlobRef]) -> Result<Vec<Bytes>> {
+        try_join_all(blobs.iter().map(|blob| self.storage.get_broadcast_blob(blob))).await
+    }
+
+    pub async fn load_key_filter(&self, pages: &[BlobRef]) -> Result<Arc<KeyFilter>> {
+        let mut cache = self.key_filters.lock().await;
+        if let Some((_, filter)) = cache
+            .iter()
+            .find(|(cached_pages, _)| has_same_content(cached_pages, pages))
+        {
+            return Ok(filter.clone());
         }
-        let keys = self.load_keys(key_lists).await?;
-        let keys = self
-            .environment
-            .run_blocking(WorkClass::Io, move || Arc::new(KeySet::from_iter(keys)))
-            .await;
-        cache.push_front((key_lists.to_vec(), keys.clone()));
-        cache.truncate(CACHED_KEY_SET_COUNT);
-        Ok(keys)
+        let contents = self.load_broadcast_blobs(pages).await?;
+        let decode = move || KeyFilter::decode_pages(&contents).map(Arc::new);
+        let filter = self.environment.run_blocking(WorkClass::Io, decode).await?;
+        cache.push_front((pages.to_vec(), filter.clone()));
+        cache.truncate(CACHED_FILTER_COUNT);
+        Ok(filter)
     }
 
     async fn filter_live_flows(&self, request: FilterLiveFlows) -> Result<Vec<Bytes>> {
-        let keys = self.load_key_set(&request.key_lists).await?;
-        let (content, state) = (
-            self.storage.get_blob(&request.part.blob).await?,
-            self.control.get_state(),
-        );
+        let filter = self.load_key_filter(&request.key_lists).await?;
+        let content = self.storage.get_blob(&request.part.blob).await?;
+        let state = self.control.get_state();
         ensure!(state.is_initialized(), "the node does not know the hash seed yet");
-        let mut joiner = Joiner::new(
-            state.settings.join,
-            state.settings.hash_seed,
-            request.part.partitions,
-            request.time_ms,
-        );
-        let filter = move || {
-            joiner.restore(&content)?;
-            joiner.retain_keys(|key| keys.contains(key));
-            Ok(joiner.start_checkpoint().map(|(_, content)| content).collect())
+        let hash_seed = state.settings.hash_seed;
+        drop(state);
+        let select = move || {
+            filter_checkpoint(&content, hash_seed, &request.part.partitions, |key| {
+                filter.contains(key)
+            })
         };
-        self.run_computation(request.revision, filter).await
+        Ok(vec![self.run_computation(request.revision, select).await?])
     }
+}
+
+/// Whether two lists of blobs differ at most in their holders.
+pub(crate) fn has_same_content(left: &[BlobRef], right: &[BlobRef]) -> bool {
+    left.iter()
+        .map(|blob| blob.digest)
+        .eq(right.iter().map(|blob| blob.digest))
 }
 
 pub(crate) struct FlowLoader<'a> {
     pub services: &'a Services,
     pub revision: Revision,
-    pub filter: Option<&'a KeyFilter>,
+    pub filter: Option<&'a StoredFilter>,
 }
 
 impl FlowLoader<'_> {
@@ -148,7 +155,7 @@ impl FlowLoader<'_> {
     }
 
     /// A node that holds a part filters it, so that the flows of other keys do not cross the network.
-    async fn filter_parts(&self, parts: &[Part], filter: &KeyFilter, time_ms: u64) -> Result<Vec<Bytes>> {
+    async fn filter_parts(&self, parts: &[Part], filter: &StoredFilter, time_ms: u64) -> Result<Vec<Bytes>> {
         let (control, mut permits) = (&self.services.control, BTreeMap::new());
         let requests = parts.iter().cloned().map(|part| {
             let holder = part

@@ -138,7 +138,7 @@ pub(crate) struct FetchRecords {
     pub is_replay: bool,
     /// The planned holders in two zones, the owner's first. The owners that are nearer to the second ask that one.
     pub zone_holders: Option<[NodeId; 2]>,
-    /// Unless empty, only the records of the keys in these lists are returned.
+    /// Unless empty, only the records that pass the [`KeyFilter`](splitpath_join::KeyFilter) of these pages are returned.
     pub key_lists: Vec<BlobRef>,
 }
 
@@ -177,3 +177,12 @@ pub(crate) struct MeasureHeads {
 }
 
 define_rpc!(MeasureHeads => HolderPage<Vec<HeadVolumes>>, method = 330, lane = Bulk, access = Node);
+
+/// Returns, as the body, the encoded list of the keys that have records in `selection`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListKeys {
+    pub revision: Revision,
+    pub selection: BlockSelection,
+}
+
+define_rpc!(ListKeys => HolderPage<()>, method = 1100, lane = Bulk, access = Node);

@@ -13,7 +13,7 @@ use splitpath_control::state::processing::{
     CorrectionChange, ProcessingCommand, Revision, TrackChange, get_closed_until_ms,
 };
 use splitpath_control::{ClusterState, Command, Conflict, Control, ControlError, Rejection};
-use splitpath_join::{ClockSamples, KeySet};
+use splitpath_join::{ClockSamples, KeyFilter};
 use splitpath_record::{BlobRef, Digest, PartitionSet};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_storage::Storage;
@@ -38,8 +38,8 @@ pub(crate) struct Services {
     /// The memory that the owner needs for live work.
     pub live_join_bytes: Mutex<usize>,
     pub compiled_rules: Mutex<BTreeMap<Digest, Weak<RuleSet>>>,
-    /// The keys by which corrections have last filtered this node's data, with the lists that they came from.
-    pub key_sets: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeySet>)>>,
+    /// The filters that corrections have last applied to this node's data, with the pages that they came from.
+    pub key_filters: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeyFilter>)>>,
     pub stage_progress: Mutex<StageProgress>,
     pub relay: Arc<Relay>,
     pub holder_history: HolderHistory,

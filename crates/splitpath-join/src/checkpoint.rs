@@ -8,7 +8,7 @@ use crate::frame::IndexedFrame;
 use crate::label::ClassKey;
 use crate::legacy::unpack_run_v1;
 use crate::live_flows::FlowRun;
-use crate::{HeadRange, HeadVolumes, JoinError, Joiner, append_value, check_version, take_array, take_value};
+use crate::{HeadRange, HeadVolumes, JoinError, Joiner, KeyHash, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_limits::get_limits;
@@ -73,6 +73,73 @@ fn take_section<'a>(input: &mut &'a [u8]) -> Option<(CheckpointSectionKind, Part
     let (kind, partitions) = take_value(input)?;
     let length = u32::from_le_bytes(take_array(input)?);
     Some((kind, partitions, input.split_off(..length as usize)?))
+}
+
+/// Returns `part` with only the state of those keys in `partitions` that `is_selected` accepts. It restores nothing.
+pub fn filter_checkpoint(
+    part: &Bytes,
+    hash_seed: u64,
+    partitions: &PartitionSet,
+    is_selected: impl Fn(KeyHash) -> bool,
+) -> Result<Bytes, JoinError> {
+    let mut input = &part[..];
+    check_version("checkpoint", &mut input, FORMAT_VERSION)?;
+    take_value::<(u64, Vec<ClassKey>)>(&mut input).ok_or(JoinError::InvalidCheckpoint)?;
+    let mut output = [&[FORMAT_VERSION], &part[1..part.len() - input.len()]].concat();
+    while !input.is_empty() {
+        let (mut kind, section_partitions, content) = take_section(&mut input).ok_or(JoinError::InvalidCheckpoint)?;
+        let partitions = section_partitions.intersection(partitions);
+        let selected = match kind {
+            _ if partitions.is_empty() => continue,
+            CheckpointSectionKind::IndexedRun => {
+                kind = CheckpointSectionKind::Run;
+                unpack_run_v1(content).and_then(|run| filter_run(&run, hash_seed, &is_selected))
+            }
+            CheckpointSectionKind::Run => filter_run(content, hash_seed, &is_selected),
+            CheckpointSectionKind::Frame => {
+                let frame = IndexedFrame::take_from(&mut part.slice_ref(content), hash_seed)?;
+                let selected = frame.select_entries(&partitions, &is_selected);
+                Some(
+                    selected
+                        .map(|frame| frame.encode_read_entries().into())
+                        .unwrap_or_default(),
+                )
+            }
+            CheckpointSectionKind::MeasuredHead => take_value::<HeadRange>(&mut &*content).map(|head| {
+                if is_selected(head.hash) {
+                    content.to_vec()
+                } else {
+                    Vec::new()
+                }
+            }),
+        };
+        let selected = selected.ok_or(JoinError::InvalidCheckpoint)?;
+        if !selected.is_empty() {
+            append_value(&mut output, &(kind, partitions));
+            output.extend((selected.len() as u32).to_le_bytes());
+            output.extend(selected);
+        }
+    }
+    Ok(output.into())
+}
+
+/// Returns `run` with only the selected flows, or nothing if it has none. Returns `None` if it is invalid.
+fn filter_run(run: &[u8], hash_seed: u64, is_selected: impl Fn(KeyHash) -> bool) -> Option<Vec<u8>> {
+    let mut input = run;
+    let lifetime_ms: Range<u64> = take_value(&mut input)?;
+    let header = &run[..run.len() - input.len()];
+    let mut output = Vec::new();
+    while !input.is_empty() {
+        let encoded = input;
+        let (key, _) = Flow::take_from(&mut input, lifetime_ms.start)?;
+        if is_selected(key.compute_hash(hash_seed)) {
+            if output.is_empty() {
+                output.extend_from_slice(header);
+            }
+            output.extend_from_slice(&encoded[..encoded.len() - input.len()]);
+        }
+    }
+    Some(output)
 }
 
 /// A snapshot that shares its memory with the joiner, and encodes one part at a time.

@@ -5,13 +5,15 @@
 
 use crate::boundary::MAX_REQUEST_DURATION_MS;
 use crate::flow::Flow;
+use crate::key::FlowKey;
 use crate::{JoinError, JoinInput, Joiner, KeyHash, KeySet, append_value, check_version};
+use splitpath_record::BlockReader;
 use splitpath_record::time::SLICE_MS;
 use splitpath_report::Totals;
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-const KEY_LIST_VERSION: u8 = 1;
+pub(crate) const KEY_LIST_VERSION: u8 = 1;
 pub const ENCODED_KEY_BYTES: usize = 6;
 
 /// Two joiners at one event time. The caller gives each its input.
@@ -129,6 +131,22 @@ impl JoinInput {
             .iter()
             .flat_map(|frame| frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
     }
+}
+
+/// Returns the sorted, distinct keys that have records in `blocks`.
+pub fn list_block_keys<'a>(
+    hash_seed: u64,
+    blocks: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<Vec<KeyHash>, JoinError> {
+    let mut keys = Vec::new();
+    for block in blocks {
+        BlockReader::parse(block)?.for_each_entry(|entry| {
+            keys.push(FlowKey::encode(entry.protocol, &entry.endpoints, &mut [0; _]).compute_hash(hash_seed));
+        })?;
+    }
+    keys.sort_unstable();
+    keys.dedup();
+    Ok(keys)
 }
 
 /// Returns a version byte, and then the partition and the fingerprint of each key.

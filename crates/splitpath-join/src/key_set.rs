@@ -1,8 +1,8 @@
 //! Sets of flow keys, identified by their hashes.
 
-use crate::key::{FlowKey, KeyHash};
+use crate::key::KeyHash;
 use hashbrown::HashSet;
-use splitpath_record::{Endpoint, PARTITION_COUNT, PartitionSet};
+use splitpath_record::{PARTITION_COUNT, PartitionSet};
 
 const FILTER_BITS_PER_KEY: usize = 32;
 
@@ -20,24 +20,6 @@ impl KeySet {
     pub fn contains(&self, hash: KeyHash) -> bool {
         let word = self.filter[(hash.fingerprint as usize / 64) & (self.filter.len() - 1)];
         word >> (hash.fingerprint % 64) & 1 == 1 && self.hashes.contains(&hash)
-    }
-
-    /// Returns whether the set has the key of the sorted `endpoints`.
-    #[inline(always)]
-    pub(crate) fn contains_key(&self, hash_seed: u64, protocol: u8, endpoints: &[Endpoint; 2]) -> bool {
-        let [first, second] = endpoints;
-        if !(first.address.is_ipv4() && second.address.is_ipv4()) {
-            return self.contains(FlowKey::encode(protocol, endpoints, &mut [0; _]).compute_hash(hash_seed));
-        }
-        // As one integer, the key stays in registers. The hash's overlapping loads would stall on stores to a buffer.
-        let ports = u128::from(first.port) | u128::from(second.port) << 16;
-        let addresses = u128::from_le_bytes(first.address.0) >> 96 | u128::from_le_bytes(second.address.0) >> 96 << 32;
-        let bytes = (u128::from(protocol) | ports << 8 | addresses << 40).to_le_bytes();
-        self.contains(
-            FlowKey::take_from(&mut &bytes[..], false)
-                .expect("a key has 13 bytes")
-                .compute_hash(hash_seed),
-        )
     }
 
     pub fn is_empty(&self) -> bool {

@@ -185,6 +185,16 @@ impl ProcessingLog {
             ("finished correction", has_finished),
             ("interrupted correction", is_truncated),
             ("filtered stage", new_stages.clone().any(|stage| stage.plan.is_filtered)),
+            (
+                "shared scan",
+                new_stages.clone().any(|stage| stage.plan.shared_scan.is_some()),
+            ),
+            (
+                "replay of late records",
+                new.live.revision != old.live.revision
+                    && new.list_uncounted_blocks().count() == 0
+                    && old.list_uncounted_blocks().count() > 0,
+            ),
             ("distributed stage", new_stages.any(|stage| stage.plan.is_distributed)),
             ("patched step", new_step.is_some_and(|step| !step.patches.is_empty())),
             ("replay", new.live.revision != old.live.revision),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Each occurs in more than a twentieth of all seeds.
-const EXPECTED_EVENTS: [&str; 46] = [
+const EXPECTED_EVENTS: [&str; 47] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -49,6 +49,7 @@ const EXPECTED_EVENTS: [&str; 46] = [
     "late records during a correction",
     "interrupted correction",
     "filtered stage",
+    "shared scan",
     "patched step",
     "rebalancing during a correction",
     "finished correction during a reclassification",

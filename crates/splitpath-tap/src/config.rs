@@ -52,15 +52,18 @@ impl TapConfig {
     }
 }
 
-/// Plays the event time `time_ms` in real time from `start`, so that the taps of one trace stay in step.
+/// Plays the event time `time_ms` from `start`, so that the taps of one trace stay in step.
 #[derive(Clone, Debug)]
 pub struct EventTimeSchedule {
     pub start: Instant,
     pub time_ms: Range<u64>,
+    /// Event time per wall time.
+    pub speed: u32,
 }
 
 impl EventTimeSchedule {
     pub(crate) fn get_send_time(&self, watermark_ms: u64) -> Instant {
-        self.start + Duration::from_millis(watermark_ms.min(self.time_ms.end).saturating_sub(self.time_ms.start))
+        self.start
+            + Duration::from_millis(watermark_ms.min(self.time_ms.end).saturating_sub(self.time_ms.start)) / self.speed
     }
 }

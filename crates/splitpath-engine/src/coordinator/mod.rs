@@ -3,6 +3,7 @@
 mod capacity;
 mod corrections;
 mod inventories;
+mod late_arrival;
 mod losses;
 mod open_sums;
 mod overload;

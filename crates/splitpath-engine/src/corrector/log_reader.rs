@@ -1,19 +1,18 @@
-//! Reads past event time from the log in steps, with the input that a correction removes and adds kept apart.
+//! Fetches the records of a stage's steps from their holders.
 
-use crate::catalog::SliceCatalog;
-use crate::live_flows::KeyFilter;
+use super::step_divider::{CorrectionStep, StageLog, StepDivider};
+use crate::live_flows::StoredFilter;
 use crate::owner::{InputQuota, read_records};
 use crate::protocol::FetchRecords;
 use crate::services::{Services, spawn_task};
 use anyhow::Result;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlockSelection, BlockStatuses, Correction, CorrectionStage, LabelPolicy, PolicySchedule, StreamPosition, StreamRead,
-};
+use splitpath_control::state::processing::{BlockSelection, Correction, CorrectionStage};
 use splitpath_join::JoinInput;
-use splitpath_record::{NodeId, PartitionSet, SequenceSet, StreamId};
+use splitpath_record::PartitionSet;
 use splitpath_runtime::WorkClass;
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,6 +31,8 @@ pub(super) struct StageJob {
     pub partitions: PartitionSet,
     /// The other owners request the same blocks at about the same time.
     pub is_shared: bool,
+    /// The steps of the stage's shared scan, if it has one.
+    pub planned_steps: Vec<CorrectionStep>,
 }
 
 /// Which records a reader returns.
@@ -40,31 +41,19 @@ pub(super) enum ReadScope {
     /// Only those that the correction removes or adds.
     Changes,
     /// Those of some keys, or of all.
-    Keys(Option<KeyFilter>),
+    Keys(Option<StoredFilter>),
 }
 
-/// Some blocks of a step, and their records.
-#[derive(Default)]
-pub(super) struct StepRecords {
-    pub reads: Vec<StreamRead>,
-    pub input: JoinInput,
-}
-
-#[derive(Default)]
-pub(super) struct CorrectionStep {
-    pub time_ms: Range<u64>,
-    /// Without and with the correction.
-    pub policies: [LabelPolicy; 2],
-    pub unchanged: StepRecords,
-    /// What the correction removes, and what it adds.
-    pub changed: [StepRecords; 2],
-    /// The share of the reader's stored input up to the end of this step.
-    pub completed_fraction: f64,
+/// A step with the records of its reads.
+pub(super) struct FetchedStep {
+    pub plan: CorrectionStep,
+    pub unchanged: JoinInput,
+    pub changed: [JoinInput; 2],
 }
 
 /// Fetches steps in the background, so that holders work while the previous step is joined.
 pub(super) struct LogReader {
-    steps: mpsc::Receiver<Result<CorrectionStep>>,
+    steps: mpsc::Receiver<Result<FetchedStep>>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -77,10 +66,7 @@ impl LogReader {
             } else {
                 CONCURRENT_FILTERED_STEP_COUNT
             };
-            let divider = StepDivider::load(&job, time_ms, &scope).await;
-            let planned = stream::unfold(divider, |mut divider| async move {
-                Some((divider.plan_next_step().await?, divider))
-            });
+            let planned = job.list_steps(time_ms, &scope).await;
             let mut fetched = std::pin::pin!(planned.map(|step| job.fetch_step(step, &scope)).buffered(step_count));
             while let Ok(permit) = sender.reserve().await
                 && let Some(step) = fetched.next().await
@@ -92,7 +78,7 @@ impl LogReader {
     }
 
     /// Returns `None` after the step that ends the reader's time, and must not be called again.
-    pub async fn read_step(&mut self) -> Result<Option<CorrectionStep>> {
+    pub async fn read_step(&mut self) -> Result<Option<FetchedStep>> {
         let step = self.steps.recv().await;
         if step.is_none() {
             (&mut self.task).await?;
@@ -106,52 +92,47 @@ impl StageJob {
         self.services.get_join_budget(WorkClass::Background, &self.partitions)
     }
 
-    fn get_holder(&self, stream: StreamId) -> NodeId {
-        self.stage.plan.holders.get(&stream).copied().unwrap_or_default()
-    }
-
-    /// Returns the policies without and with the correction.
-    fn get_policies(&self) -> [PolicySchedule; 2] {
-        let rules = &self.state.processing.rules;
-        if self.correction.is_expired() {
-            return [(); 2].map(|()| PolicySchedule::from_rules(&rules.schedule, &self.state.settings.join));
+    async fn list_steps(&self, time_ms: Range<u64>, scope: &ReadScope) -> BoxStream<'_, CorrectionStep> {
+        let steps = &self.planned_steps;
+        // They start at another time if the checkpoint before the stage has changed since they were planned.
+        if let Some(first) = steps.iter().position(|step| step.time_ms.start == time_ms.start)
+            && let Some(last) = steps.iter().position(|step| step.time_ms.end == time_ms.end)
+        {
+            return stream::iter(steps[first..last + 1].to_vec()).boxed();
         }
-        [
-            rules.applied.clone(),
-            self.correction
-                .get_new_policies(&rules.applied)
-                .unwrap_or_else(|| rules.applied.clone()),
-        ]
+        let log = StageLog {
+            services: &self.services,
+            state: &self.state,
+            correction: &self.correction,
+            batch_counts: &self.stage.batch_counts,
+            holders: &self.stage.plan.holders,
+        };
+        let is_divided = self.stage.plan.is_distributed || self.stage.plan.is_filtered;
+        let owner_count = if is_divided {
+            self.state.membership.assignment.len().max(1) as u64
+        } else {
+            1
+        };
+        let step_bytes = self.services.config.step_bytes * owner_count;
+        let divider = StepDivider::load(log, time_ms, matches!(scope, ReadScope::Changes)).await;
+        stream::unfold(divider, move |mut divider| async move {
+            Some((divider.plan_next_step(step_bytes).await?, divider))
+        })
+        .boxed()
     }
 
-    /// Returns the batches of `stream` that can have blocks of `scope` from `start_ms` on.
-    fn select_batches(&self, stream: StreamId, start_ms: u64, scope: &ReadScope) -> SequenceSet {
-        let processing = &self.state.processing;
-        if matches!(scope, ReadScope::Changes) || self.correction.is_expired() {
-            let changed = processing
-                .list_changed_blocks(&self.correction)
-                .into_iter()
-                .filter(|blocks| blocks.stream == stream);
-            return changed.flat_map(|blocks| blocks.sequences.ranges().to_vec()).collect();
-        }
-        processing.live.find_checkpoint(start_ms).1.get_needed_sequences(stream)
-    }
-
-    async fn fetch_step(&self, mut step: CorrectionStep, scope: &ReadScope) -> Result<CorrectionStep> {
+    async fn fetch_step(&self, mut step: CorrectionStep, scope: &ReadScope) -> Result<FetchedStep> {
         let key_lists = match scope {
             ReadScope::Changes => {
-                step.unchanged.reads.clear();
+                step.unchanged.clear();
                 &[][..]
             }
             ReadScope::Keys(filter) => filter.as_ref().map_or(&[][..], |filter| &filter.key_lists),
         };
-        let (quota, mut fetches) = (InputQuota::from_budget(self.get_budget_bytes()), Vec::new());
-        for read in step
-            .changed
-            .iter()
-            .chain([&step.unchanged])
-            .flat_map(|records| &records.reads)
-        {
+        let quota = InputQuota::from_budget(self.get_budget_bytes());
+        let mut fetches = Vec::new();
+        let read_lists = [&step.changed[0], &step.changed[1], &step.unchanged];
+        for read in read_lists.into_iter().flatten() {
             let request = FetchRecords {
                 revision: self.correction.revision,
                 selection: BlockSelection {
@@ -167,126 +148,18 @@ impl StageJob {
             fetches.push(read_records(&self.services, request, read.holder, &quota));
         }
         let mut inputs = try_join_all(fetches).await?.into_iter();
-        for StepRecords { reads, input } in step.changed.iter_mut().chain([&mut step.unchanged]) {
+        let [removed, added, unchanged] = read_lists.map(|reads| {
+            let mut input = JoinInput::default();
             inputs
                 .by_ref()
                 .take(reads.len())
                 .for_each(|fetched| input.append(fetched));
-        }
-        Ok(step)
-    }
-}
-
-/// Divides a range of time into steps, in each of which the policies and the statuses of a batch's blocks are constant.
-struct StepDivider {
-    job: Arc<StageJob>,
-    catalog: SliceCatalog,
-    policies: [PolicySchedule; 2],
-    remaining_ms: Range<u64>,
-    total_bytes: u64,
-}
-
-impl StepDivider {
-    async fn load(job: &Arc<StageJob>, time_ms: Range<u64>, scope: &ReadScope) -> Self {
-        let position = job.stage.batch_counts.iter().map(|(&stream, &batch_count)| {
-            let remaining = job
-                .select_batches(stream, time_ms.start, scope)
-                .take_before(batch_count);
-            (
-                stream,
-                StreamPosition {
-                    batch_count,
-                    remaining,
-                    consumed_bytes: 0,
-                },
-            )
+            input
         });
-        let catalog = SliceCatalog::new(time_ms.start, position.collect());
-        let selections = catalog.get_position().iter().map(|(&stream, position)| BlockSelection {
-            stream,
-            sequences: position.remaining.clone(),
-            time_ms: time_ms.clone(),
-        });
-        let selections = selections.collect();
-        let mut divider = Self {
-            job: job.clone(),
-            catalog,
-            policies: job.get_policies(),
-            remaining_ms: time_ms,
-            total_bytes: 0,
-        };
-        divider.load_indexes(selections).await;
-        Self {
-            total_bytes: divider.catalog.count_bytes(),
-            ..divider
-        }
-    }
-
-    async fn load_indexes(&mut self, mut selections: Vec<BlockSelection>) {
-        let (job, bucketed_from_ms) = (&*self.job, self.catalog.get_bucketed_from_ms());
-        selections.retain_mut(|selection| {
-            selection.time_ms.end = selection.time_ms.end.min(self.remaining_ms.end);
-            !selection.time_ms.is_empty()
-        });
-        let indexes = selections.into_iter().map(|selection| async move {
-            let stream = selection.stream;
-            (
-                stream,
-                job.services
-                    .fetch_slice_index(selection, job.get_holder(stream), bucketed_from_ms)
-                    .await,
-            )
-        });
-        for (stream, index) in join_all(indexes).await {
-            self.catalog.add_remaining_batches(stream, index);
-        }
-    }
-
-    async fn plan_next_step(&mut self) -> Option<CorrectionStep> {
-        let (job, Range { start, end }) = (
-            self.job.clone(),
-            Some(self.remaining_ms.clone()).filter(|time_ms| !time_ms.is_empty())?,
-        );
-        while let Some(selections) = self.catalog.take_first_bucket(end) {
-            self.load_indexes(selections).await;
-        }
-        let (processing, policy_ends_ms) = (
-            &job.state.processing,
-            self.policies.iter().map(|schedule| schedule.get_period_end_ms(start)),
-        );
-        let limit_ms = policy_ends_ms.fold(end.min(processing.get_status_end_ms(start)), u64::min);
-        let is_divided = job.stage.plan.is_distributed || job.stage.plan.is_filtered;
-        let owner_count = if is_divided {
-            job.state.membership.assignment.len().max(1) as u64
-        } else {
-            1
-        };
-        let content = self
-            .catalog
-            .take_step(limit_ms, job.services.config.step_bytes * owner_count);
-        self.remaining_ms.start = content.end_ms;
-        let mut step = CorrectionStep {
-            time_ms: start..content.end_ms,
-            policies: self.policies.each_ref().map(|schedule| schedule.get_policy(start)),
-            completed_fraction: 1.0 - self.catalog.count_bytes() as f64 / self.total_bytes.max(1) as f64,
-            ..CorrectionStep::default()
-        };
-        for (stream, sequences, _) in content.streams {
-            let [old, new] =
-                BlockStatuses::new(processing, Some(&job.correction), stream, sequences).select_joined(start);
-            let sets = [old.difference(&new), new.difference(&old), old.intersection(&new)];
-            for (records, sequences) in step.changed.iter_mut().chain([&mut step.unchanged]).zip(sets) {
-                let read = StreamRead {
-                    stream,
-                    sequences,
-                    holder: job.get_holder(stream),
-                    other_zone_holder: None,
-                };
-                records
-                    .reads
-                    .extend(Some(read).filter(|read| !read.sequences.is_empty()));
-            }
-        }
-        Some(step)
+        Ok(FetchedStep {
+            plan: step,
+            unchanged,
+            changed: [removed, added],
+        })
     }
 }

@@ -2,6 +2,9 @@
 
 mod log_reader;
 mod stage;
+mod step_divider;
+
+pub(crate) use step_divider::{CorrectionStep, StageLog, StepDivider};
 
 use crate::owner::QuotaExceeded;
 use crate::services::{Retry, Services};
@@ -9,9 +12,8 @@ use anyhow::{Context, Result};
 use log_reader::StageJob;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::Revision;
-use splitpath_join::JoinDifference;
 use splitpath_record::{PARTITION_COUNT, PartitionSet};
-use stage::StageJoin;
+use stage::{JoinedFlows, StageJoin};
 use std::sync::Arc;
 use tokio::sync::watch;
 
@@ -24,10 +26,10 @@ pub(crate) async fn run_corrector(services: Arc<Services>) {
             .retain(|&revision, _| state.processing.find_correction(revision).is_some());
         if state.processing.corrections.is_empty() {
             services
-                .key_sets
+                .key_filters
                 .try_lock()
                 .into_iter()
-                .for_each(|mut key_sets| key_sets.clear());
+                .for_each(|mut key_filters| key_filters.clear());
         }
         state
             .processing
@@ -47,8 +49,7 @@ struct Corrector {
     revision: Revision,
     /// Halved whenever the partitions exceed the memory budget.
     max_partition_count: usize,
-    /// The differing flows at the end of the last stage. They save the next one from reading their history.
-    differing_flows: Option<JoinDifference>,
+    last_flows: Option<JoinedFlows>,
 }
 
 async fn join_stages(services: Arc<Services>, revision: Revision) {
@@ -57,7 +58,7 @@ async fn join_stages(services: Arc<Services>, revision: Revision) {
         services: services.clone(),
         revision,
         max_partition_count,
-        differing_flows: None,
+        last_flows: None,
     };
     let mut states = services.control.subscribe();
     let mut retry = Retry::new(&services, format!("joining correction {revision}"));
@@ -87,15 +88,17 @@ impl Corrector {
         let partitions: PartitionSet = pending.iter().take(self.max_partition_count).collect();
         let partition_count = partitions.len();
         let is_shared = stage.plan.is_distributed && stage.totals.parts.is_empty() && partitions == *pending;
-        let (services, stage) = (self.services.clone(), stage.clone());
-        let job = Arc::new(StageJob {
+        let services = self.services.clone();
+        let stage = stage.clone();
+        let job = StageJob {
             services,
             state,
             correction,
             stage,
             partitions,
             is_shared,
-        });
+            planned_steps: Vec::new(),
+        };
         // A later checkpoint before the stage can complete, after which this one and its log may be deleted.
         let checkpoint_ms = job
             .state
@@ -104,18 +107,30 @@ impl Corrector {
             .find_checkpoint(job.stage.plan.time_ms.start)
             .0;
         let needs_checkpoint = !job.correction.is_expired();
-        let is_checkpoint_dropped = |state: &Arc<ClusterState>| {
-            needs_checkpoint && !state.processing.live.checkpoints.contains_key(&checkpoint_ms)
+        let job_partitions = job.partitions.clone();
+        let job_time_ms = job.stage.plan.time_ms.clone();
+        let is_obsolete = |state: &Arc<ClusterState>| {
+            let stage = state
+                .processing
+                .find_correction(self.revision)
+                .and_then(|correction| correction.get_stage());
+            let pending = stage
+                .filter(|stage| stage.plan.time_ms == job_time_ms)
+                .and_then(|stage| stage.totals.pending.get(&node));
+            // A node that was suspected by mistake must not keep the holders scanning beside its successor.
+            pending.is_none_or(|pending| !job_partitions.is_subset(pending))
+                || needs_checkpoint && !state.processing.live.checkpoints.contains_key(&checkpoint_ms)
         };
         let result = tokio::select! {
             biased;
-            result = StageJoin::new(job).commit_difference(self.differing_flows.take()) => result,
-            Ok(_) = states.wait_for(is_checkpoint_dropped) => return Ok(()),
+            result = join_job(job, self.last_flows.take()) => result,
+            Ok(_) = states.wait_for(is_obsolete) => return Ok(()),
         };
         match result {
             Err(error) if error.is::<QuotaExceeded>() => self.max_partition_count = partition_count.div_ceil(2),
             result => {
-                self.differing_flows = Some(result?);
+                let (join, flows) = result?;
+                self.last_flows = Some(join.commit_difference(flows).await?);
                 // One hot key must not keep the passes over all other partitions small.
                 self.max_partition_count = self
                     .max_partition_count
@@ -124,4 +139,14 @@ impl Corrector {
         }
         Ok(())
     }
+}
+
+async fn join_job(mut job: StageJob, previous: Option<JoinedFlows>) -> Result<(StageJoin, JoinedFlows)> {
+    if let Some(scan) = &job.stage.plan.shared_scan {
+        let pieces = job.services.load_broadcast_blobs(&scan.steps).await?;
+        job.planned_steps = postcard::from_bytes_exact(&pieces.concat())?;
+    }
+    let mut join = StageJoin::new(Arc::new(job));
+    let flows = join.join_stage(previous).await?;
+    Ok((join, flows))
 }

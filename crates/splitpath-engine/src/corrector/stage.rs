@@ -1,16 +1,19 @@
 //! Joins one stage without and with a correction, and stores the difference.
 
-use super::log_reader::{CorrectionStep, LogReader, ReadScope, StageJob};
-use crate::live_flows::{FlowLoader, KeyFilter};
+use super::log_reader::{FetchedStep, LogReader, ReadScope, StageJob};
+use crate::live_flows::{FlowLoader, StoredFilter, has_same_content};
 use crate::owner::{QuotaExceeded, encode_totals, measure_heads};
 use crate::services::spawn_task;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
 use splitpath_control::state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
-use splitpath_join::{ENCODED_KEY_BYTES, GapSearch, JoinDifference, Joiner, KeyHash, SlicePolicy, encode_keys};
-use splitpath_record::PartitionSet;
+use splitpath_join::{
+    ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinInput, Joiner, KeyHash, KeySet, SlicePolicy, encode_keys,
+    filter_checkpoint,
+};
 use splitpath_record::time::format_time;
+use splitpath_record::{BlobRef, PartitionSet};
 use splitpath_runtime::get_limits;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,11 +26,22 @@ const MAX_SEARCHED_KEY_COUNT: usize = 200;
 /// The control state does not refer to the key lists of a filter, so repair would not notice their loss.
 const FILTER_REWRITE_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Larger joins hardly ever agree before their stage ends, so they are not compared after each step.
+const MAX_COMPARED_BYTES: usize = 1 << 20;
+
+/// Both joins at the end of a stage. They save the next stage from reading a checkpoint.
+pub(super) struct JoinedFlows {
+    difference: JoinDifference,
+    /// The joins have the state of every key that passes this filter. Without one, they have that of the differing keys.
+    complete_filter: Option<Vec<BlobRef>>,
+}
+
 pub(super) struct StageJoin {
     job: Arc<StageJob>,
     /// Keeps the rules of the last step compiled.
     rules: [Option<Arc<RuleSet>>; 2],
     filter_writers: Vec<AbortOnDropHandle<()>>,
+    started_at: Instant,
 }
 
 impl StageJoin {
@@ -36,14 +50,22 @@ impl StageJoin {
             job,
             rules: [None, None],
             filter_writers: Vec::new(),
+            started_at: Instant::now(),
         }
     }
 
-    /// Commits the job's result, and returns the flows that still differ. `previous` has those of an earlier job.
-    pub async fn commit_difference(mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
-        let (job, started_at) = (self.job.clone(), Instant::now());
-        let (services, revision, end_ms) = (&*job.services, job.correction.revision, job.stage.plan.time_ms.end);
-        let mut difference = self.join_stage(previous).await?;
+    /// Commits the result of `join_stage`, and returns the flows that the next stage may need.
+    pub async fn commit_difference(self, flows: JoinedFlows) -> Result<JoinedFlows> {
+        let JoinedFlows {
+            mut difference,
+            complete_filter,
+        } = flows;
+        let job = &self.job;
+        let services = &*job.services;
+        let revision = job.correction.revision;
+        let end_ms = job.stage.plan.time_ms.end;
+        let hash_seed = job.state.settings.hash_seed;
+        let keeps_all_keys = complete_filter.is_some();
         // The flows of expired records never meet the retained log.
         let needs_patch = !job.correction.is_expired();
         let extract_result = move || {
@@ -53,16 +75,23 @@ impl StageJoin {
                 Vec::new()
             };
             let totals = encode_totals(&difference.take_totals());
-            difference.retain_keys(&keys.iter().copied().collect());
-            (difference, keys, totals)
+            let key_set = KeySet::from_iter(keys.iter().copied());
+            if !keeps_all_keys {
+                difference.retain_keys(&key_set);
+            }
+            (difference, keys, key_set, totals)
         };
-        let (difference, keys, totals) = services.run_computation(revision, extract_result).await;
+        let (difference, keys, key_set, totals) = services.run_computation(revision, extract_result).await;
         let mut patch = Patch {
             keys: self.store_keys(&keys).await?,
             flows: Vec::new(),
         };
         if !patch.is_empty() {
-            patch.flows = self.store_parts(difference.joiners[1].start_checkpoint()).await?;
+            let parts = difference.joiners[1].start_checkpoint().map(move |(partitions, part)| {
+                let selected = filter_checkpoint(&part, hash_seed, &partitions, |key| key_set.contains(key));
+                (partitions, selected.expect("a joiner's checkpoint is valid"))
+            });
+            patch.flows = self.store_parts(parts).await?;
         }
         let totals = Vec::from_iter(
             totals
@@ -81,17 +110,28 @@ impl StageJoin {
             .retry_until_success(activity, || services.change_correction(revision, commit.clone()))
             .await?;
         let (until, differing_key_count) = (format_time(end_ms), keys.len());
-        tracing::debug!(revision, until, differing_key_count, elapsed = ?started_at.elapsed(), "joined a stage");
-        Ok(difference)
+        tracing::debug!(revision, until, differing_key_count, elapsed = ?self.started_at.elapsed(), "joined a stage");
+        Ok(JoinedFlows {
+            difference,
+            complete_filter,
+        })
     }
 
-    async fn join_stage(&mut self, previous: Option<JoinDifference>) -> Result<JoinDifference> {
+    /// `previous` has the flows of an earlier job.
+    pub async fn join_stage(&mut self, previous: Option<JoinedFlows>) -> Result<JoinedFlows> {
         let job = self.job.clone();
-        let (services, revision, plan) = (&*job.services, job.correction.revision, &job.stage.plan);
+        let services = &*job.services;
+        let revision = job.correction.revision;
+        let plan = &job.stage.plan;
         let patches = Vec::from_iter(job.correction.get_last_patch().cloned());
         let patched_keys = self.load_patched_keys(&patches).await?;
-        let (mut keys, mut filter) = (patched_keys.clone(), None);
-        if plan.is_filtered {
+        let mut keys = patched_keys.clone();
+        let mut complete_filter = plan.shared_scan.as_ref().map(|scan| scan.filter.clone());
+        let mut filter = complete_filter.clone().map(|key_lists| StoredFilter {
+            key_lists,
+            partitions: job.partitions.clone(),
+        });
+        if plan.is_filtered && filter.is_none() {
             let changes = self
                 .list_keys(plan.time_ms.start..plan.changes_until_ms, ReadScope::Changes)
                 .await?;
@@ -99,17 +139,34 @@ impl StageJoin {
             keys.sort_unstable();
             keys.dedup();
             if keys.is_empty() {
-                return Ok(JoinDifference::new(self.create_joiner(plan.time_ms.end))?);
+                let difference = JoinDifference::new(self.create_joiner(plan.time_ms.end))?;
+                return Ok(JoinedFlows {
+                    difference,
+                    complete_filter,
+                });
             }
             filter = Some(self.store_filter(&keys).await?);
         }
-        let is_sufficient = |JoinDifference { joiners: [old, _], .. }: &JoinDifference| {
-            (old.time_ms(), plan.changes_until_ms) == (plan.time_ms.start, plan.time_ms.start)
-                && *old.partitions() == job.partitions
+        let previous = previous.filter(|previous| {
+            let [old, _] = &previous.difference.joiners;
+            old.time_ms() == plan.time_ms.start && *old.partitions() == job.partitions
+        });
+        let has_same_filter = |previous: &JoinedFlows| {
+            let filters = previous.complete_filter.as_ref().zip(complete_filter.as_ref());
+            filters.is_some_and(|(previous_pages, pages)| has_same_content(previous_pages, pages))
         };
-        let mut difference = match previous.filter(is_sufficient) {
-            Some(difference) => difference,
-            None => {
+        let mut difference = match previous {
+            Some(previous) if has_same_filter(&previous) => previous.difference,
+            Some(JoinedFlows { mut difference, .. }) if plan.changes_until_ms == plan.time_ms.start => {
+                complete_filter = None;
+                let retain_differing_keys = move || {
+                    difference.retain_keys(&KeySet::from_iter(patched_keys));
+                    difference
+                };
+                services.run_computation(revision, retain_differing_keys).await
+            }
+            unusable => {
+                drop(unusable);
                 let old = self.load_counted_state(&keys, filter.as_ref()).await?;
                 let JoinDifference {
                     joiners: [old, new],
@@ -132,12 +189,15 @@ impl StageJoin {
                 difference
             }
         };
-        drop((keys, patched_keys));
+        drop(keys);
         let mut reader = LogReader::start(&job, plan.time_ms.clone(), ReadScope::Keys(filter));
         while let Some(step) = reader.read_step().await? {
-            step.changed
-                .iter()
-                .for_each(|records| difference.record_changed_input(&records.input));
+            let changed = step.changed.clone();
+            let record_changes = move || {
+                changed.iter().for_each(|input| difference.record_changed_input(input));
+                difference
+            };
+            difference = services.run_computation(revision, record_changes).await;
             let JoinDifference {
                 joiners: [old, new],
                 changed_input,
@@ -150,8 +210,11 @@ impl StageJoin {
             services
                 .stage_progress
                 .lock()
-                .insert(revision, (plan.time_ms.end, step.completed_fraction));
-            if plan.is_filtered && step.time_ms.end >= plan.changes_until_ms {
+                .insert(revision, (plan.time_ms.end, step.plan.completed_fraction));
+            if plan.is_filtered
+                && (plan.changes_until_ms..plan.time_ms.end).contains(&step.plan.time_ms.end)
+                && difference.joiners[0].memory_bytes() <= MAX_COMPARED_BYTES
+            {
                 let compare = move || (difference.list_differing_keys().is_empty(), difference);
                 let has_converged;
                 (has_converged, difference) = services.run_computation(revision, compare).await;
@@ -160,7 +223,10 @@ impl StageJoin {
                 }
             }
         }
-        Ok(difference)
+        Ok(JoinedFlows {
+            difference,
+            complete_filter,
+        })
     }
 
     fn create_joiner(&self, time_ms: u64) -> Joiner {
@@ -191,7 +257,7 @@ impl StageJoin {
                 step.changed
                     .iter()
                     .chain([&step.unchanged])
-                    .flat_map(|records| records.input.iter_keys()),
+                    .flat_map(JoinInput::iter_keys),
             );
             added.sort_unstable();
             added.dedup();
@@ -201,13 +267,13 @@ impl StageJoin {
     }
 
     /// Returns the state at the start of the stage without the correction. With `filter`, it has only its `keys`.
-    async fn load_counted_state(&mut self, keys: &[KeyHash], filter: Option<&KeyFilter>) -> Result<Joiner> {
+    async fn load_counted_state(&mut self, keys: &[KeyHash], filter: Option<&StoredFilter>) -> Result<Joiner> {
         let (job, start_ms) = (self.job.clone(), self.job.stage.plan.time_ms.start);
         if job.correction.is_expired() {
             return Ok(self.create_joiner(start_ms));
         }
         let (checkpoint_ms, checkpoint) = job.state.processing.live.find_checkpoint(start_ms);
-        let is_searched = filter.is_some() && keys.len() <= MAX_SEARCHED_KEY_COUNT;
+        let is_searched = filter.is_some() && !job.stage.plan.is_distributed && keys.len() <= MAX_SEARCHED_KEY_COUNT;
         let gap_end_ms = if is_searched {
             self.find_gap_end(keys, checkpoint_ms..start_ms).await?
         } else {
@@ -245,19 +311,19 @@ impl StageJoin {
     }
 
     /// Gives `joiner` the input of `step` without the correction if `side` is 0, and else with it.
-    async fn advance_joiner(&mut self, joiner: Joiner, step: &CorrectionStep, side: usize) -> Result<Joiner> {
-        let (services, revision, end_ms) = (&*self.job.services, self.job.correction.revision, step.time_ms.end);
-        let rules = services.compile_rules(step.policies[side].rules, revision).await?;
+    async fn advance_joiner(&mut self, joiner: Joiner, step: &FetchedStep, side: usize) -> Result<Joiner> {
+        let services = &*self.job.services;
+        let revision = self.job.correction.revision;
+        let end_ms = step.plan.time_ms.end;
+        let rules = services.compile_rules(step.plan.policies[side].rules, revision).await?;
         let policy = SlicePolicy {
             rules: self.rules[side].insert(rules).clone(),
-            is_shed: step.policies[side].is_shed,
+            is_shed: step.plan.policies[side].is_shed,
         };
-        let (reads, mut input) = (
-            [&step.unchanged.reads[..], &step.changed[side].reads].concat(),
-            step.unchanged.input.clone(),
-        );
-        input.append(step.changed[side].input.clone());
-        let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.time_ms), joiner, input).await;
+        let reads = [&step.plan.unchanged[..], &step.plan.changed[side]].concat();
+        let mut input = step.unchanged.clone();
+        input.append(step.changed[side].clone());
+        let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.plan.time_ms), joiner, input).await;
         let join = move || joiner.process_input(input, end_ms, &policy).map(|()| joiner);
         let (joiner, max_bytes) = (
             services.run_computation(revision, join).await?,
@@ -270,7 +336,7 @@ impl StageJoin {
         }
     }
 
-    async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<KeyFilter> {
+    async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<StoredFilter> {
         let (writer, rewritten_keys) = (Self::new(self.job.clone()), keys.to_vec());
         self.filter_writers.push(spawn_task(async move {
             loop {
@@ -279,7 +345,7 @@ impl StageJoin {
             }
         }));
         let key_lists = self.store_keys(keys).await?.into_iter().map(|part| part.blob).collect();
-        Ok(KeyFilter {
+        Ok(StoredFilter {
             key_lists,
             partitions: keys.iter().map(|key| key.partition).collect(),
         })

@@ -11,7 +11,7 @@ use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_control::state::processing::{BlockSelection, Revision};
-use splitpath_record::{PartitionSet, StreamId};
+use splitpath_record::{BlobRef, PartitionSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ use tokio::time::Instant;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Any chunk is evicted after one to two times this duration without a request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A filtered chunk is small and took a long scan, so it also waits for the successor of a failed owner.
+const FILTERED_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size charged for an entry that is tiny or still loading. It bounds the number of entries.
 const MIN_ENTRY_BYTES: usize = 128 << 10;
 const MAX_CURSOR_COUNT: usize = 4096;
@@ -47,6 +49,8 @@ type ChunkCell<T> = Arc<OnceCell<(Arc<T>, usize)>>;
 
 struct ChunkEntry<T> {
     selection: BlockSelection,
+    /// The filter of the chunk, if any.
+    key_lists: Vec<BlobRef>,
     cell: ChunkCell<T>,
     /// The revision whose owners the chunk is reserved for.
     reservation: Option<Revision>,
@@ -102,7 +106,7 @@ impl<T> ChunkCache<T> {
             .lock()
             .entries
             .iter_mut()
-            .find(|entry| entry.selection == *selection)
+            .find(|entry| entry.selection == *selection && entry.key_lists.is_empty())
         {
             entry.served = entry.served.union(partitions);
         }
@@ -111,10 +115,7 @@ impl<T> ChunkCache<T> {
     /// Notes that the partitions of `request` no longer need its chunk.
     pub fn mark_served(&self, request: &FetchRecords) {
         let mut state = self.state.lock();
-        let index = state
-            .entries
-            .iter()
-            .position(|entry| entry.selection == request.selection);
+        let index = state.entries.iter().position(|entry| entry.matches(request));
         // An entry in use is not evicted, so a chunk that exceeds the capacity still serves its further pages.
         let _used_cell = index.map(|index| state.entries[index].cell.clone());
         if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
@@ -143,10 +144,13 @@ impl<T> ChunkCache<T> {
     pub async fn evict_idle_entries(&self) {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            self.state
-                .lock()
-                .entries
-                .retain(|entry| !entry.is_idle_for(IDLE_TIMEOUT));
+            self.state.lock().entries.retain(|entry| {
+                !entry.is_idle_for(if entry.key_lists.is_empty() {
+                    IDLE_TIMEOUT
+                } else {
+                    FILTERED_IDLE_TIMEOUT
+                })
+            });
         }
     }
 }
@@ -162,7 +166,7 @@ impl<T> CacheState<T> {
     /// Returns `None` if the chunk is new and must wait for space.
     fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<ChunkCell<T>> {
         let selection = &request.selection;
-        if let Some(entry) = self.entries.iter().rev().find(|entry| entry.selection == *selection) {
+        if let Some(entry) = self.entries.iter().rev().find(|entry| entry.matches(request)) {
             return Some(entry.cell.clone());
         }
         let cursor_key = (request.revision, selection.stream);
@@ -188,6 +192,7 @@ impl<T> CacheState<T> {
         let (selection, cell, served) = (selection.clone(), ChunkCell::default(), PartitionSet::default());
         self.entries.push_back(ChunkEntry {
             selection,
+            key_lists: request.key_lists.clone(),
             cell: cell.clone(),
             reservation,
             is_new,
@@ -225,6 +230,10 @@ impl<T> CacheState<T> {
 }
 
 impl<T> ChunkEntry<T> {
+    fn matches(&self, request: &FetchRecords) -> bool {
+        self.selection == request.selection && self.key_lists == request.key_lists
+    }
+
     fn get_charged_bytes(&self) -> usize {
         self.cell.get().map_or(0, |(_, size)| *size).max(MIN_ENTRY_BYTES)
     }

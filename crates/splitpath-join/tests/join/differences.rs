@@ -33,7 +33,7 @@ struct History {
 fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> JoinInput {
     let (mut input, keys) = (
         JoinInput::default(),
-        keys.map(|keys| Arc::new(KeySet::from_iter(keys.iter().copied()))),
+        keys.map(|keys| Arc::new(splitpath_join::KeyFilter::from_iter(keys.iter().copied()))),
     );
     for (&slice_ms, blocks) in log.range(time_ms) {
         let mut scatter = Scatter::with_keys(HASH_SEED, keys.clone());

@@ -6,7 +6,7 @@ use crate::harness::{
 };
 use crate::strategies::parse_endpoint;
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{Joiner, KeySet, Scatter, SlicePolicy};
+use splitpath_join::{Joiner, KeyFilter, Scatter, SlicePolicy};
 use splitpath_record::protocol::{TCP, UDP};
 use splitpath_record::tcp_flags::PSH;
 use splitpath_record::{Endpoint, PARTITION_COUNT, Record};
@@ -231,7 +231,7 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
         joiner.take_totals();
         joiner
     });
-    let keys = std::sync::Arc::new(expected.iter_keys().collect::<KeySet>());
+    let keys = std::sync::Arc::new(expected.iter_keys().collect::<KeyFilter>());
     actual.retain_keys(|hash| keys.contains(hash));
     assert_eq!(
         (actual.live_flow_count(), actual.memory_bytes()),

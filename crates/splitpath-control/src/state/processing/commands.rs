@@ -59,6 +59,9 @@ impl ProcessingCommand {
             Self::Track {
                 change: TrackChange::Restart,
                 ..
+            } | Self::Correction {
+                change: CorrectionChange::Replay,
+                ..
             }
         )
     }

@@ -54,6 +54,18 @@ pub struct StagePlan {
     pub is_final: bool,
     /// The node that is asked first for each stream.
     pub holders: BTreeMap<StreamId, NodeId>,
+    /// Set if the stage is both filtered and distributed.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub shared_scan: Option<SharedScan>,
+}
+
+/// What makes the requests of all owners equal, so that a holder scans its log once for all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedScan {
+    /// The pages of a filter that passes every changed or differing key.
+    pub filter: Vec<BlobRef>,
+    /// The consecutive pieces of the encoded steps, from the checkpoint before the stage to its end.
+    pub steps: Vec<BlobRef>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,10 +169,18 @@ impl Correction {
 
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         let patches = self.results.iter().filter_map(|result| result.patch.as_deref());
-        let pending = self
-            .get_stage()
-            .into_iter()
-            .flat_map(|stage| stage.totals.list_blobs().chain(stage.patch.list_blobs()));
+        let pending = self.get_stage().into_iter().flat_map(|stage| {
+            let scan_blobs = stage
+                .plan
+                .shared_scan
+                .iter()
+                .flat_map(|scan| scan.filter.iter().chain(&scan.steps));
+            stage
+                .totals
+                .list_blobs()
+                .chain(stage.patch.list_blobs())
+                .chain(scan_blobs)
+        });
         self.results
             .iter()
             .flat_map(|result| &result.totals)

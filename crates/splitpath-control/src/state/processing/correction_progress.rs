@@ -3,6 +3,7 @@
 use super::correction::{Correction, CorrectionKind, CorrectionPhase, CorrectionStage, StagePlan, StageResult};
 use super::coverage::{Part, PartitionCommits, Patch};
 use super::plan::InputCounters;
+use super::replay::start_replay;
 use super::retention::record_expired_counts;
 use super::state::ProcessingState;
 use super::track::{Revision, StoredSums, get_closed_until_ms};
@@ -34,6 +35,8 @@ pub enum CorrectionChange {
         patch: Patch,
     },
     Publish(Box<CorrectedSums>),
+    /// Replaces the correction with a replay of the live track.
+    Replay,
 }
 
 /// The stored sums and the published hours to which the coordinator has added a correction's differences.
@@ -197,6 +200,7 @@ pub(super) fn change_correction(
             }
         }
         (CorrectionChange::Publish(sums), CorrectionPhase::Publishing) => publish_correction(state, index, *sums)?,
+        (CorrectionChange::Replay, CorrectionPhase::Planning { .. }) => start_replay(state, index)?,
         _ => return Err(Conflict::Correction.into()),
     }
     Ok(())

@@ -81,12 +81,7 @@ impl PartitionCommits {
     ///
     /// A node that is still an owner keeps all its pending partitions: its totals cannot be split by partition.
     pub(super) fn reassign_pending(&mut self, assignment: &Assignment) {
-        let orphaned = self
-            .pending
-            .extract_if(.., |owner, _| !assignment.contains_key(owner))
-            .fold(PartitionSet::default(), |orphaned, (_, partitions)| {
-                orphaned.union(&partitions)
-            });
+        let orphaned = self.take_orphaned(assignment);
         for (owner, assigned) in assignment {
             let inherited = assigned.intersection(&orphaned);
             if !inherited.is_empty() {
@@ -94,5 +89,51 @@ impl PartitionCommits {
                 *pending = pending.union(&inherited);
             }
         }
+    }
+
+    /// Like `reassign_pending`, but the owner with the most pending partitions inherits all.
+    pub(super) fn reassign_pending_to_one(&mut self, assignment: &Assignment) {
+        let orphaned = self.take_orphaned(assignment);
+        let count_pending = |owner: &&NodeId| self.pending.get(owner).map(PartitionSet::len);
+        if let Some(&owner) = assignment
+            .keys()
+            .max_by_key(count_pending)
+            .filter(|_| !orphaned.is_empty())
+        {
+            let pending = self.pending.entry(owner).or_default();
+            *pending = pending.union(&orphaned);
+        }
+    }
+
+    fn take_orphaned(&mut self, assignment: &Assignment) -> PartitionSet {
+        self.pending
+            .extract_if(.., |owner, _| !assignment.contains_key(owner))
+            .fold(PartitionSet::default(), |orphaned, (_, partitions)| {
+                orphaned.union(&partitions)
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_owner_inherits_the_partitions_of_all_suspected_nodes() {
+        let mut assignment: Assignment = (0..8_u16)
+            .map(|node| (node.into(), (node * 512..(node + 1) * 512).into()))
+            .collect();
+        let mut commits = PartitionCommits::new(&assignment);
+        for node in [2, 7, 0] {
+            assignment.remove(&node);
+            commits.reassign_pending_to_one(&assignment);
+        }
+        assert!(
+            commits
+                .pending
+                .values()
+                .map(PartitionSet::len)
+                .eq([512, 512, 512, 512, 2048])
+        );
     }
 }

@@ -17,6 +17,7 @@ mod loss_reporting;
 mod plan;
 mod policies;
 mod publishing;
+mod replay;
 mod reported_losses;
 mod retention;
 mod rule_changes;
@@ -34,7 +35,9 @@ mod withdrawal_changes;
 
 pub use commands::ProcessingCommand;
 pub(crate) use commands::apply_command;
-pub use correction::{Correction, CorrectionKind, CorrectionPhase, CorrectionStage, StagePlan, StageResult};
+pub use correction::{
+    Correction, CorrectionKind, CorrectionPhase, CorrectionStage, SharedScan, StagePlan, StageResult,
+};
 pub use correction_progress::{CorrectedSums, CorrectionChange, SumsLocation, is_correction_publishable};
 pub use correction_start::{CorrectionScope, list_stale_policies};
 pub use coverage::{Part, PartitionCommits, Patch};
@@ -48,6 +51,7 @@ pub use plan::{
 };
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 pub use publishing::find_publishable_hours;
+pub use replay::find_replay_start_ms;
 pub use reported_losses::{ReleasedLosses, ReportedLoss, ReportedLosses, format_loss_key};
 pub use rule_changes::{RuleChange, RuleChangeMode, get_next_step_policy, get_reclassifiable_from_ms};
 pub use rules::{RulesState, format_rules_key, get_rules_at};

@@ -51,7 +51,12 @@ pub(crate) fn reassign_pending(state: &mut ClusterState) {
     state.processing.live.reassign_pending(&state.membership.assignment);
     for correction in &mut state.processing.corrections {
         if let CorrectionPhase::Joining(stage) = &mut Arc::make_mut(correction).phase {
-            stage.totals.reassign_pending(&state.membership.assignment);
+            if stage.plan.is_filtered && state.cluster_version >= 3 {
+                // Each node that starts a filtered stage late can make the holders scan their log again.
+                stage.totals.reassign_pending_to_one(&state.membership.assignment);
+            } else {
+                stage.totals.reassign_pending(&state.membership.assignment);
+            }
         }
     }
 }

@@ -4,18 +4,19 @@ mod changed_input;
 mod differences;
 mod progress;
 mod publication;
+mod shared_scan;
 mod stages;
 
 pub(super) use progress::describe_correction;
 
 use super::Coordinator;
+use crate::protocol::SliceExtent;
 use crate::services::Retry;
 use anyhow::{Context, Result};
 use changed_input::ChangedInput;
+use shared_scan::EncodedFilter;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    CorrectionChange, CorrectionPhase, Revision, StagePlan, is_correction_publishable,
-};
+use splitpath_control::state::processing::{CorrectionChange, CorrectionPhase, Revision, is_correction_publishable};
 use std::sync::Arc;
 
 impl Coordinator {
@@ -34,12 +35,14 @@ impl Coordinator {
     }
 
     async fn drive_correction(self: Arc<Self>, revision: Revision) {
-        let (mut states, mut changes) = (self.services.control.subscribe(), None);
+        let mut states = self.services.control.subscribe();
+        let mut changes = None;
+        let mut filter = None;
         let mut retry = Retry::new(&self.services, format!("coordinating correction {revision}"));
         loop {
             states.mark_unchanged();
             let is_successful = retry
-                .check_result(self.advance_correction(revision, &mut changes).await)
+                .check_result(self.advance_correction(revision, &mut changes, &mut filter).await)
                 .await
                 .is_some();
             if is_successful && states.changed().await.is_err() {
@@ -48,8 +51,13 @@ impl Coordinator {
         }
     }
 
-    /// Proposes the next stage or the publication, if one is possible. `cached` keeps the changed input between calls.
-    async fn advance_correction(&self, revision: Revision, cached: &mut Option<ChangedInput>) -> Result<()> {
+    /// Proposes the next stage or the publication, if one is possible. `cached` and `filter` are kept between calls.
+    async fn advance_correction(
+        &self,
+        revision: Revision,
+        cached: &mut Option<ChangedInput>,
+        filter: &mut Option<EncodedFilter>,
+    ) -> Result<()> {
         let state = self.services.control.get_state();
         let correction = state
             .processing
@@ -67,16 +75,36 @@ impl Coordinator {
         if !is_planning {
             return self.publish_correction(revision, changes).await;
         }
-        let plan = stages::plan_stage(&state, correction, &changes.record_counts, &self.services.config).map(|plan| {
-            StagePlan {
-                holders: stages::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow()),
-                ..plan
+        let config = &self.services.config;
+        let wall_time_ms = self.services.environment.host.get_wall_time_ms();
+        let mut late = SliceExtent::default();
+        changes.added.values().for_each(|extent| late.merge(extent.clone()));
+        if stages::is_replay_cheaper(&state, correction, &late, config, wall_time_ms) {
+            tracing::info!(record_count = late.record_count, "counting late records by a replay");
+            return Ok(self
+                .services
+                .change_correction(revision, CorrectionChange::Replay)
+                .await??);
+        }
+        let mut plan = stages::plan_stage(&state, correction, &changes.record_counts, config);
+        if let Some(plan) = &mut plan {
+            plan.holders = stages::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow());
+            if plan.is_filtered && plan.is_distributed {
+                let mut states = self.services.control.subscribe();
+                let floor_ms = state.processing.live.get_floor().0;
+                let scan = tokio::select! {
+                    biased;
+                    scan = self.prepare_shared_scan(&state, correction, plan, changes, filter) => scan?,
+                    // Batches that the requests name may be deleted now.
+                    Ok(_) = states.wait_for(|state| state.processing.live.get_floor().0 != floor_ms) => return Ok(()),
+                };
+                plan.shared_scan = Some(scan);
             }
-        });
+        }
         let change = CorrectionChange::PlanStage {
             sums_version,
             result_count: correction.results.len(),
-            wall_time_ms: self.services.environment.host.get_wall_time_ms(),
+            wall_time_ms,
             plan,
         };
         Ok(self.services.change_correction(revision, change).await??)

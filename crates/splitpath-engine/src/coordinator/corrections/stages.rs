@@ -2,8 +2,10 @@
 
 use crate::EngineConfig;
 use crate::coordinator::inventories::Inventories;
+use crate::coordinator::late_arrival::has_stopped_arriving;
+use crate::protocol::SliceExtent;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Correction, CorrectionPhase, StagePlan, Track};
+use splitpath_control::state::processing::{Correction, CorrectionPhase, StagePlan, Track, find_replay_start_ms};
 use splitpath_join::ENCODED_KEY_BYTES;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{NodeId, StreamId};
@@ -15,19 +17,64 @@ const MAX_SHORTENED_STAGE_COUNT: usize = 64;
 /// The live track waits for a stage of all keys only if it has at most this many steps.
 const MAX_FINAL_STEP_COUNT: usize = 2;
 
-/// Returns how many changed keys one node joins alone.
-fn get_max_key_count(config: &EngineConfig) -> u64 {
+/// A replay costs less than a correction once the late blocks are this fraction of the replayed input. See
+/// `journal/late-records.md`.
+const REPLAY_SHARE_DIVISOR: u64 = 5;
+
+/// Returns how many changed keys one owner joins in a filtered stage. The default is a million.
+pub(super) fn get_max_key_count(config: &EngineConfig) -> u64 {
     config.step_bytes / 4
 }
 
-/// Returns up to how many changed keys of a stage with `log_bytes` cost less on one node than all keys on all nodes.
-fn get_max_filtered_key_count(config: &EngineConfig, log_bytes: u64, owner_count: usize) -> u64 {
-    /// Above the stored size of a typical flow, since every holder must also load the keys.
-    const LOG_BYTES_PER_KEY: u64 = 64;
-    /// Bounds the memory of the key set on every holder.
-    const MAX_FACTOR: u64 = 16;
-    let min_count = get_max_key_count(config);
-    (log_bytes / LOG_BYTES_PER_KEY / owner_count.max(1) as u64).clamp(min_count, min_count * MAX_FACTOR)
+/// Returns up to how many changed keys one node joins all of a stage, which saves the other owners' requests.
+fn get_max_undivided_key_count(state: &ClusterState, config: &EngineConfig) -> u64 {
+    if state.cluster_version >= 3 {
+        get_max_key_count(config) / 4096
+    } else {
+        u64::MAX
+    }
+}
+
+/// Returns up to how many changed keys a stage is filtered.
+fn get_max_filtered_key_count(state: &ClusterState, config: &EngineConfig) -> u64 {
+    /// Bounds the memory of the filter on every holder.
+    const MAX_FACTOR: usize = 16;
+    get_max_key_count(config) * state.membership.assignment.len().clamp(1, MAX_FACTOR) as u64
+}
+
+/// Returns the number of keys that differ at the end of the last complete stage.
+pub(super) fn count_patched_keys(correction: &Correction) -> u64 {
+    let parts = correction.get_last_patch().into_iter().flat_map(|patch| &patch.keys);
+    parts.map(|part| part.blob.length / ENCODED_KEY_BYTES as u64).sum()
+}
+
+/// Whether a replay of the live track can replace `correction`, and costs less. `late` is the sum of its blocks.
+pub(super) fn is_replay_cheaper(
+    state: &ClusterState,
+    correction: &Correction,
+    late: &SliceExtent,
+    config: &EngineConfig,
+    wall_time_ms: u64,
+) -> bool {
+    let Some(start_ms) = find_replay_start_ms(state, correction).filter(|_| correction.results.is_empty()) else {
+        return false;
+    };
+    let live = &state.processing.live;
+    let replayed_bytes = live.planned_bytes - live.checkpoints[&start_ms].planned_bytes;
+    let corrected_bytes = get_enclosing_bytes(live, &correction.time_ms);
+    let is_cheaper = if late.record_count > get_max_filtered_key_count(state, config) {
+        // A stage of all keys joins everything twice.
+        replayed_bytes <= 2 * (corrected_bytes.end - corrected_bytes.start)
+    } else {
+        // A small correction is no reason to interrupt live work.
+        late.record_count > get_max_key_count(config) / 16 && late.size_bytes * REPLAY_SHARE_DIVISOR >= replayed_bytes
+    };
+    // While late records keep arriving, one replay would follow the other and postpone every publication.
+    is_cheaper
+        && correction
+            .get_late_blocks()
+            .iter()
+            .all(|late| has_stopped_arriving(state, late, config, wall_time_ms))
 }
 
 /// Returns the stored size of all input up to the checkpoint before `time_ms`, and up to the one after it.
@@ -37,7 +84,7 @@ pub(super) fn get_enclosing_bytes(live: &Track, time_ms: &Range<u64>) -> Range<u
         ..next.map_or(live.planned_bytes, |(_, checkpoint)| checkpoint.planned_bytes)
 }
 
-/// Returns the next stage without its holders, or `None` if the correction is complete.
+/// Returns the next stage without its holders and shared scan, or `None` if the correction is complete.
 ///
 /// `record_counts` has the changed records by slice. Time without changes is skipped unless a flow differs in it.
 pub(super) fn plan_stage(
@@ -46,12 +93,14 @@ pub(super) fn plan_stage(
     record_counts: &BTreeMap<u64, u64>,
     config: &EngineConfig,
 ) -> Option<StagePlan> {
-    let (live, settings, max_key_count) = (&state.processing.live, &state.settings.join, get_max_key_count(config));
+    let live = &state.processing.live;
+    let settings = &state.settings.join;
+    let max_key_count = get_max_filtered_key_count(state, config);
     let (joined_until_ms, patch) = (correction.get_joined_until_ms(), correction.get_last_patch());
     let changes = list_changes(state, correction, record_counts);
     if correction.is_expired() {
         let time_ms = changes.first()?.0.start..changes.last()?.0.end + settings.get_lookahead_ms();
-        let is_distributed = record_counts.values().sum::<u64>() > max_key_count;
+        let is_distributed = record_counts.values().sum::<u64>() > get_max_key_count(config);
         return Some(StagePlan {
             changes_until_ms: time_ms.end,
             time_ms,
@@ -82,12 +131,8 @@ pub(super) fn plan_stage(
         correction.results.len() < MAX_SHORTENED_STAGE_COUNT && log_bytes.end - log_bytes.start > config.step_bytes;
     // Most flows that a change affects have ended after this long.
     let expiry_ms = settings.idle_timeout_ms.next_multiple_of(SLICE_MS) + 2 * INTERVAL_MS;
-    let key_bytes: u64 = patch
-        .iter()
-        .flat_map(|patch| &patch.keys)
-        .map(|part| part.blob.length)
-        .sum();
-    let (mut key_count, mut changes_until_ms) = (key_bytes / ENCODED_KEY_BYTES as u64, start_ms);
+    let mut key_count = count_patched_keys(correction);
+    let mut changes_until_ms = start_ms;
     for (time_ms, record_count) in changes {
         let is_distant = time_ms.start > changes_until_ms + expiry_ms;
         let is_excessive = (key_count..key_count.saturating_add(record_count)).contains(&max_key_count)
@@ -98,8 +143,7 @@ pub(super) fn plan_stage(
         }
         (key_count, changes_until_ms) = (key_count.saturating_add(record_count), time_ms.end.min(end_ms));
     }
-    let owner_count = state.membership.assignment.len();
-    let is_filtered = key_count <= get_max_filtered_key_count(config, log_bytes.end - log_bytes.start, owner_count);
+    let is_filtered = key_count <= max_key_count;
     let has_changes = changes_until_ms > start_ms;
     if may_shorten && (has_changes || !is_filtered) {
         end_ms = end_ms.min(changes_until_ms + expiry_ms);
@@ -108,14 +152,13 @@ pub(super) fn plan_stage(
         is_filtered || live.steps.iter().filter(|step| step.time_ms.end > start_ms).count() <= MAX_FINAL_STEP_COUNT;
     let is_final = matches!(correction.phase, CorrectionPhase::Planning { is_final: true })
         || (end_ms == live.planned_until_ms && !has_changes && is_short && correction.get_dry_run_id().is_none());
-    let (time_ms, holders) = (start_ms..end_ms, BTreeMap::new());
     Some(StagePlan {
-        time_ms,
+        time_ms: start_ms..end_ms,
         changes_until_ms,
         is_filtered,
-        is_distributed: !is_filtered,
+        is_distributed: !is_filtered || key_count > get_max_undivided_key_count(state, config),
         is_final,
-        holders,
+        ..StagePlan::default()
     })
 }
 
@@ -163,7 +206,7 @@ pub(super) fn choose_holders(
 mod tests {
     use super::*;
     use splitpath_control::state::processing::CorrectionScope;
-    use splitpath_control::state::processing::testing::{StateFixture, get_close_ms};
+    use splitpath_control::state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
     use splitpath_record::time::HOUR_MS;
 
     const MINUTE_MS: u64 = 60_000;
@@ -252,10 +295,43 @@ mod tests {
                 .eq(expected)
         );
     }
-}
 
-#[test]
-fn filter_limit_grows_with_the_log_of_each_owner() {
-    let get_limit = |log_bytes| get_max_filtered_key_count(&EngineConfig::default(), log_bytes, 24);
-    assert_eq!([0, 6 << 30, 1 << 50].map(get_limit), [1 << 20, 4 << 20, 16 << 20]);
+    #[test]
+    fn more_than_a_few_keys_are_divided_among_the_owners() {
+        for (record_count, expected) in [(200, false), (1000, true)] {
+            let plans = list_stages(create_late_fixture(), &[(0, record_count)], &[]);
+            assert!(plans[0].is_filtered);
+            assert_eq!(plans[0].is_distributed, expected);
+        }
+    }
+
+    #[test]
+    fn only_a_large_and_finished_burst_in_an_unpublished_hour_is_replayed() {
+        let open_ms = get_close_ms(3);
+        for (slice_ms, size_bytes, quiet_ms, expected) in [
+            (open_ms, STEP_BYTES / 2, 5000, true),
+            (open_ms, STEP_BYTES / 100, 5000, false),
+            (open_ms, STEP_BYTES / 2, 1000, false),
+            (open_ms - HOUR_MS, 100 * STEP_BYTES, 5000, false),
+        ] {
+            let mut fixture = StateFixture::with_hours(3);
+            fixture.process_until(open_ms + INTERVAL_MS);
+            fixture.add_late_slice(slice_ms);
+            let id = fixture.start_late_correction();
+            let late = SliceExtent {
+                size_bytes,
+                record_count: 500_000,
+                ..SliceExtent::default()
+            };
+            let now_ms = fixture.wall_time_ms + quiet_ms;
+            let is_cheaper = is_replay_cheaper(
+                &fixture.state,
+                fixture.get_correction(id),
+                &late,
+                &EngineConfig::default(),
+                now_ms,
+            );
+            assert_eq!(is_cheaper, expected);
+        }
+    }
 }

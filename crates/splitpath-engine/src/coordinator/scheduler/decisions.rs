@@ -1,13 +1,14 @@
 //! Decides when a correction starts, and when event time leaves retention. No I/O and no clock.
 
 use crate::EngineConfig;
+use crate::coordinator::late_arrival::{has_sender_finished, has_stopped_arriving};
 use crate::coordinator::throttle::Throttle;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     Correction, CorrectionKind, CorrectionPhase, CorrectionScope, LateBlocks, ProcessingCommand, TrackChange,
     TrackState, get_closed_until_ms, list_stale_policies,
 };
-use splitpath_control::state::streams::{COPY_COUNT, Stream};
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::HOUR_MS;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,7 +23,7 @@ const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(120);
 /// While late records of a closed hour keep arriving, they wait for at most this multiple of `correction_interval_ms`.
 const MAX_DEBOUNCE_FACTOR: u64 = 200;
 /// The open hour's late records are corrected this long before its end, so that its close finds only recent ones.
-const CLOSING_LEAD_MS: u64 = 60_000;
+const CLOSING_LEAD_MS: u64 = 180_000;
 /// A longer queue of late blocks starts a correction at once, which bounds the Raft state.
 const MAX_QUEUE_LENGTH: usize = 4096;
 
@@ -216,9 +217,15 @@ impl Scheduler {
         };
         if running_late.len() < 2
             && !running_late.iter().any(|running| running.delays_publication(u64::MAX))
-            && let Some(scope) = select_late_blocks(state, is_urgent)
+            && list_queued(state, false).any(is_urgent)
         {
-            return Some(scope);
+            // Until a report waits for it, the correction also takes the previous hour, whose flows it would follow anyway.
+            let is_before_close = state.processing.find_withheld_hour() >= Some(closed_until_ms);
+            let takes_previous_hour =
+                is_before_close && list_running(state).next().is_none() && find_requested_change(state).is_none();
+            return select_late_blocks(state, |late| {
+                is_urgent(late) || takes_previous_hour && late.blocks.time_ms.start + HOUR_MS >= closed_until_ms
+            });
         }
         let (is_idle, requested) = (
             list_running(state).next().is_none(),
@@ -258,19 +265,24 @@ impl Scheduler {
     fn select_complete_hours(&self, state: &ClusterState, wall_time_ms: u64, from_ms: u64) -> Option<CorrectionScope> {
         let mut hours = BTreeMap::<u64, Vec<&LateBlocks>>::new();
         list_queued(state, false).for_each(|late| hours.entry(late.blocks.time_ms.start).or_default().push(late));
+        let is_complete = |late: &&LateBlocks| has_stopped_arriving(state, late, &self.config, wall_time_ms);
+        let open_hour_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
+        let is_open_hour_late =
+            list_queued(state, false).any(|late| late.withheld_hour_ms.is_some() && !is_complete(&late));
+        // The correction before the open hour's close takes these too, so the log between them is scanned only once.
+        let can_wait = |late: &&LateBlocks| {
+            is_open_hour_late
+                && late.blocks.time_ms.start + HOUR_MS >= open_hour_ms
+                && !has_sender_finished(state, late)
+                && wall_time_ms.abs_diff(*late.queued_at_ms.start())
+                    < self.config.correction_interval_ms * 2 * MAX_DEBOUNCE_FACTOR
+        };
         hours.retain(|_, queued| {
-            let is_complete = |late: &&LateBlocks| {
-                state
-                    .streams
-                    .streams
-                    .get(&late.blocks.stream)
-                    .is_none_or(Stream::has_known_end)
-                    || wall_time_ms.abs_diff(*late.queued_at_ms.end()) >= self.config.correction_interval_ms / 2
-            };
             // An open hour has no version that would be out of date.
             let is_overdue =
                 |late: &&LateBlocks| late.withheld_hour_ms.is_none() && self.is_overdue(late, wall_time_ms);
             (queued.iter().all(is_complete) || queued.iter().any(is_overdue))
+                && !queued.iter().all(can_wait)
                 && queued.iter().all(|late| late.slices_ms.start >= from_ms)
         });
         select_late_blocks(state, |late| hours.contains_key(&late.blocks.time_ms.start))

@@ -76,7 +76,7 @@ fn open_hour_is_corrected_before_and_at_its_close_beside_a_reclassification() {
     let mut fixture = SchedulerFixture::new();
     fixture.cluster.reclassify_flows(0..HOUR_MS);
     assert_eq!(fixture.apply_next_command(0), Some(Policies));
-    let ends_ms = [120_000, 60_000, 30_000]
+    let ends_ms = [240_000, 180_000, 30_000]
         .map(|lead_ms| 4 * HOUR_MS - lead_ms)
         .into_iter()
         .chain([get_close_ms(4)]);
@@ -89,6 +89,24 @@ fn open_hour_is_corrected_before_and_at_its_close_beside_a_reclassification() {
             .is_some()
     });
     assert_eq!(has_started.collect::<Vec<_>>(), [false, true, false, true]);
+}
+
+#[test]
+fn continual_late_records_cause_one_correction_before_each_close() {
+    let mut fixture = SchedulerFixture::new();
+    fixture.cluster.add_late_slice(3 * HOUR_MS - INTERVAL_MS);
+    let mut starts = Vec::new();
+    for minute in 1..60 {
+        fixture.cluster.process_until(3 * HOUR_MS + minute * 60_000);
+        fixture.cluster.wall_time_ms += 60_000;
+        fixture.conditions.now += Duration::from_secs(60);
+        fixture.cluster.add_late_slice(3 * HOUR_MS);
+        if let Some(scope) = fixture.apply_next_command(0) {
+            starts.push((minute, scope));
+            fixture.finish_last_correction();
+        }
+    }
+    assert_eq!(starts, [(57, LateRecords([2 * HOUR_MS, 3 * HOUR_MS].into()))]);
 }
 
 #[test]
