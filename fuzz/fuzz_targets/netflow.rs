@@ -3,15 +3,14 @@
 #![no_main]
 
 use splitpath_fuzz::{SEED_TIME_MS, assert_valid_record};
-use splitpath_netflow::{Collector, CollectorSettings, Defect, Exporter, Observation, Output, RecordOutput};
+use splitpath_netflow::{Collector, CollectorSettings, Defect, Exporter, Output, RecordOutput};
 use splitpath_record::Record;
 
 struct CheckedOutput;
 
 impl RecordOutput for CheckedOutput {
-    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        assert_eq!(records.len(), observations.len());
-        records.iter().for_each(assert_valid_record);
+    fn emit_record(&mut self, record: &Record) {
+        assert_valid_record(record);
     }
 }
 

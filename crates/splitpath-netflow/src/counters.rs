@@ -1,9 +1,11 @@
 //! Chooses a flow record's byte and packet counters among the several kinds that it may have.
 
-use crate::element::{Target, TargetSet};
+use crate::element::Target;
 use crate::profile::ExporterProfile;
-use crate::values::Values;
+use crate::template::Template;
+use crate::values::{CHUNK_ROW_COUNT, RowChunk, Values};
 use crate::warning::Warning;
+use splitpath_record::RecordColumns;
 
 /// Values of element 233 (firewallEvent).
 const DELETED_EVENT: u64 = 2;
@@ -27,16 +29,6 @@ pub(crate) enum CounterKind {
     Teardown,
 }
 
-/// The counters of one record.
-pub(crate) struct FlowCounters {
-    /// The bytes and packets of the forward and the reverse half.
-    pub halves: [[u64; 2]; 2],
-    pub is_estimate: [bool; 2],
-    /// A half without bytes and packets does not exist.
-    pub is_two_way: bool,
-    pub kind: CounterKind,
-}
-
 /// Where the records of one template have their counters.
 #[derive(Clone, Copy)]
 pub(crate) struct CounterLayout {
@@ -48,11 +40,11 @@ pub(crate) struct CounterLayout {
 }
 
 impl CounterLayout {
-    /// Returns `None` if `targets` has no byte counter.
+    /// Returns `None` if `template` has no byte counter.
     #[inline(always)]
-    pub fn from_targets(targets: TargetSet, has_running_totals: bool) -> Option<Self> {
+    pub fn from_template(template: &Template, has_running_totals: bool) -> Option<Self> {
         use Target::*;
-        let find_first = |candidates: &[Target]| candidates.iter().copied().find(|&target| targets.contains(target));
+        let find_first = |candidates: &[Target]| candidates.iter().copied().find(|&target| template.has_target(target));
         // Exporters that send several kinds count the same packets in each. IP bytes come first, and deltas among them.
         let bytes = find_first(&[Bytes, PostBytes, TotalBytes, FrameBytes, InitiatorBytes])?;
         let [packets, reverse_bytes, reverse_packets] = match bytes {
@@ -75,7 +67,7 @@ impl CounterLayout {
             ],
             reverse: reverse_bytes.map(|reverse_bytes| [reverse_bytes, reverse_packets.unwrap_or(ResponderPackets)]),
             has_totals: has_running_totals || bytes == TotalBytes,
-            has_post_counters: bytes == Bytes && reverse_bytes.is_none() && targets.contains(PostBytes),
+            has_post_counters: bytes == Bytes && reverse_bytes.is_none() && template.has_target(PostBytes),
         })
     }
 
@@ -85,43 +77,77 @@ impl CounterLayout {
         self.forward[0] == Target::InitiatorBytes
     }
 
+    pub fn has_reverse_counters(&self) -> bool {
+        self.reverse.is_some()
+    }
+
+    /// Stores the kind of each row's counters, and returns whether any can be other than a delta.
+    pub fn read_kinds(&self, chunk: &RowChunk, kinds: &mut [CounterKind; CHUNK_ROW_COUNT]) -> bool {
+        kinds.fill(if self.has_totals {
+            CounterKind::Total
+        } else {
+            CounterKind::Delta
+        });
+        self.has_totals
+            || self.is_forward_initiator()
+                && chunk.read_column(Target::FirewallEvent, kinds, |field, kind| match field.to_integer() {
+                    DELETED_EVENT => *kind = CounterKind::Teardown,
+                    UPDATED_EVENT => *kind = CounterKind::Update,
+                    _ => {}
+                })
+    }
+
+    /// Sets the counters and estimate marks of both halves, and returns an upper bound of the counters.
+    ///
     /// `is_collected` says that another collector has stored both post counters and replies as elements 23/24.
-    #[inline(always)]
-    pub fn read_counters(&self, values: Values, is_collected: bool, profile: &mut ExporterProfile) -> FlowCounters {
-        let is_firewall_total = self.is_forward_initiator() && !self.has_totals;
-        let mut counters = FlowCounters {
-            halves: [
-                read_pair(values, self.forward),
-                self.reverse.map_or([0; 2], |targets| read_pair(values, targets)),
-            ],
-            is_estimate: [
-                matches!(self.forward[0], Target::InitiatorBytes | Target::FrameBytes),
-                matches!(self.reverse, Some([Target::ResponderBytes, _])),
-            ],
-            is_two_way: is_collected || self.reverse.is_some(),
-            kind: match is_firewall_total
-                .then(|| values.get_integer(Target::FirewallEvent))
-                .flatten()
-            {
-                Some(DELETED_EVENT) => CounterKind::Teardown,
-                Some(UPDATED_EVENT) => CounterKind::Update,
-                _ if self.has_totals => CounterKind::Total,
-                _ => CounterKind::Delta,
-            },
-        };
-        if self.has_post_counters {
-            interpret_post_counters(&mut counters, values, is_collected, profile);
+    pub fn read_counters(
+        &self,
+        chunk: &RowChunk,
+        is_collected: bool,
+        profile: &mut ExporterProfile,
+        records: &mut RecordColumns,
+    ) -> u64 {
+        let mut bound = 0;
+        for (side, counts) in [&mut records.byte_counts, &mut records.packet_counts]
+            .into_iter()
+            .enumerate()
+        {
+            let (forward_counts, reverse_counts) = counts.split_at_mut(CHUNK_ROW_COUNT);
+            bound |= read_counts(chunk, self.forward[side], forward_counts);
+            match self.reverse {
+                Some(targets) => bound |= read_counts(chunk, targets[side], reverse_counts),
+                None if is_collected => reverse_counts[..chunk.row_count()].fill(0),
+                None => {}
+            }
         }
-        counters
+        records.is_estimate[..CHUNK_ROW_COUNT]
+            .fill(matches!(self.forward[0], Target::InitiatorBytes | Target::FrameBytes));
+        records.is_estimate[CHUNK_ROW_COUNT..].fill(matches!(self.reverse, Some([Target::ResponderBytes, _])));
+        if self.has_post_counters {
+            for values in chunk.iter_rows() {
+                let post_counters = [Target::PostBytes, Target::PostPackets].map(|target| values.get_or_zero(target));
+                if post_counters[0] > 0 && !is_from_fortigate(values) {
+                    bound |= post_counters[0] | post_counters[1];
+                    interpret_post_counters(records, values.index, post_counters, is_collected, profile);
+                }
+            }
+        }
+        bound
     }
 }
 
+/// Returns the bitwise OR of the counts.
 #[inline(always)]
-fn read_pair(values: Values, [bytes, packets]: [Target; 2]) -> [u64; 2] {
-    [
-        values.get_integer(bytes).unwrap_or(0),
-        values.get_integer(packets).unwrap_or(0),
-    ]
+fn read_counts(chunk: &RowChunk, target: Target, counts: &mut [u64]) -> u64 {
+    let mut bits = 0;
+    let has_counts = chunk.read_column(target, counts, |field, count| {
+        *count = field.to_integer();
+        bits |= *count;
+    });
+    if !has_counts {
+        counts[..chunk.row_count()].fill(0);
+    }
+    bits
 }
 
 pub(crate) fn is_from_fortigate(values: Values) -> bool {
@@ -133,30 +159,30 @@ pub(crate) fn is_from_fortigate(values: Values) -> bool {
 /// The standard defines elements 23/24 as the same packets after the exporter's processing. nProbe puts the reply
 /// there.
 fn interpret_post_counters(
-    counters: &mut FlowCounters,
-    values: Values,
+    records: &mut RecordColumns,
+    index: usize,
+    post_counters: [u64; 2],
     is_collected: bool,
     profile: &mut ExporterProfile,
 ) {
-    let post_counters = read_pair(values, [Target::PostBytes, Target::PostPackets]);
-    if post_counters[0] == 0 || is_from_fortigate(values) {
-        return;
-    }
-    let [byte_count, packet_count] = counters.halves[0];
+    let byte_count = records.byte_counts[index];
+    let packet_count = records.packet_counts[index];
     let is_equal = post_counters == [byte_count, packet_count] || post_counters == [byte_count, 0];
     let score = profile.reply_score;
     profile.reply_score = score.saturating_add(if is_equal { -1 } else { 8 });
     // A reply can equal its request, so equal values follow the exporter's other records.
     let resembles_reply = !is_equal || score > 0;
+    let mut set_counters = |index: usize| [records.byte_counts[index], records.packet_counts[index]] = post_counters;
     if is_collected && resembles_reply {
-        counters.halves[1] = post_counters;
+        set_counters(CHUNK_ROW_COUNT + index);
     }
     // These bytes are no copy. Leaving them out would also leave no bytes to mark as an estimate.
     if !is_collected && byte_count == 0 {
-        counters.halves[0] = post_counters;
+        set_counters(index);
     }
     if is_collected != resembles_reply || is_collected && score < MIN_TRUSTED_REPLY_SCORE {
-        counters.is_estimate = [true; 2];
+        records.is_estimate[index] = true;
+        records.is_estimate[CHUNK_ROW_COUNT + index] = true;
         profile.raise_warning(Warning::AmbiguousPostCounters);
     }
 }

@@ -1,6 +1,8 @@
 //! `--interface`: the syntax, the choice among mappings, and ingress and egress copies.
 
-use splitpath_netflow::{InterfaceMapping, LinkFindings, LinkOptions, LinkSelector, MeteringPoint, Observation};
+use splitpath_netflow::{
+    InterfaceMapping, LinkFindings, LinkOptions, LinkSelector, MeteringPoint, Observation, RecordOutput, RunBuffer,
+};
 use splitpath_record::{Direction, Record, SourceQuality};
 use std::net::IpAddr;
 
@@ -36,12 +38,22 @@ fn create_input(byte_count: u64, second: u64, [ingress, egress]: [u32; 2]) -> (R
 
 /// Returns the inbound and outbound bytes of each link, and the sum of the links' quality counters.
 fn sum_link_bytes(mappings: &str, inputs: &[(Record, Observation)]) -> (Vec<[u64; 2]>, SourceQuality) {
-    let (records, observations): (Vec<_>, Vec<_>) = inputs.iter().copied().unzip();
     let mut findings = LinkFindings::default();
     let sum_bytes = |options| {
         let mut sums = [0; 2];
-        let add_record = |record: &Record| sums[usize::from(record.direction == Direction::Out)] += record.byte_count;
-        LinkSelector::default().select_records(&options, &records, &observations, &mut findings, add_record);
+        let mut add_record =
+            |record: &Record| sums[usize::from(record.direction == Direction::Out)] += record.byte_count;
+        let mut selector = LinkSelector::default();
+        let mut buffer = RunBuffer::default();
+        for (record, observation) in inputs {
+            selector.select_records(
+                &options,
+                None,
+                &buffer.create_run(record, observation),
+                &mut findings,
+                |run| add_record.emit_run(run),
+            );
+        }
         sums
     };
     let sums = parse_options(mappings)

@@ -7,7 +7,7 @@ use crate::ipfix_file::IpfixDecoder;
 use crate::link_decoder::LinkDecoder;
 use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
-use splitpath_netflow::{Collector, Observation, RecordOutput, is_ipfix};
+use splitpath_netflow::{Collector, ExportedRun, RecordOutput, is_ipfix};
 use splitpath_record::Record;
 
 /// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
@@ -84,12 +84,11 @@ struct ObservationFilter<'a> {
 }
 
 impl RecordOutput for ObservationFilter<'_> {
-    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        if observations.is_empty() {
-            let byte_counts = records.iter().map(|record| record.byte_count);
-            self.rejected_bytes = byte_counts.chain(self.rejected_bytes).reduce(u64::saturating_add);
-        } else {
-            self.output.emit_records(records, observations);
-        }
+    fn emit_record(&mut self, record: &Record) {
+        self.rejected_bytes = Some(self.rejected_bytes.unwrap_or(0).saturating_add(record.byte_count));
+    }
+
+    fn emit_exported_run(&mut self, run: &ExportedRun) {
+        self.output.emit_exported_run(run);
     }
 }

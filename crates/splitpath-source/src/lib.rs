@@ -20,7 +20,7 @@ mod shared_position;
 mod shared_source;
 mod sink;
 mod start_index;
-mod subscriber_prefixes;
+
 mod tally;
 pub mod testing;
 mod text;
@@ -36,6 +36,6 @@ pub use record_file::read_file_records;
 pub use shared_position::SourceKind;
 pub use shared_source::SharedPositionSource;
 pub use sink::RecordSink;
-pub use subscriber_prefixes::SubscriberPrefixes;
+pub use splitpath_netflow::SubscriberPrefixes;
 pub use text::parse_time;
 pub use trace::{TraceWriter, encode_trace_record};

@@ -1,6 +1,6 @@
 //! Owned copies of records, for those that a decoder emits before their destination can take them.
 
-use splitpath_netflow::{Observation, RecordOutput};
+use splitpath_netflow::RecordOutput;
 use splitpath_record::{BatchBuilder, Record};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -106,7 +106,7 @@ impl RecordBuffer {
 }
 
 impl RecordOutput for RecordBuffer {
-    fn emit_records(&mut self, records: &[Record], _observations: &[Observation]) {
-        records.iter().for_each(|record| self.push_record(record));
+    fn emit_record(&mut self, record: &Record) {
+        self.push_record(record);
     }
 }

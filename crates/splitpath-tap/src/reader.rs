@@ -6,10 +6,10 @@ use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use splitpath_control::ClusterClock;
 use splitpath_control::state::streams::StreamKind;
+use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, TapDiagnostics};
-use splitpath_runtime::{Environment, WorkClass};
+use splitpath_runtime::{Environment, NEWEST_CLUSTER_VERSION, WorkClass};
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 /// The period of the empty batches with which an idle source advances its watermark.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 struct SourceState {
     source: Box<dyn Source>,
@@ -36,6 +37,11 @@ struct BatchLimits {
 }
 
 impl SourceState {
+    fn set_cluster_version(&mut self, cluster_version: u8) {
+        self.source.set_cluster_version(cluster_version);
+        self.builder.set_cluster_version(cluster_version);
+    }
+
     /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
     fn read_once(&mut self, previous: &SourceProgress, limits: BatchLimits) -> Result<(SourceProgress, Option<Batch>)> {
         let remaining_count = limits.max_record_count - previous.record_count;
@@ -96,6 +102,30 @@ impl SourceReader {
             kind,
             saved_prefix,
             clock,
+        }
+    }
+
+    /// Tells the source and the builder `cluster_version`, and returns a future that updates it until it is the newest.
+    pub fn follow_cluster_version<'a>(
+        &self,
+        client: &'a ControlClient,
+        mut cluster_version: u8,
+    ) -> impl Future<Output = ()> + use<'a> {
+        let environment = self.environment.clone();
+        let input = self.input.clone();
+        input.lock().set_cluster_version(cluster_version);
+        async move {
+            while cluster_version < NEWEST_CLUSTER_VERSION {
+                tokio::time::sleep(VERSION_POLL_INTERVAL).await;
+                cluster_version = client
+                    .fetch_state()
+                    .await
+                    .map_or(cluster_version, |state| state.cluster_version);
+                let input = input.clone();
+                environment
+                    .run_blocking(WorkClass::Io, move || input.lock().set_cluster_version(cluster_version))
+                    .await;
+            }
         }
     }
 

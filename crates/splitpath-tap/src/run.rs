@@ -77,8 +77,9 @@ pub async fn run_tap(
     let (ledger_store, ledger_requests) =
         ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone(), tap_position);
     source.attach_ledger(Box::new(ledger_store));
-    source.set_cluster_version(cluster_version);
+
     let mut reader = SourceReader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
+    let follow_version = reader.follow_cluster_version(&client, cluster_version);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
         &client,
@@ -115,7 +116,7 @@ pub async fn run_tap(
         biased;
         result = transfer => result,
         Err(error) = maintenance => Err(error),
-        (never, ..) = futures::future::join3(ledger_requests, refresh_clock(&client, clock), report_periodically) => match never {},
+        (never, ..) = futures::future::join4(ledger_requests, refresh_clock(&client, clock), report_periodically, follow_version) => match never {},
     };
     if result.as_ref().is_err_and(|error| error.is::<FencedError>()) {
         // The report only raises an alarm, so it does not delay the exit for long.

@@ -14,7 +14,7 @@ use super::session_state::restore_session_state;
 use crate::message::ExportMessage;
 use crate::sequence::MessageSummary;
 use crate::session_table::SessionKey;
-use crate::{Collector, Defect, Exporter, Observation, Output, RecordOutput};
+use crate::{Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Record, SourceQuality};
 use std::collections::BTreeSet;
@@ -32,10 +32,12 @@ struct DiscardingOutput<'a> {
 }
 
 impl RecordOutput for DiscardingOutput<'_> {
-    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        if let Some(output) = &mut self.records {
-            output.emit_records(records, observations);
-        }
+    fn emit_record(&mut self, record: &Record) {
+        self.records.iter_mut().for_each(|output| output.emit_record(record));
+    }
+
+    fn emit_exported_run(&mut self, run: &ExportedRun) {
+        self.records.iter_mut().for_each(|output| output.emit_exported_run(run));
     }
 }
 

@@ -14,7 +14,7 @@ pub(super) fn has_totals(collector: &Collector, key: SessionKey) -> bool {
     let templates = collector.sessions.entries[&key].session.templates.values();
     let mut layouts = templates
         .filter(|template| !template.is_options())
-        .filter_map(|template| CounterLayout::from_targets(template.targets, has_running_totals))
+        .filter_map(|template| CounterLayout::from_template(template, has_running_totals))
         .peekable();
     layouts.peek().is_none() || layouts.any(|layout| layout.has_totals || layout.is_forward_initiator())
 }

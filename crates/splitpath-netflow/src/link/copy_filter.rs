@@ -4,7 +4,7 @@
 //! first is counted, and the records of the other are copies. That is exact whichever interfaces have meters.
 
 use crate::{MeteringPoint, Observation};
-use hashbrown::HashMap;
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
 use std::ops::Range;
@@ -44,6 +44,13 @@ struct PairState {
     unmatched: Option<UnmatchedCopies>,
 }
 
+/// One metering point of one pair of interfaces.
+#[derive(Clone, Copy)]
+pub(super) struct Meter {
+    pair_index: u32,
+    point: MeteringPoint,
+}
+
 pub(super) enum CopyStatus {
     Original,
     Copy,
@@ -52,55 +59,64 @@ pub(super) enum CopyStatus {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct CopyFilter(HashMap<PairKey, PairState>);
+pub(super) struct CopyFilter(IndexMap<PairKey, PairState>);
 
 impl CopyFilter {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    #[inline]
-    pub fn classify_record(&mut self, record: &Record, observation: &Observation) -> CopyStatus {
-        let Some(point) = observation.metering_point else {
-            return CopyStatus::Original;
-        };
-        if self.0.len() >= MAX_PAIR_COUNT {
-            self.evict_idle_pairs();
-        }
-        let key = (
-            pack_interface(observation.ingress_interface, observation.ingress_vlan),
-            pack_interface(observation.egress_interface, observation.egress_vlan),
+    /// Returns the meter of the records with `observation`, or `None` if they state none. It is valid until
+    /// `evict_idle_pairs` evicts.
+    pub fn find_meter(&mut self, observation: &Observation) -> Option<Meter> {
+        let point = observation.metering_point?;
+        // A lone VLAN id may be that of the metering interface, and then differs between the two copies.
+        let (ingress_vlan, egress_vlan) = observation.ingress_vlan.zip(observation.egress_vlan).unzip();
+        let entry = self.0.entry((
+            pack_interface(observation.ingress_interface, ingress_vlan),
+            pack_interface(observation.egress_interface, egress_vlan),
             observation.exporter.map(|address| u128::from_be_bytes(address.0)),
-        );
-        let new_state = PairState {
+        ));
+        let pair_index = entry.index() as u32;
+        entry.or_insert(PairState {
             counted_point: point,
             latest_end_ms: 0,
             max_duration_ms: 0,
             unmatched: None,
-        };
-        let state = self.0.entry(key).or_insert(new_state);
+        });
+        Some(Meter { pair_index, point })
+    }
+
+    #[inline(always)]
+    pub fn classify_record(&mut self, record: &Record, Meter { pair_index, point }: Meter) -> CopyStatus {
+        let state = &mut self.0[pair_index as usize];
         let status = if point == state.counted_point {
             CopyStatus::Original
         } else {
             state.add_copy(record)
         };
         if !matches!(status, CopyStatus::Copy) {
-            (state.counted_point, state.unmatched) = (point, None);
+            state.counted_point = point;
+            state.unmatched = None;
             state.latest_end_ms = state.latest_end_ms.max(record.end_ms);
             state.max_duration_ms = state.max_duration_ms.max(record.end_ms - record.start_ms);
         }
         status
     }
 
-    #[cold]
-    fn evict_idle_pairs(&mut self) {
-        let mut pairs = Vec::from_iter(std::mem::take(&mut self.0));
-        pairs.sort_by_key(|(key, state)| (state.latest_end_ms, *key));
-        self.0.extend(pairs.drain(MAX_PAIR_COUNT / 2..));
+    /// Returns whether it has evicted any.
+    pub fn evict_idle_pairs(&mut self) -> bool {
+        let is_full = self.0.len() >= MAX_PAIR_COUNT;
+        if is_full {
+            self.0.sort_by_cached_key(|key, state| (state.latest_end_ms, *key));
+            self.0.drain(..MAX_PAIR_COUNT / 2);
+        }
+        is_full
     }
 }
 
 impl PairState {
+    #[inline(always)]
     fn add_copy(&mut self, record: &Record) -> CopyStatus {
         let Record {
             start_ms,

@@ -9,6 +9,8 @@ use std::net::IpAddr;
 use std::str::FromStr;
 
 const MAX_VLAN_ID: u16 = 4095;
+pub(super) const NO_INTERFACES_CAUSE: &str =
+    "--interface cannot take effect, because the records have no interface fields";
 
 /// One interface, as a record states it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -128,6 +130,10 @@ pub struct LinkOptions {
     /// `None` is the link that has the tap's name.
     selected_link: Option<String>,
 
+    /// Identifies `mappings` and `selected_link`.
+    pub(super) digest: u64,
+    /// A bit for each index modulo 64 that can concern the selected link.
+    pub(super) index_bits: u64,
     pub coverage: CoverageOptions,
 }
 
@@ -161,9 +167,19 @@ impl LinkOptions {
     }
 
     fn from_sorted(mappings: Vec<InterfaceMapping>, selected_link: Option<String>) -> Self {
+        // A record that lacks a field which a mapping of its index needs is rejected on every link.
+        let is_relevant = |mapping: &&InterfaceMapping| mapping.link == selected_link || mapping.vlan.is_some();
+        // Index 0 stands for an unknown interface.
+        let index_bits = mappings
+            .iter()
+            .filter(is_relevant)
+            .fold(1, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index));
+        let encoded = postcard::to_vec(&(&mappings, &selected_link)).expect("mappings are serializable");
         Self {
             mappings,
             selected_link,
+            digest: xxhash_rust::xxh3::xxh3_64(&encoded),
+            index_bits,
             coverage: CoverageOptions::default(),
         }
     }
@@ -214,16 +230,16 @@ impl LinkOptions {
         mapping.link == self.selected_link
     }
 
-    /// Returns the interface indexes that the selected link has on the exporter of `domain`.
-    fn iter_indexes(&self, domain: ExportDomain) -> impl Iterator<Item = u32> {
+    /// Returns the interface indexes that the selected link has on `exporter`.
+    fn iter_indexes(&self, exporter: Option<IpAddr>) -> impl Iterator<Item = u32> {
         let mappings = self.mappings.iter().filter(move |mapping| {
-            self.is_selected(mapping) && mapping.exporter.is_none_or(|address| Some(address) == domain.exporter)
+            self.is_selected(mapping) && mapping.exporter.is_none_or(|address| Some(address) == exporter)
         });
         mappings.map(|mapping| mapping.index)
     }
 
     pub(super) fn is_mapped(&self, domain: ExportDomain, index: u32) -> bool {
-        self.iter_indexes(domain).any(|mapped| mapped == index)
+        self.iter_indexes(domain.exporter).any(|mapped| mapped == index)
     }
 
     /// Updates the selected link's `monitor`, and returns its new marks and retractions.
@@ -231,8 +247,8 @@ impl LinkOptions {
         monitor.apply_findings(findings, &self.coverage, |domain, index| self.is_mapped(domain, index))
     }
 
-    pub(super) fn has_interface(&self, domain: ExportDomain) -> bool {
-        self.iter_indexes(domain).next().is_some()
+    pub(super) fn has_interface(&self, exporter: Option<IpAddr>) -> bool {
+        self.iter_indexes(exporter).next().is_some()
     }
 
     /// Fails if there are mappings, and a record with `observation` lacks the fields that they need.
@@ -252,7 +268,7 @@ impl LinkOptions {
     ) -> Result<[Option<&InterfaceMapping>; 2], &'static str> {
         let find_mapping = |interface: Option<Interface>| interface.map_or(Ok(None), |key| self.find_mapping(&key));
         match Interface::from_observation(observation) {
-            [None, None] => Err("--interface cannot take effect, because the records have no interface fields"),
+            [None, None] => Err(NO_INTERFACES_CAUSE),
             [ingress, egress] => Ok([find_mapping(ingress)?, find_mapping(egress)?]),
         }
     }

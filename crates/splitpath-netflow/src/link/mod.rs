@@ -2,8 +2,13 @@
 
 mod activity;
 mod copy_filter;
+mod findings;
 mod mapping;
+mod routes;
 mod selector;
+mod subscriber_prefixes;
 
+pub use findings::LinkFindings;
 pub use mapping::{InterfaceMapping, LinkOptions};
-pub use selector::{LinkFindings, LinkSelector};
+pub use selector::LinkSelector;
+pub use subscriber_prefixes::SubscriberPrefixes;

@@ -11,7 +11,7 @@ use crate::link_decoder::{LinkFilter, LinkOutput};
 use crate::record_buffer::RecordBuffer;
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_netflow::{Collector, Observation, RecordOutput};
+use splitpath_netflow::{Collector, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, RecordOutput};
 use splitpath_record::{BatchBuilder, Record, SourceProgress};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,6 +29,7 @@ const MAX_QUEUED_STEP_COUNT: usize = 1024;
 struct DecodedStep {
     records: RecordBuffer,
     defects: Defects,
+    coverage: CoverageFindings,
     progress: SharedProgress,
 }
 
@@ -52,16 +53,29 @@ struct MemberOutput {
     record_count: usize,
 }
 
+impl MemberOutput {
+    fn iter_outputs(&mut self) -> impl Iterator<Item = LinkOutput<'_>> {
+        self.members.values_mut().map(|member| LinkOutput {
+            filter: &mut member.filter,
+            records: &mut member.records,
+        })
+    }
+}
+
 impl RecordOutput for MemberOutput {
-    fn emit_records(&mut self, records: &[Record], observations: &[Observation]) {
-        self.record_count += records.len();
-        for member in self.members.values_mut() {
-            LinkOutput {
-                filter: &mut member.filter,
-                records: &mut member.records,
-            }
-            .emit_records(records, observations);
-        }
+    fn emit_record(&mut self, record: &Record) {
+        self.record_count += 1;
+        self.iter_outputs().for_each(|mut output| output.emit_record(record));
+    }
+
+    fn emit_exported_run(&mut self, run: &ExportedRun) {
+        self.record_count += run.records.rows.len();
+        self.iter_outputs().for_each(|mut output| output.emit_exported_run(run));
+    }
+
+    fn report_notice(&mut self, domain: ExportDomain, notice: &ExporterNotice) {
+        self.iter_outputs()
+            .for_each(|mut output| output.report_notice(domain, notice));
     }
 }
 
@@ -158,6 +172,7 @@ impl LinkGroup {
             member.steps.push_back(DecodedStep {
                 records: member.records.take_records(),
                 defects,
+                coverage: std::mem::take(&mut member.filter.findings.coverage),
                 progress: progress.clone(),
             });
         }
@@ -227,6 +242,7 @@ impl GroupMembership {
             let count = self.next_step.as_ref().map_or(0, |step| step.records.len() as u64);
             if let Some(mut step) = self.next_step.take_if(|step| step.records.move_into_batch(builder)) {
                 cursor.apply_shared_progress(step.progress);
+                cursor.apply_coverage(step.coverage, &mut defects);
                 defects.quality += step.defects.quality;
                 defects.dated_quality.append(&mut step.defects.dated_quality);
                 defects.descriptions.append(&mut step.defects.descriptions);

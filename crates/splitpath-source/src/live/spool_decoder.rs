@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{
     Collector, Defect, ExportProgress, Handover, InterfaceMapping, LinkSelector, Observation, Output, RecordOutput,
-    report_uncounted_totals,
+    RunBuffer, report_uncounted_totals,
 };
 use splitpath_record::{Record, with_schema_version};
 
@@ -34,6 +34,8 @@ pub(super) struct EntryOutput<'a> {
     pub progress: &'a mut ExportProgress,
     /// The entry is saved only in part, so its records are needed even if another process saved it.
     pub is_split: bool,
+    /// `records` applies the filters of a link group, so the decoder applies none.
+    pub is_shared: bool,
 }
 
 pub(super) struct SpoolDecoder {
@@ -128,6 +130,7 @@ impl SpoolDecoder {
             defects,
             progress,
             is_split,
+            is_shared,
         }: EntryOutput,
     ) -> Result<u64> {
         let Self {
@@ -164,7 +167,11 @@ impl SpoolDecoder {
         } else {
             defects
         };
-        let records = &mut LinkOutput { filter, records };
+        let records: &mut dyn RecordOutput = if is_shared {
+            records
+        } else {
+            &mut LinkOutput { filter, records }
+        };
         let output = &mut CollectorOutput {
             records,
             defects,
@@ -244,8 +251,10 @@ fn decode_trace(mut trace: &[u8], records: &mut dyn RecordOutput) -> Result<()> 
 }
 
 fn decode_observed_trace(trace: &[u8], observations: &[Observation], output: &mut dyn RecordOutput) -> Result<()> {
-    let mut observations = observations.chunks(1);
-    decode_trace(trace, &mut |record: &Record| {
-        output.emit_records(&[*record], observations.next().unwrap_or_default())
+    let mut observations = observations.iter();
+    let mut buffer = RunBuffer::default();
+    decode_trace(trace, &mut |record: &Record| match observations.next() {
+        Some(observation) => output.emit_exported_run(&buffer.create_run(record, observation)),
+        None => output.emit_record(record),
     })
 }

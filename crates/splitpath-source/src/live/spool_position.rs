@@ -7,7 +7,7 @@ use crate::position_encoding::{INVALID_POSITION, decode_position, encode_positio
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{ExportProgress, Handover};
+use splitpath_netflow::{CoverageMonitor, ExportProgress, Handover};
 use splitpath_record::{Record, with_schema_version};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -58,6 +58,8 @@ pub(super) struct SpoolPosition {
     pub handover: Option<(SpoolOffset, Handover)>,
     /// For each listed run that another spool took over from, the arrival time of that spool's first input, or 0.
     pub successor_starts_ms: BTreeMap<u64, u64>,
+    #[serde(with = "splitpath_record::since_v3")]
+    pub coverage_monitor: CoverageMonitor,
 }
 
 impl SpoolPosition {

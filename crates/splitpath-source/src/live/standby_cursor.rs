@@ -78,9 +78,10 @@ impl StandbyState {
                 defects: &mut Defects::default(),
                 progress: &mut ExportProgress::default(),
                 is_split: false,
+                is_shared: false,
             };
             decoder.decode_entry(entry, payload, &cursor.options, output)?;
-            _ = decoder.filter.findings.take_qualities();
+            decoder.filter.findings.discard_counters();
             if let Some(exporter) = unseen_exporter {
                 let defects = &mut Defects::default();
                 let output = &mut CollectorOutput {

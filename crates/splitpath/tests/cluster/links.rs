@@ -228,3 +228,61 @@ fn provision_gives_a_tap_and_its_standby_credentials_for_all_their_links() {
     expect_failure(&mut build_provision_command("--extra-links b@x"), &["not in --taps"]);
     expect_failure(&mut build_provision_command("--standbys a@gw3"), &["not in --hosts"]);
 }
+
+#[test]
+fn silent_line_card_makes_each_of_its_links_partial_until_it_is_retired() {
+    let cluster = start_cluster("a,b");
+    let options = "--interface 11 --interface 12=b";
+    let (mut tap, address) = start_listening_tap(&cluster, "a", "tcp", options);
+    let mut stream = TcpStream::connect(address).unwrap();
+    for (domain, minute_count) in [(1, 60), (2, 30)] {
+        let mut exporter = TestExporter {
+            domain,
+            ..TestExporter::new(10, START_MS)
+        };
+        stream.write_all(&exporter.encode_interface_template()).unwrap();
+        for start_ms in (START_MS..).step_by(60_000).take(minute_count) {
+            let source = Endpoint {
+                address: IpAddr::from([10, 0, 0, 1]).into(),
+                port: 0,
+            };
+            let record = Record {
+                start_ms,
+                end_ms: start_ms,
+                source,
+                destination: source,
+                byte_count: 1000,
+                ..Record::default()
+            };
+            stream
+                .write_all(&exporter.encode_interface_record(&record, [11, 12]))
+                .unwrap();
+        }
+    }
+    drop(stream);
+    let wait_for_partial_count = |expected: u64| {
+        wait_until(|| {
+            let mut command =
+                cluster.build_command("statement --from 2020-01-01T00:00Z --to 2020-01-01T01:00Z --format json");
+            let statement: Value =
+                serde_json::from_slice(&command.output().unwrap().stdout).map_err(|error| error.to_string())?;
+            let range = &statement["range"];
+            let alarms = cluster.fetch_status()["alarms"].to_string();
+            (range["partial_sample_count"] == expected
+                && range["measured_sample_count"] == 24 - expected
+                && alarms.contains("--retired-exporter 127.0.0.1/2") == (expected > 0))
+                .then_some(())
+                .ok_or(format!("{range} {alarms}"))
+        })
+    };
+    wait_for_partial_count(2 * 8);
+    tap.send_signal(rustix::process::Signal::TERM);
+    tap.wait_for_success();
+    let _tap = start_listening_tap(
+        &cluster,
+        "a",
+        "tcp",
+        &format!("{options} --retired-exporter 127.0.0.1/2"),
+    );
+    wait_for_partial_count(0);
+}

@@ -45,28 +45,20 @@ impl SubscriberPrefixes {
 
     /// Returns `record` with its own direction, or else the one that its addresses give.
     #[inline(always)]
-    pub(crate) fn assign_direction<'a>(&self, mut record: Record<'a>) -> Record<'a> {
-        self.assign_directions(std::slice::from_mut(&mut record));
+    pub fn assign_direction<'a>(&self, mut record: Record<'a>) -> Record<'a> {
+        if record.direction == Direction::Unknown {
+            record.direction = self.find_direction(&record.source.address, &record.destination.address);
+        }
         record
     }
 
-    /// Like `assign_direction` for each of `records`.
-    #[inline]
-    pub(crate) fn assign_directions(&self, records: &mut [Record]) {
+    #[inline(always)]
+    pub(super) fn find_direction(&self, source: &Address, destination: &Address) -> Direction {
         const DIRECTIONS: &[[Direction; 2]; 2] = &[
             [Direction::Unknown, Direction::In],
             [Direction::Out, Direction::Unknown],
         ];
-        for record in records
-            .iter_mut()
-            .filter(|record| record.direction == Direction::Unknown)
-        {
-            let (has_source, has_destination) = (
-                self.contains(&record.source.address),
-                self.contains(&record.destination.address),
-            );
-            record.direction = DIRECTIONS[usize::from(has_source)][usize::from(has_destination)];
-        }
+        DIRECTIONS[usize::from(self.contains(source))][usize::from(self.contains(destination))]
     }
 }
 

@@ -1,0 +1,105 @@
+//! A run of records together with where an exporter saw them.
+
+use crate::observation::RouterPath;
+use crate::{ExportDomain, Observation};
+use splitpath_record::{Address, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
+
+/// Sums over the records of a run, which several statistics need.
+#[derive(Clone, Copy)]
+pub(crate) struct RunSummary {
+    pub min_start_ms: u64,
+    pub max_end_ms: u64,
+    pub byte_count: u128,
+}
+
+impl RunSummary {
+    fn from_run(RecordRun { columns, rows, .. }: RecordRun) -> Self {
+        let empty = Self {
+            min_start_ms: u64::MAX,
+            max_end_ms: 0,
+            byte_count: 0,
+        };
+        rows.iter().fold(empty, |summary, row| Self {
+            min_start_ms: summary.min_start_ms.min(columns.start_ms[row.index()]),
+            max_end_ms: summary.max_end_ms.max(columns.end_ms[row.index()]),
+            byte_count: summary.byte_count + u128::from(columns.byte_counts[row.index()]),
+        })
+    }
+}
+
+/// One or more records of one observation domain.
+#[derive(Clone, Copy)]
+pub struct ExportedRun<'a> {
+    pub records: RecordRun<'a>,
+    pub(crate) exporter: Option<Address>,
+    pub(crate) domain_id: u32,
+    /// By row index. `None` if the template has no interfaces.
+    pub(crate) paths: Option<&'a [RouterPath; ROW_CAPACITY]>,
+    pub(crate) summary: RunSummary,
+}
+
+impl<'a> ExportedRun<'a> {
+    pub(crate) fn new(
+        records: RecordRun<'a>,
+        exporter: Option<Address>,
+        domain_id: u32,
+        paths: Option<&'a [RouterPath; ROW_CAPACITY]>,
+    ) -> Self {
+        Self {
+            records,
+            exporter,
+            domain_id,
+            paths,
+            summary: RunSummary::from_run(records),
+        }
+    }
+
+    pub(crate) fn get_domain(&self) -> ExportDomain {
+        ExportDomain {
+            exporter: self.exporter.map(Into::into),
+            id: self.domain_id,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_path(&self, row: SelectedRow) -> RouterPath {
+        self.paths.map(|paths| paths[row.index()]).unwrap_or_default()
+    }
+
+    pub fn get_observation(&self, row: SelectedRow) -> Observation {
+        self.get_path(row).to_observation(self.exporter, self.domain_id)
+    }
+}
+
+/// Presents single records as runs.
+pub struct RunBuffer {
+    columns: Box<RecordColumns>,
+    paths: Box<[RouterPath; ROW_CAPACITY]>,
+    text: Vec<u8>,
+    rows: [SelectedRow; 1],
+}
+
+impl Default for RunBuffer {
+    fn default() -> Self {
+        Self {
+            columns: Box::default(),
+            paths: Box::new([RouterPath::default(); _]),
+            text: Vec::new(),
+            rows: Default::default(),
+        }
+    }
+}
+
+impl RunBuffer {
+    pub fn create_run(&mut self, record: &Record, observation: &Observation) -> ExportedRun<'_> {
+        self.text.clear();
+        self.rows[0] = self.columns.set_record(0, record, &mut self.text);
+        self.paths[0] = RouterPath::from_observation(observation);
+        let records = RecordRun {
+            columns: &self.columns,
+            rows: &self.rows,
+            text: &self.text,
+        };
+        ExportedRun::new(records, observation.exporter, observation.domain, Some(&self.paths))
+    }
+}

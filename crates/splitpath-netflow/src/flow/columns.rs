@@ -1,0 +1,106 @@
+//! The columns into which a chunk of rows is converted.
+
+use crate::counters::CounterKind;
+use crate::observation::RouterPath;
+use crate::sampling::Sampling;
+use crate::values::CHUNK_ROW_COUNT;
+use splitpath_record::{ROW_CAPACITY, RecordColumns};
+use std::collections::BTreeMap;
+
+/// How the counters of a row become the traffic's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Scale {
+    pub sampling: Sampling,
+    /// The result is an estimate even without sampling.
+    pub is_estimate: bool,
+}
+
+impl Scale {
+    pub const EXACT: Self = Self {
+        sampling: Sampling::NONE,
+        is_estimate: false,
+    };
+
+    /// `scales` has one element for each row, or a single one for all.
+    #[inline(always)]
+    pub(super) fn select_for_row(scales: &[Self], index: usize) -> Self {
+        scales[(index % CHUNK_ROW_COUNT).min(scales.len() - 1)]
+    }
+}
+
+/// The forward half of row `i` has index `i`, and its reverse half has index `CHUNK_ROW_COUNT + i`.
+pub(super) struct FlowColumns {
+    pub records: RecordColumns,
+    pub paths: [RouterPath; ROW_CAPACITY],
+    /// Equal in all rows that state the same start. `start_ms` is not, if it is derived from a header in seconds.
+    pub stated_starts: [u64; CHUNK_ROW_COUNT],
+    pub has_starts: bool,
+    pub counter_kinds: [CounterKind; CHUNK_ROW_COUNT],
+    pub rejections: Rejections,
+}
+
+impl Default for FlowColumns {
+    fn default() -> Self {
+        Self {
+            records: RecordColumns::default(),
+            paths: [RouterPath::default(); _],
+            stated_starts: [0; _],
+            has_starts: false,
+            counter_kinds: [CounterKind::Delta; _],
+            rejections: Rejections::default(),
+        }
+    }
+}
+
+/// The first cause for which each invalid row is rejected, by its index.
+#[derive(Default)]
+pub(super) struct Rejections(pub BTreeMap<usize, String>);
+
+impl Rejections {
+    #[inline(always)]
+    pub fn check_rows(
+        &mut self,
+        row_count: usize,
+        is_valid: impl Fn(usize) -> bool,
+        format_cause: impl Fn(usize) -> String,
+    ) {
+        if !(0..row_count).all(&is_valid) {
+            std::hint::cold_path();
+            for index in (0..row_count).filter(|&index| !is_valid(index)) {
+                self.reject_row(index, &format_cause(index));
+            }
+        }
+    }
+
+    #[cold]
+    pub fn reject_all(&mut self, row_count: usize, cause: &str) {
+        (0..row_count).for_each(|index| self.reject_row(index, cause));
+    }
+
+    #[cold]
+    pub fn reject_row(&mut self, index: usize, cause: &str) {
+        self.0.entry(index).or_insert_with(|| cause.to_owned());
+    }
+}
+
+impl FlowColumns {
+    /// Gives the reverse halves what they share with the forward ones. Their counters, flags and roles are set.
+    pub fn complete_reverse_halves(&mut self, row_count: usize) {
+        let Self { records, paths, .. } = self;
+        for forward in 0..row_count.min(CHUNK_ROW_COUNT) {
+            let reverse = CHUNK_ROW_COUNT + forward;
+            records.start_ms[reverse] = records.start_ms[forward];
+            records.end_ms[reverse] = records.end_ms[forward];
+            for side in 0..2 {
+                records.addresses[side][reverse] = records.addresses[1 - side][forward];
+                records.ports[side][reverse] = records.ports[1 - side][forward];
+            }
+            records.protocols[reverse] = records.protocols[forward];
+            records.is_bypassed[reverse] = records.is_bypassed[forward];
+            records.app_protocols[reverse] = records.app_protocols[forward];
+            records.server_names[reverse] = records.server_names[forward];
+            records.content_types[reverse] = records.content_types[forward];
+            paths[reverse] = paths[forward].to_reverse();
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Applies the rules to one chunk of rows in their order, and emits the result.
+
+use super::columns::{FlowColumns, Scale};
+use super::keys::read_keys;
+use super::lookups::HalfLookups;
+use super::roles::read_flags_and_roles;
+use super::times::{are_times_valid, read_times};
+use crate::continuation::InterimRules;
+use crate::counters::{CounterKind, CounterLayout};
+use crate::element::Target;
+use crate::evidence::{ApplicationNames, read_evidence};
+use crate::interim::InterimTable;
+use crate::message::ExportTime;
+use crate::observation::read_paths;
+use crate::profile::ExporterProfile;
+use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader};
+use crate::{Defect, DefectKind, ExportedRun, ExporterOptions, Output};
+use anyhow::{Result, anyhow};
+use splitpath_record::{Address, Direction, RecordColumns, RecordRun, RowSelection, SelectedRow};
+use std::cell::RefCell;
+use std::net::IpAddr;
+
+thread_local! {
+    static BUFFERS: RefCell<Box<(FlowColumns, HalfLookups)>> = RefCell::default();
+}
+
+/// Where the flows of one exporter's observation domain go.
+pub(crate) struct FlowDestination<'a> {
+    pub options: &'a ExporterOptions,
+    pub interim_table: &'a mut InterimTable,
+    pub exporter: Option<Address>,
+    pub domain: u32,
+    pub output: &'a mut dyn Output,
+}
+
+/// What applies to all records of a set.
+pub(crate) struct SetContext<'a> {
+    pub time: ExportTime,
+    /// The exporter's address according to its options.
+    pub stated_exporter: Option<IpAddr>,
+    pub boot_ms: Option<u64>,
+    pub active_timeout_ms: Option<u64>,
+    pub application_names: &'a ApplicationNames,
+    /// The records come from another collector, which has converted their times and merged the flags of both halves.
+    pub is_collected: bool,
+}
+
+/// Converts the chunks of one set.
+pub(crate) struct FlowConverter<'a, 'b> {
+    pub destination: &'a mut FlowDestination<'b>,
+    pub profile: &'a mut ExporterProfile,
+    pub context: SetContext<'a>,
+}
+
+impl FlowConverter<'_, '_> {
+    /// Emits the records of the current chunk of `reader`. `scales` has one element for each row, or one for all.
+    ///
+    /// An invalid row of another collector is an error. One of an exporter is reported as a defect.
+    pub fn convert_chunk(&mut self, reader: &mut SetReader, scales: &[Scale]) -> Result<()> {
+        BUFFERS.with_borrow_mut(|buffers| self.convert_into(reader, scales, &mut buffers.0, &mut buffers.1))
+    }
+
+    fn convert_into(
+        &mut self,
+        reader: &mut SetReader,
+        scales: &[Scale],
+        columns: &mut FlowColumns,
+        lookups: &mut HalfLookups,
+    ) -> Result<()> {
+        let SetContext {
+            time,
+            boot_ms,
+            is_collected,
+            ..
+        } = self.context;
+        let (chunk, extra_text) = &mut reader.split_extra_text();
+        let Some(layout) = CounterLayout::from_template(chunk.template, self.destination.options.has_running_totals)
+        else {
+            // The creation or denial of a connection or translation carries no traffic.
+            if chunk.has_target(Target::FirewallEvent) || chunk.has_target(Target::NatEvent) {
+                return Ok(());
+            }
+            let cause = "the template has no byte counter; name one with --field bytes=ID";
+            columns.rejections.reject_all(chunk.row_count(), cause);
+            read_times(chunk, time, boot_ms, columns);
+            return self.report_rejections(chunk, scales, &[], columns);
+        };
+        let is_two_way = is_collected || layout.has_reverse_counters();
+        let half_offsets = &[0, CHUNK_ROW_COUNT][..1 + usize::from(is_two_way)];
+        let is_scaled = scales != [Scale::EXACT];
+        let has_totals = layout.read_kinds(chunk, &mut columns.counter_kinds);
+        let count_bound = layout.read_counters(chunk, is_collected, self.profile, &mut columns.records);
+        if scales
+            .iter()
+            .any(|scale| i64::try_from(scale.sampling.scale_count(count_bound)).is_err())
+        {
+            reject_large_counters(chunk.row_count(), scales, half_offsets, columns);
+        }
+        read_times(chunk, time, boot_ms, columns);
+        read_keys(chunk, columns);
+        read_flags_and_roles(chunk, &layout, is_collected, &mut columns.records);
+        columns.records.is_bypassed.fill(false);
+        chunk.read_column(
+            Target::Inspected,
+            &mut columns.records.is_bypassed,
+            |field, is_bypassed| {
+                *is_bypassed = field.to_integer() != 1;
+            },
+        );
+        let has_evidence = read_evidence(chunk, self.context.application_names, extra_text, &mut columns.records);
+        let has_paths = read_paths(chunk, &mut columns.paths);
+        if is_two_way {
+            columns.complete_reverse_halves(chunk.row_count());
+        }
+
+        let mut selection = RowSelection::default();
+        select_halves(chunk, is_two_way, &columns.records, &mut selection);
+        if !columns.rejections.0.is_empty() {
+            selection.retain_rows(|row| !columns.rejections.0.contains_key(&(row.index() % CHUNK_ROW_COUNT)));
+            self.report_rejections(chunk, scales, half_offsets, columns)?;
+        }
+        let rules = InterimRules {
+            template: chunk.template,
+            exporter: self.destination.exporter,
+            domain: self.destination.domain,
+            has_jitter: is_collected || chunk.has_target(Target::StartDelta),
+            active_timeout_ms: self.context.active_timeout_ms,
+        };
+        lookups.convert_to_deltas(
+            &rules,
+            chunk,
+            selection.as_slice(),
+            columns,
+            self.destination.interim_table,
+            self.profile,
+        );
+        if has_totals {
+            // A teardown can follow the last packet by an hour, and would then count as another flow.
+            selection.retain_rows(|row| {
+                columns.counter_kinds[row.index() % CHUNK_ROW_COUNT] != CounterKind::Teardown
+                    || has_traffic(&columns.records, row.index())
+            });
+        }
+        if is_scaled {
+            scale_counters(scales, selection.as_slice(), &mut columns.records);
+        }
+        let records = RecordRun {
+            columns: &columns.records,
+            rows: selection.as_slice(),
+            text: if has_evidence { reader.get_text() } else { &[] },
+        };
+        let exporter = self
+            .destination
+            .exporter
+            .or(self.context.stated_exporter.map(Address::from));
+        if !records.rows.is_empty() {
+            let run = ExportedRun::new(
+                records,
+                exporter,
+                self.destination.domain,
+                has_paths.then_some(&columns.paths),
+            );
+            self.emit_run(&run, &reader.get_chunk());
+        }
+        Ok(())
+    }
+
+    fn emit_run(&mut self, run: &ExportedRun, chunk: &RowChunk) {
+        self.profile.add_run(run, self.context.time.unix_ms);
+        let output = &mut *self.destination.output;
+        if self.destination.exporter.is_some() || !chunk.has_target(Target::ExporterAddress) {
+            return output.emit_exported_run(run);
+        }
+        // A file can hold the rows of several exporters.
+        let get_exporter = |row: &SelectedRow| chunk.get_row(row.index()).get_address(Target::ExporterAddress);
+        for rows in run
+            .records
+            .rows
+            .chunk_by(|left, right| get_exporter(left) == get_exporter(right))
+        {
+            let records = RecordRun { rows, ..run.records };
+            output.emit_exported_run(&ExportedRun::new(
+                records,
+                get_exporter(&rows[0]),
+                run.domain_id,
+                run.paths,
+            ));
+        }
+    }
+
+    /// `half_offsets` has the index of each half of row 0 that has counters.
+    #[cold]
+    fn report_rejections(
+        &mut self,
+        chunk: &RowChunk,
+        scales: &[Scale],
+        half_offsets: &[usize],
+        columns: &mut FlowColumns,
+    ) -> Result<()> {
+        let records = &columns.records;
+        let export_ms = self.context.time.unix_ms;
+        for (index, cause) in std::mem::take(&mut columns.rejections.0) {
+            if self.context.is_collected {
+                return Err(anyhow!(cause));
+            }
+            let sampling = Scale::select_for_row(scales, index).sampling;
+            let byte_counts = half_offsets
+                .iter()
+                .map(|offset| sampling.scale_count(records.byte_counts[offset + index]));
+            let time_ms = records.start_ms[index]..records.end_ms[index];
+            self.destination.output.report_defect(&Defect {
+                kind: DefectKind::RejectedRecord {
+                    byte_count: byte_counts.reduce(|sum, count| sum + count),
+                },
+                cause: &cause,
+                content: chunk.get_row(index).get_record_content(),
+                time_ms: (are_times_valid(time_ms.start, time_ms.end).then_some(time_ms))
+                    .or_else(|| self.profile.estimate_event_times(export_ms..export_ms)),
+            });
+        }
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn has_traffic(records: &RecordColumns, index: usize) -> bool {
+    records.byte_counts[index] | records.packet_counts[index] != 0
+}
+
+/// Lists the halves in input order. In a two-way row, a half without bytes and packets does not exist.
+#[inline(always)]
+fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, selection: &mut RowSelection) {
+    const DIRECTIONS: [[Direction; 2]; 3] = [
+        [Direction::In, Direction::Out],
+        [Direction::Out, Direction::In],
+        [Direction::Unknown; 2],
+    ];
+    let mut directions = [[Direction::Unknown; 2]; CHUNK_ROW_COUNT];
+    chunk.read_column(Target::Direction, &mut directions, |field, pair| {
+        *pair = DIRECTIONS[field.to_integer().min(2) as usize]
+    });
+    for (index, &[forward, reverse]) in directions[..chunk.row_count()].iter().enumerate() {
+        if is_two_way {
+            selection.push_if(has_traffic(records, index), SelectedRow::new(index, forward));
+            let reverse_index = CHUNK_ROW_COUNT + index;
+            selection.push_if(
+                has_traffic(records, reverse_index),
+                SelectedRow::new(reverse_index, reverse),
+            );
+        } else {
+            selection.push_if(true, SelectedRow::new(index, forward));
+        }
+    }
+}
+
+#[cold]
+fn reject_large_counters(row_count: usize, scales: &[Scale], half_offsets: &[usize], columns: &mut FlowColumns) {
+    let records = &columns.records;
+    let find_max_count = |index: usize| {
+        let counts = half_offsets
+            .iter()
+            .map(|offset| records.byte_counts[offset + index].max(records.packet_counts[offset + index]));
+        Scale::select_for_row(scales, index)
+            .sampling
+            .scale_count(counts.max().unwrap_or(0))
+    };
+    columns.rejections.check_rows(
+        row_count,
+        |index| i64::try_from(find_max_count(index)).is_ok(),
+        |index| format!("a counter of {} exceeds 2^63 - 1", find_max_count(index)),
+    );
+}
+
+fn scale_counters(scales: &[Scale], rows: &[SelectedRow], records: &mut RecordColumns) {
+    for index in rows.iter().map(|row| row.index()) {
+        let Scale { sampling, is_estimate } = Scale::select_for_row(scales, index);
+        records.byte_counts[index] = sampling.scale_count(records.byte_counts[index]) as u64;
+        records.packet_counts[index] = sampling.scale_count(records.packet_counts[index]) as u64;
+        records.is_estimate[index] |= is_estimate | !sampling.is_exact();
+    }
+}

@@ -1,0 +1,16 @@
+//! Exporter semantics: converts the information elements of flow records into runs of valid records, one per half.
+//!
+//! Messages of every version, and the rows of other collectors, all pass through here. Each rule is one pass over the
+//! columns that it needs, so a template decides once per chunk which rules apply. See journal/decoder-speed.md.
+
+mod columns;
+mod converter;
+mod keys;
+mod lookups;
+mod roles;
+mod set;
+mod times;
+
+pub(crate) use columns::Scale;
+pub(crate) use converter::{FlowConverter, FlowDestination, SetContext};
+pub(crate) use set::FlowSet;

@@ -1,0 +1,173 @@
+//! Applies an exporter's options to one set of flow records, or makes the set wait for them.
+
+use super::columns::Scale;
+use super::converter::{FlowConverter, FlowDestination, SetContext};
+use crate::element::Target;
+use crate::message::ExportTime;
+use crate::metadata::{Metadata, ProcessMetadata};
+use crate::profile::ExporterProfile;
+use crate::sampling::{Sampling, SamplingQuery, read_metering_interface};
+use crate::values::{RowChunk, SetReader, Values};
+use crate::warning::Warning;
+
+pub(crate) struct FlowSet<'a> {
+    pub template_id: u16,
+    pub time: ExportTime,
+    pub metadata: &'a Metadata,
+    pub process: &'a ProcessMetadata,
+    /// The template was last sent before a possible restart of the exporter.
+    pub is_unconfirmed: bool,
+    pub may_wait: bool,
+}
+
+impl FlowSet<'_> {
+    /// Converts the rows of `reader`. If it stops at a row that has to wait, returns that row's offset.
+    pub fn convert_records(
+        &self,
+        reader: &mut SetReader,
+        destination: &mut FlowDestination,
+        profile: &mut ExporterProfile,
+    ) -> Option<usize> {
+        let Self {
+            time,
+            metadata,
+            process,
+            is_unconfirmed,
+            may_wait,
+            ..
+        } = *self;
+        let template = reader.template;
+        let boot_ms = metadata.get_boot_ms(process);
+        let lacks_boot_time = metadata.is_boot_time_announced
+            && boot_ms.is_none()
+            && time.uptime_ms.is_none()
+            && template.has_target(Target::EndUptime)
+            && !template.has_target(Target::BootTime);
+        if may_wait && (is_unconfirmed || lacks_boot_time) {
+            return reader.read_chunk().then_some(0);
+        }
+        if is_unconfirmed {
+            profile.raise_warning(Warning::UnconfirmedTemplate);
+        }
+
+        let context = SetContext {
+            time,
+            stated_exporter: process.address,
+            boot_ms,
+            active_timeout_ms: metadata.get_active_timeout_ms(process),
+            application_names: &process.application_names,
+            is_collected: false,
+        };
+        let has_own_rates = Sampling::TARGETS.iter().any(|&target| template.has_target(target));
+        let has_interface_rates = metadata.has_interface_rates(process);
+        let mut converter = FlowConverter {
+            destination,
+            profile,
+            context,
+        };
+        while reader.read_chunk() {
+            let chunk = reader.get_chunk();
+            let common_scale;
+            let row_scales;
+            let mut waiting_offset = None;
+            let scales = if has_own_rates || has_interface_rates || template.has_target(Target::SamplerId) {
+                row_scales = self.find_row_scales(&chunk, has_own_rates, has_interface_rates, &mut converter);
+                waiting_offset = chunk.iter_rows().nth(row_scales.len()).map(Values::get_offset);
+                reader.truncate_chunk(row_scales.len());
+                &row_scales[..]
+            } else {
+                common_scale = self.find_scale(chunk.get_row(0), self.create_query(&converter), None, &mut converter);
+                if common_scale.is_none() {
+                    return Some(0);
+                }
+                common_scale.as_slice()
+            };
+            converter
+                .convert_chunk(reader, scales)
+                .expect("only a collected row gives an error");
+            if waiting_offset.is_some() {
+                return waiting_offset;
+            }
+        }
+        None
+    }
+
+    fn create_query(&self, converter: &FlowConverter) -> SamplingQuery {
+        SamplingQuery {
+            domain: converter.destination.domain,
+            template_id: self.template_id,
+            sampler: None,
+            interface: None,
+            is_egress: false,
+        }
+    }
+
+    /// Returns the scale of each row before the first one that has to wait.
+    fn find_row_scales(
+        &self,
+        chunk: &RowChunk,
+        has_own_rates: bool,
+        has_interface_rates: bool,
+        converter: &mut FlowConverter,
+    ) -> Vec<Scale> {
+        let mut query = self.create_query(converter);
+        // Consecutive rows mostly have the same query.
+        let mut cached = None;
+        let find_row_scale = |values: Values| {
+            query.sampler = values.get_integer(Target::SamplerId);
+            if has_interface_rates {
+                (query.interface, query.is_egress) = read_metering_interface(values);
+            }
+            let key = (query, has_own_rates.then(|| Sampling::from_values(values)).flatten());
+            if cached.is_none_or(|(cached_key, _)| cached_key != key) {
+                cached = Some((key, self.find_scale(values, query, key.1, converter)?));
+            }
+            cached.map(|(_, scale)| scale)
+        };
+        let mut scales = Vec::with_capacity(chunk.row_count());
+        scales.extend(chunk.iter_rows().map_while(find_row_scale));
+        scales
+    }
+
+    /// Returns `None` if the row `values` has to wait for its sampling rate.
+    fn find_scale(
+        &self,
+        values: Values,
+        query: SamplingQuery,
+        own_sampling: Option<Sampling>,
+        converter: &mut FlowConverter,
+    ) -> Option<Scale> {
+        let FlowConverter {
+            destination, profile, ..
+        } = converter;
+        let stated_sampling = destination.options.get_sampling_interval().map(Sampling::from_interval);
+        let announced = own_sampling.or_else(|| self.metadata.find_announced_rate(query, self.process));
+        let (sampling, warning) = match (stated_sampling, announced.map(Sampling::check_plausibility)) {
+            (Some(stated), Some((sampling, None))) if !stated.has_same_ratio(sampling) => {
+                (stated, Some(Warning::ContradictedSampling))
+            }
+            (Some(stated), Some((sampling, warning @ Some(cause))))
+                if stated.is_exact() && (!sampling.is_exact() || cause == Warning::UnsupportedSampling) =>
+            {
+                (stated, warning)
+            }
+            (Some(stated), _) => (stated, None),
+            (None, Some(checked)) => checked,
+            (None, None)
+                if !self
+                    .metadata
+                    .may_be_sampled(query, values.template, self.time.unix_ms, self.process) =>
+            {
+                (Sampling::NONE, None)
+            }
+            (None, None) if self.may_wait => return None,
+            (None, None) => (self.metadata.estimate_sampling(query), Some(Warning::UnknownSampling)),
+        };
+        let is_estimate = self.is_unconfirmed || warning.is_some();
+        warning.into_iter().for_each(|warning| profile.raise_warning(warning));
+        if !is_estimate && sampling.is_exact() && own_sampling.is_none() {
+            profile.exact_periods.add_export(query, self.time.unix_ms);
+        }
+        Some(Scale { sampling, is_estimate })
+    }
+}

@@ -1,0 +1,153 @@
+//! Converts the many time elements to Unix milliseconds.
+
+use super::columns::FlowColumns;
+use crate::element::Target;
+use crate::message::ExportTime;
+use crate::values::{CHUNK_ROW_COUNT, RowChunk};
+use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
+
+const START_TARGETS: [Target; 4] = [
+    Target::StartMilliseconds,
+    Target::StartNtp,
+    Target::StartSeconds,
+    Target::StartDelta,
+];
+const END_TARGETS: [Target; 4] = [
+    Target::EndMilliseconds,
+    Target::EndNtp,
+    Target::EndSeconds,
+    Target::EndDelta,
+];
+/// From 1900 to 1970.
+const NTP_EPOCH_OFFSET_SECONDS: u32 = 2_208_988_800;
+
+/// Exporters that see packets out of order, or read two clocks, can end a flow slightly before its start.
+const MAX_INVERSION_MS: u64 = 60_000;
+
+#[inline(always)]
+pub(super) fn are_times_valid(start_ms: u64, end_ms: u64) -> bool {
+    (MIN_TIME_MS <= start_ms) & (start_ms <= end_ms) & (end_ms < MAX_TIME_MS)
+}
+
+/// `boot_ms` is the boot time from the exporter's options.
+pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u64>, columns: &mut FlowColumns) {
+    let row_count = chunk.row_count();
+    let stated_starts = &mut columns.stated_starts;
+    let starts_ms = &mut columns.records.start_ms;
+    let ends_ms = &mut columns.records.end_ms;
+    let has_ends = read_absolute_times(chunk, END_TARGETS, export, ends_ms)
+        || read_uptimes(chunk, Target::EndUptime, export, boot_ms, ends_ms);
+    let has_starts = read_absolute_times(chunk, START_TARGETS, export, stated_starts)
+        || match chunk.has_target(Target::EndUptime) {
+            true => subtract_ages(chunk, ends_ms, stated_starts),
+            false => read_uptimes(chunk, Target::StartUptime, export, boot_ms, stated_starts),
+        };
+    if !has_ends {
+        for values in chunk.iter_rows() {
+            let start_ms = has_starts.then_some(stated_starts[values.index]);
+            ends_ms[values.index] = match start_ms.zip(values.get_integer(Target::DurationMilliseconds)) {
+                Some((start_ms, duration_ms)) => start_ms.saturating_add(duration_ms),
+                None => values
+                    .get_integer(Target::EventTime)
+                    .unwrap_or(export.unix_ms)
+                    .max(start_ms.unwrap_or(0)),
+            };
+        }
+    }
+    if has_starts {
+        for index in 0..row_count {
+            let is_inverted = stated_starts[index].wrapping_sub(ends_ms[index]) <= MAX_INVERSION_MS;
+            starts_ms[index] = std::hint::select_unpredictable(is_inverted, ends_ms[index], stated_starts[index]);
+        }
+    } else {
+        chunk.read_integers(Target::DurationMilliseconds, starts_ms, |duration_ms| duration_ms);
+        (0..row_count).for_each(|index| starts_ms[index] = ends_ms[index].saturating_sub(starts_ms[index]));
+    }
+    columns.has_starts = chunk.read_column(Target::StartUptime, stated_starts, |field, start| {
+        *start = field.to_integer()
+    }) || has_starts;
+    columns.rejections.check_rows(
+        row_count,
+        |index| are_times_valid(starts_ms[index], ends_ms[index]),
+        |index| {
+            format!(
+                "expected start <= end in the years 2000 to 2099, got {} and {} Unix ms",
+                starts_ms[index], ends_ms[index]
+            )
+        },
+    );
+}
+
+#[inline(always)]
+fn read_absolute_times(chunk: &RowChunk, targets: [Target; 4], export: ExportTime, times_ms: &mut [u64]) -> bool {
+    let [milliseconds, ntp, seconds, delta] = targets;
+    chunk.read_column(milliseconds, times_ms, |field, time_ms| *time_ms = field.to_integer())
+        || chunk.read_column(ntp, times_ms, |field, time_ms| {
+            *time_ms = convert_ntp_time(field.to_integer())
+        })
+        || chunk.read_column(seconds, times_ms, |field, time_ms| {
+            *time_ms = field.to_integer().saturating_mul(1000)
+        })
+        || chunk.read_column(delta, times_ms, |field, time_ms| {
+            *time_ms = export.unix_ms.saturating_sub(field.to_integer().div_ceil(1000));
+        })
+}
+
+/// Returns false if the template lacks `target`, or nothing relates its uptimes to the export time.
+fn read_uptimes(
+    chunk: &RowChunk,
+    target: Target,
+    export: ExportTime,
+    boot_ms: Option<u64>,
+    times_ms: &mut [u64],
+) -> bool {
+    let to_export_uptime = |boot_ms: u64| export.unix_ms.wrapping_sub(boot_ms) as u32;
+    let common_uptime = export.uptime_ms.or(boot_ms.map(to_export_uptime));
+    let has_anchor = common_uptime.is_some() || chunk.has_target(Target::BootTime) || target == Target::EndUptime;
+    if !has_anchor || !chunk.read_column(target, times_ms, |field, uptime| *uptime = field.to_integer()) {
+        return false;
+    }
+    let mut export_uptimes = [common_uptime.unwrap_or(0); CHUNK_ROW_COUNT];
+    if common_uptime.is_none() {
+        // With no other anchor, the flow is taken to end at the export time.
+        chunk.read_integers(target, &mut export_uptimes, |uptime| uptime as u32);
+    }
+    if export.uptime_ms.is_none() {
+        chunk.read_column(Target::BootTime, &mut export_uptimes, |field, export_uptime| {
+            if let boot_ms @ 1.. = field.to_integer() {
+                *export_uptime = to_export_uptime(boot_ms);
+            }
+        });
+    }
+    for (time_ms, export_uptime) in times_ms[..chunk.row_count()].iter_mut().zip(&export_uptimes) {
+        // The signed difference is right across the wrap after 49.7 days.
+        let offset_ms = (*time_ms as u32).wrapping_sub(*export_uptime).cast_signed();
+        *time_ms = export.unix_ms.saturating_add_signed(offset_ms.into());
+    }
+    true
+}
+
+/// Derives the starts from the difference of the two uptimes. Returns false if the template has no start in uptime.
+fn subtract_ages(chunk: &RowChunk, ends_ms: &[u64], starts_ms: &mut [u64]) -> bool {
+    // The age is unsigned, because a flow can be older than half of the uptime's range.
+    let mut shifted_ages_ms = [0; CHUNK_ROW_COUNT];
+    chunk.read_integers(Target::EndUptime, &mut shifted_ages_ms, |uptime| {
+        uptime.wrapping_add(MAX_INVERSION_MS) as u32
+    });
+    let has_starts = chunk.read_column(Target::StartUptime, &mut shifted_ages_ms, |field, age_ms| {
+        *age_ms = age_ms.wrapping_sub(field.to_integer() as u32);
+    });
+    for index in 0..chunk.row_count() {
+        starts_ms[index] = ends_ms[index]
+            .saturating_add(MAX_INVERSION_MS)
+            .saturating_sub(shifted_ages_ms[index].into());
+    }
+    has_starts
+}
+
+fn convert_ntp_time(timestamp: u64) -> u64 {
+    let seconds = ((timestamp >> 32) as u32).wrapping_sub(NTP_EPOCH_OFFSET_SECONDS);
+    // Exporters truncate the binary fraction, so it is rounded to microseconds before it is truncated here.
+    let microseconds = (u64::from(timestamp as u32) * 1_000_000 + (1 << 31)) >> 32;
+    u64::from(seconds) * 1000 + microseconds / 1000
+}

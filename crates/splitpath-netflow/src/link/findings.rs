@@ -1,0 +1,142 @@
+//! What the selection of a link's records shows besides those records.
+
+use super::mapping::{LinkOptions, NO_INTERFACES_CAUSE};
+use crate::coverage::IntervalTraffic;
+use crate::{CoverageFindings, ExportDomain, ExportedRun, ExporterNotice};
+use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
+use splitpath_record::{DatedQuality, ROW_CAPACITY, Record, RecordRun, SourceQuality};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const RECENT_SLICE_COUNT: usize = 8;
+
+/// How a row relates to the selected link.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RowClass {
+    #[default]
+    Elsewhere,
+    OnLink,
+    /// Its unknown interface may be the link's.
+    Unknown,
+}
+
+impl RowClass {
+    #[inline(always)]
+    fn to_traffic(self, total_bytes: u128) -> IntervalTraffic {
+        IntervalTraffic {
+            total_bytes,
+            link_bytes: total_bytes * u128::from(self == Self::OnLink),
+            unknown_bytes: total_bytes * u128::from(self == Self::Unknown),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct LinkFindings {
+    /// What became of the records that were not selected, by the (start, end) of their event times.
+    qualities: BTreeMap<(u64, u64), SourceQuality>,
+    /// A direct-mapped cache of slice numbers and their filtered bytes, since most records of a router can be filtered.
+    filtered_bytes: [(u64, u128); RECENT_SLICE_COUNT],
+    /// Why the mappings could not be applied to some records, which count as rejected.
+    pub rejection_cause: Option<&'static str>,
+    pub coverage: CoverageFindings,
+}
+
+impl LinkFindings {
+    pub(super) fn open_quality(&mut self, time_ms: Range<u64>) -> &mut SourceQuality {
+        self.qualities.entry((time_ms.start, time_ms.end)).or_default()
+    }
+
+    fn open_slice_quality(&mut self, slice: u64) -> &mut SourceQuality {
+        self.open_quality(slice * SLICE_MS..(slice + 1) * SLICE_MS)
+    }
+
+    #[inline(always)]
+    pub(super) fn add_filtered_record(&mut self, record: &Record) {
+        let slice = record.start_ms / SLICE_MS;
+        let index = slice as usize % RECENT_SLICE_COUNT;
+        if self.filtered_bytes[index].0 != slice {
+            self.replace_filtered_slice(index, slice);
+        }
+        self.filtered_bytes[index].1 += u128::from(record.byte_count);
+    }
+
+    fn replace_filtered_slice(&mut self, index: usize, new_slice: u64) {
+        if let (slice, byte_count @ 1..) = std::mem::replace(&mut self.filtered_bytes[index], (new_slice, 0)) {
+            self.open_slice_quality(slice).filtered_bytes += byte_count;
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn add_rejected_record(&mut self, record: &Record, cause: &'static str) {
+        self.rejection_cause = Some(cause);
+        let quality = self.open_slice_quality(record.start_ms / SLICE_MS);
+        quality.rejected_records += 1;
+        quality.rejected_bytes += u128::from(record.byte_count);
+    }
+
+    /// Rejects a record of a format to which no mapping can apply.
+    pub fn add_record_without_interfaces(&mut self, record: &Record) {
+        self.add_rejected_record(record, NO_INTERFACES_CAUSE);
+    }
+
+    /// `classes` has that of each row, or is `None` if all are on the link.
+    pub(super) fn add_traffic(&mut self, run: &ExportedRun, classes: Option<&[RowClass; ROW_CAPACITY]>) {
+        let domain = run.get_domain();
+        let records = RecordRun {
+            text: &[],
+            ..run.records
+        };
+        let first_interval = run.summary.min_start_ms / INTERVAL_MS;
+        let last_interval = first_interval.max((run.summary.max_end_ms - 1) / INTERVAL_MS);
+        if last_interval > first_interval + 1 {
+            for &row in records.rows {
+                let class = classes.map_or(RowClass::OnLink, |classes| classes[row.index()]);
+                records.get_record(row).cut_at_intervals(|piece| {
+                    self.coverage.add_traffic(
+                        domain,
+                        piece.start_ms / INTERVAL_MS,
+                        class.to_traffic(piece.byte_count.into()),
+                    );
+                });
+            }
+            return;
+        }
+        let mut traffic = RowClass::OnLink.to_traffic(run.summary.byte_count);
+        if let Some(classes) = classes {
+            traffic = IntervalTraffic::default();
+            for row in records.rows {
+                traffic += classes[row.index()].to_traffic(records.columns.byte_counts[row.index()].into());
+            }
+        }
+        // Only shares matter, so a run across one boundary counts whole on both sides of it.
+        (first_interval..=last_interval).for_each(|interval| self.coverage.add_traffic(domain, interval, traffic));
+    }
+
+    pub fn add_notice(&mut self, options: &LinkOptions, domain: ExportDomain, notice: &ExporterNotice) {
+        match *notice {
+            ExporterNotice::Continuity(ref export_ms) => self.coverage.add_continuity(domain, export_ms),
+            ExporterNotice::InterfaceName { index, name, export_ms } if options.is_mapped(domain, index) => {
+                self.coverage.add_interface_name(domain, index, name, export_ms);
+            }
+            ExporterNotice::InterfaceName { .. } => {}
+        }
+    }
+
+    /// Keeps only `rejection_cause`.
+    pub fn discard_counters(&mut self) {
+        *self = Self {
+            rejection_cause: self.rejection_cause,
+            ..Self::default()
+        };
+    }
+
+    pub fn take_qualities(&mut self) -> impl Iterator<Item = DatedQuality> + use<> {
+        (0..RECENT_SLICE_COUNT).for_each(|index| self.replace_filtered_slice(index, 0));
+        let qualities = std::mem::take(&mut self.qualities).into_iter();
+        qualities.map(|((start_ms, end_ms), quality)| DatedQuality {
+            time_ms: start_ms..end_ms,
+            quality,
+        })
+    }
+}

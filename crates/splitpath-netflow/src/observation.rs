@@ -1,0 +1,152 @@
+//! Where a router saw the packets of a record.
+
+use crate::element::Target;
+use crate::values::RowChunk;
+use serde::{Deserialize, Serialize};
+use splitpath_record::Address;
+
+/// The two high bits of element 89 (forwardingStatus, RFC 7270 section 4.12).
+const DROPPED_STATUS: u8 = 2;
+/// The parts of a `RouterPath` word above its interface index.
+const VLAN_SHIFT: u32 = 32;
+const HAS_INDEX: u64 = 1 << 48;
+const HAS_VLAN: u64 = 1 << 49;
+const IS_METERED: u64 = 1 << 50;
+/// Set in both words.
+const IS_DROPPED: u64 = 1 << 51;
+
+/// Where a router metered packets (element 61): as they entered it, or as they left it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum MeteringPoint {
+    Ingress,
+    Egress,
+}
+
+/// Where the packets of one record were seen. A field is `None` if the input does not state it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Observation {
+    pub exporter: Option<Address>,
+    pub domain: u32,
+    pub ingress_interface: Option<u32>,
+    pub egress_interface: Option<u32>,
+    pub ingress_vlan: Option<u16>,
+    pub egress_vlan: Option<u16>,
+    pub metering_point: Option<MeteringPoint>,
+    /// The router dropped the packets, so they never left by the egress interface.
+    #[serde(skip)]
+    pub is_dropped: bool,
+}
+
+/// An [`Observation`] without its exporter, packed for look-ups: one word for the ingress side and one for the egress side.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct RouterPath([u64; 2]);
+
+impl std::hash::Hash for RouterPath {
+    #[inline(always)]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.0.into_iter().for_each(|word| hasher.write_u64(word));
+    }
+}
+
+#[inline(always)]
+fn pack_index(index: u32) -> u64 {
+    u64::from(index) | HAS_INDEX
+}
+
+#[inline(always)]
+fn pack_vlan(id: u16) -> u64 {
+    u64::from(id) << VLAN_SHIFT | HAS_VLAN
+}
+
+impl RouterPath {
+    pub fn from_observation(observation: &Observation) -> Self {
+        let sides = [
+            (
+                observation.ingress_interface,
+                observation.ingress_vlan,
+                MeteringPoint::Ingress,
+            ),
+            (
+                observation.egress_interface,
+                observation.egress_vlan,
+                MeteringPoint::Egress,
+            ),
+        ];
+        Self(sides.map(|(index, vlan, point)| {
+            index.map_or(0, pack_index)
+                | vlan.map_or(0, pack_vlan)
+                | (IS_METERED * u64::from(observation.metering_point == Some(point)))
+                | (IS_DROPPED * u64::from(observation.is_dropped))
+        }))
+    }
+
+    pub fn to_observation(self, exporter: Option<Address>, domain: u32) -> Observation {
+        let [ingress_interface, egress_interface] = self.0.map(|word| (word & HAS_INDEX != 0).then_some(word as u32));
+        let [ingress_vlan, egress_vlan] = self
+            .0
+            .map(|word| (word & HAS_VLAN != 0).then_some((word >> VLAN_SHIFT) as u16));
+        let metered_side = self.0.iter().position(|word| word & IS_METERED != 0);
+        Observation {
+            exporter,
+            domain,
+            ingress_interface,
+            egress_interface,
+            ingress_vlan,
+            egress_vlan,
+            metering_point: metered_side.map(|side| [MeteringPoint::Ingress, MeteringPoint::Egress][side]),
+            is_dropped: self.is_dropped(),
+        }
+    }
+
+    /// Returns the path of the reverse half of a two-way record, which was metered at the same interface.
+    #[inline(always)]
+    pub fn to_reverse(self) -> Self {
+        Self([self.0[1], self.0[0]])
+    }
+
+    #[inline(always)]
+    pub fn is_dropped(self) -> bool {
+        self.0[0] & IS_DROPPED != 0
+    }
+
+    /// Returns a bit for each interface index modulo 64. A missing index counts as 0.
+    #[inline(always)]
+    pub fn get_index_bits(self) -> u64 {
+        1 << (self.0[0] % 64) | 1 << (self.0[1] % 64)
+    }
+}
+
+/// Sets the paths of the forward halves. Returns false, and sets nothing, if the template has no such fields.
+pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
+    use Target::*;
+    if ![IngressInterface, EgressInterface, ForwardingStatus]
+        .iter()
+        .any(|&target| chunk.has_target(target))
+    {
+        return false;
+    }
+    for (side, [index_target, vlan_target]) in [[IngressInterface, IngressVlan], [EgressInterface, EgressVlan]]
+        .into_iter()
+        .enumerate()
+    {
+        if !chunk.read_column(index_target, paths, |field, path| {
+            path.0[side] = pack_index(field.to_integer() as u32)
+        }) {
+            paths[..chunk.row_count()].iter_mut().for_each(|path| path.0[side] = 0);
+        }
+        chunk.read_column(vlan_target, paths, |field, path| {
+            path.0[side] |= pack_vlan(field.to_integer() as u16)
+        });
+    }
+    chunk.read_column(MeteringPoint, paths, |field, path| {
+        if let Some(word) = path.0.get_mut(field.to_integer() as usize) {
+            *word |= IS_METERED;
+        }
+    });
+    chunk.read_column(ForwardingStatus, paths, |field, path| {
+        if field.to_integer() as u8 >> 6 == DROPPED_STATUS {
+            path.0 = path.0.map(|word| word | IS_DROPPED);
+        }
+    });
+    true
+}

@@ -1,0 +1,49 @@
+//! Learns how many of an exporter's halves the interim table must track.
+//!
+//! A look-up costs more than all other decoding of a record, and changes only what an exporter repeats. Once its interim
+//! records have shown what it repeats, only the records that can be affected are looked up, and a sample of the others.
+
+use serde::{Deserialize, Serialize};
+
+/// The score from which tracking is partial.
+const MIN_PARTIAL_SCORE: u16 = 1024;
+/// Port reuse after a lost FIN also looks like a repeated SYN, so a rare one only lowers the score.
+const REPEATED_SYN_PENALTY: u16 = 64;
+const MAX_SCORE: u16 = MIN_PARTIAL_SCORE + 3 * REPEATED_SYN_PENALTY;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct HalfTracking {
+    /// Rises with each TCP record that continues a half, unless it has both a new start and SYN.
+    score: u16,
+    /// Partial tracking has missed repeated SYNs once, and is not tried again.
+    has_failed: bool,
+    /// The shortest record that has left an entry. A record that repeats its start is at least as long.
+    pub min_open_duration_ms: Option<u64>,
+}
+
+impl HalfTracking {
+    #[inline]
+    pub fn is_partial(&self) -> bool {
+        self.score >= MIN_PARTIAL_SCORE && !self.has_failed
+    }
+
+    /// Returns whether tracking has just become partial.
+    #[inline]
+    pub fn count_regular_continuation(&mut self) -> bool {
+        let was_partial = self.is_partial();
+        self.score = match self.score + 1 {
+            MIN_PARTIAL_SCORE => MAX_SCORE,
+            score => score.min(MAX_SCORE),
+        };
+        self.is_partial() && !was_partial
+    }
+
+    /// Returns whether partial tracking has just ended.
+    pub fn count_repeated_syn(&mut self) -> bool {
+        let was_partial = self.is_partial();
+        self.score = self.score.saturating_sub(REPEATED_SYN_PENALTY);
+        let has_ended = was_partial && !self.is_partial();
+        self.has_failed |= has_ended;
+        has_ended
+    }
+}
