@@ -1,12 +1,17 @@
 //! The interface to a tap's ledger, in which the cluster records the files that the tap has sent.
 
-use crate::{BlobRef, Digest, SequenceSet};
+use crate::{BlobRef, Digest, PieceQuery, SavedPieces, SequenceSet};
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
+
+/// These bound the ledger's share of the control state.
+const MAX_WITHDRAWAL_COUNT: usize = 32;
+const MAX_RANGE_COUNT: usize = 8;
 
 /// The blobs whose concatenation is one value, or `None` if one of them is lost.
 pub type LedgerValue = Option<Vec<BlobRef>>;
@@ -66,29 +71,104 @@ pub struct Ledger {
     pub content: LedgerContent,
     /// The source positions of streams that ended without a commit, each with the ledger's version at that time.
     pub uncommitted_positions: Vec<(u64, Bytes)>,
-    /// The ranges of all withdrawals of the tap's records, oldest first.
+    /// The ranges of the latest withdrawals of the tap's records, oldest first. A loss of data adds an empty one.
     pub withdrawals_ms: Vec<Range<u64>>,
+    /// The number of withdrawals before those.
+    #[serde(with = "crate::since_v3")]
+    dropped_withdrawal_count: usize,
+    /// Records in `doubtful_ms` may be lost or withdrawn if they were saved before this many withdrawals.
+    #[serde(with = "crate::since_v3")]
+    doubtful_withdrawal_count: usize,
+    #[serde(with = "crate::since_v3")]
+    doubtful_ms: SequenceSet,
+    /// Withdrawn time for which a live tap may have saved further records without a restart.
+    #[serde(with = "crate::since_v3")]
+    pub refilled_ms: SequenceSet,
 }
 
-/// A stream's access to the ledger of its tap. The methods block, and retry transient failures.
-pub trait LedgerStore: Send {
-    /// Returns the tap's saved position when this stream was opened. For a supplement, it is that of the live stream.
-    fn get_initial_position(&self) -> Bytes;
+impl Ledger {
+    pub fn count_withdrawals(&self) -> usize {
+        self.dropped_withdrawal_count + self.withdrawals_ms.len()
+    }
 
-    /// Returns the number of the tap's withdrawals, and whether the ledger is locked or a withdrawal is in progress.
-    fn fetch_status(&mut self) -> Result<(usize, bool)>;
+    /// Returns the time that is known to have been withdrawn after the first `withdrawal_count` withdrawals.
+    pub fn get_withdrawn_ms(&self, withdrawal_count: usize) -> SequenceSet {
+        let skipped_count = withdrawal_count.saturating_sub(self.dropped_withdrawal_count);
+        self.withdrawals_ms.iter().skip(skipped_count).cloned().collect()
+    }
+
+    /// Returns the further time in which records that were saved after `withdrawal_count` withdrawals may not count.
+    pub fn get_doubtful_ms(&self, withdrawal_count: usize) -> SequenceSet {
+        match withdrawal_count < self.doubtful_withdrawal_count {
+            true => self.doubtful_ms.difference(&self.get_withdrawn_ms(withdrawal_count)),
+            false => SequenceSet::default(),
+        }
+    }
+
+    /// Returns the union of `get_withdrawn_ms` and `get_doubtful_ms`.
+    pub fn get_changed_ms(&self, withdrawal_count: usize) -> SequenceSet {
+        self.get_withdrawn_ms(withdrawal_count)
+            .union(&self.get_doubtful_ms(withdrawal_count))
+    }
+
+    /// A running live tap can add records from `live_from_ms` on.
+    pub fn add_withdrawal(&mut self, time_ms: Range<u64>, live_from_ms: u64) {
+        let mut refilled_ms = self.refilled_ms.difference(&time_ms.clone().into());
+        refilled_ms.insert_range(time_ms.start.max(live_from_ms)..time_ms.end);
+        self.refilled_ms = refilled_ms.limit_range_count(MAX_RANGE_COUNT);
+        self.withdrawals_ms.push(time_ms);
+        while self.withdrawals_ms.len() > MAX_WITHDRAWAL_COUNT {
+            let dropped_ms = self.withdrawals_ms.remove(0);
+            self.dropped_withdrawal_count += 1;
+            self.add_doubt(self.dropped_withdrawal_count, dropped_ms);
+        }
+    }
+
+    /// States that any record in `time_ms` that was saved so far may be lost.
+    pub fn add_loss(&mut self, time_ms: Range<u64>) {
+        self.add_withdrawal(0..0, u64::MAX);
+        self.add_doubt(self.count_withdrawals(), time_ms);
+    }
+
+    fn add_doubt(&mut self, withdrawal_count: usize, time_ms: Range<u64>) {
+        self.doubtful_withdrawal_count = self.doubtful_withdrawal_count.max(withdrawal_count);
+        self.doubtful_ms = self
+            .doubtful_ms
+            .union(&time_ms.into())
+            .limit_range_count(MAX_RANGE_COUNT);
+    }
+}
+
+/// The state of a tap when a stream was opened.
+#[derive(Clone, Debug, Default)]
+pub struct RunStart {
+    pub epoch: u32,
+    /// For a supplement, it is that of the live stream.
+    pub position: Bytes,
+    pub ledger: Arc<Ledger>,
+    /// The slices of each retained stream, by epoch.
+    pub stream_times_ms: BTreeMap<u32, Range<u64>>,
+    /// The retained streams that are neither finite nor supplements.
+    pub live_epochs: SequenceSet,
+}
+
+/// A request that the tap carries out, with retries, between two calls of its source. It never wakes its task.
+pub type LedgerRequest<T> = Pin<Box<dyn Future<Output = Result<T>> + Send>>;
+
+/// A stream's access to the ledger and the log of its tap. One request can be outstanding at a time.
+pub trait LedgerStore: Send + Sync {
+    fn get_run_start(&self) -> RunStart;
 
     /// Waits until no other process of the tap is sending files. Returns the ledger's version and the ledger.
-    fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)>;
+    fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)>;
 
-    fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes>;
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes>;
 
-    /// Requires the lock.
-    fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>>;
-
-    /// Returns the size that the nodes' disks allow the pages, as of the last write.
-    fn get_budget_bytes(&self) -> u64;
+    /// Requires the lock. Also returns the size that the nodes' disks allow the pages.
+    fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)>;
 
     /// Replaces the content, clears the uncommitted positions and releases the lock.
-    fn commit_ledger(&mut self, content: LedgerContent) -> Result<()>;
+    fn commit_ledger(&self, content: LedgerContent) -> LedgerRequest<()>;
+
+    fn read_pieces(&self, query: PieceQuery) -> LedgerRequest<SavedPieces>;
 }

@@ -85,6 +85,25 @@ impl SequenceSet {
         result
     }
 
+    /// Returns a superset with at most `max_count` ranges, in which the shortest gaps are filled.
+    pub fn limit_range_count(&self, max_count: usize) -> Self {
+        let mut gaps: Vec<_> = self.0.windows(2).map(|pair| pair[0].end..pair[1].start).collect();
+        gaps.sort_by_key(|gap| gap.end - gap.start);
+        Self::from(self.get_bounds()).difference(&gaps.into_iter().rev().take(max_count - 1).collect())
+    }
+
+    /// Returns the numbers within `distance` of a member.
+    pub fn widen_ranges(&self, distance: u64) -> Self {
+        let widen_range = |range: &Range<u64>| range.start.saturating_sub(distance)..range.end.saturating_add(distance);
+        self.0.iter().map(widen_range).collect()
+    }
+
+    /// Returns the smallest superset whose bounds are multiples of `unit`.
+    pub fn align_ranges(&self, unit: u64) -> Self {
+        let align_range = |range: &Range<u64>| range.start / unit * unit..range.end.next_multiple_of(unit);
+        self.0.iter().map(align_range).collect()
+    }
+
     pub fn is_disjoint(&self, other: &Self) -> bool {
         self.0.iter().all(|range| other.clip_ranges(range).next().is_none())
     }

@@ -3,11 +3,13 @@
 use crate::source_progress::SourceProgress;
 use crate::{BatchBuilder, DatedQuality, LedgerStore, TapDiagnostics};
 use anyhow::Result;
+use std::sync::Arc;
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
-    /// Called once, before `resume_from`. Only sources of files use the ledger.
-    fn attach_ledger(&mut self, _store: Box<dyn LedgerStore>) {}
+    /// Called once, before `resume_from`. A method that has made a request returns without its answer, and is called
+    /// again once that has arrived: `read_records` within the same batch, and `check_batch` and `finish_run` at once.
+    fn attach_ledger(&mut self, _store: Arc<dyn LedgerStore>) {}
 
     /// Called before `resume_from`. Every tap of a cluster with this version must be able to read the positions.
     fn set_cluster_version(&mut self, _cluster_version: u8) {}
@@ -18,6 +20,9 @@ pub trait Source: Send {
 
     /// Pushes up to about `max_record_count` records into `builder`. A live source waits at most 1 s for input.
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress>;
+
+    /// Called after the last read of each batch. May remove records that are already saved from `builder`.
+    fn check_batch(&mut self, _builder: &mut BatchBuilder) {}
 
     /// Reports that all records up to `position` are saved, so that a spool can delete them.
     fn release_saved(&mut self, _position: &[u8]) -> Result<()> {

@@ -17,5 +17,7 @@ pub struct SourceProgress {
     pub quality: SourceQuality,
     /// The fraction of a finite source that has been read, from 0 to 1.
     pub completed_fraction: Option<f64>,
+    /// The source cannot continue until everything that it has read is saved.
+    pub is_awaiting_save: bool,
     pub is_finished: bool,
 }

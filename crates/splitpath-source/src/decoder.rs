@@ -6,6 +6,7 @@ use crate::{Defects, SubscriberPrefixes};
 use jiff::tz::TimeZone;
 use splitpath_netflow::{Collector, ExporterOptions, LinkOptions, RecordOutput};
 use splitpath_record::Record;
+use std::ops::Range;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
 pub const MAX_UNIT_BYTES: usize = 1 << 20;
@@ -27,11 +28,11 @@ pub trait Decoder: Send {
         0
     }
 
-    /// Like `decode_unit`, but only lowers `min_start_ms` to the records' earliest start. It may skip validation and
-    /// cover several units, even beyond `input`. A decoder is used either for scanning or for decoding.
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+    /// Like `decode_unit`, but only appends the start and end of each record to `times_ms`. It may skip validation and
+    /// cover several units. A decoder is used either for scanning or for decoding.
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
         self.decode_unit(input, is_last, &mut |record: &Record| {
-            *min_start_ms = record.start_ms.min(*min_start_ms)
+            times_ms.push(record.start_ms..record.end_ms)
         })
     }
 

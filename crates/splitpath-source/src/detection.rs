@@ -9,6 +9,7 @@ use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use splitpath_netflow::{Collector, ExportedRun, RecordOutput, is_ipfix};
 use splitpath_record::Record;
+use std::ops::Range;
 
 /// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
 pub fn create_decoder(leading_bytes: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
@@ -64,8 +65,8 @@ impl Decoder for ExporterOptionCheck {
         }))
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.decoder.scan_unit(input, is_last, min_start_ms)
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+        self.decoder.scan_unit(input, is_last, times_ms)
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

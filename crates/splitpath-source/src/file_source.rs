@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use splitpath_record::{BatchBuilder, LedgerStore, Source, SourceProgress, TapDiagnostics};
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 
 /// Sends files in the given order, each record once, with the exact watermark of the records not yet read.
 pub struct FileSource {
@@ -44,22 +45,26 @@ impl FileSource {
         piece_limit: usize,
         progress: &mut SourceProgress,
     ) -> Result<()> {
-        while let Some(file) = self
-            .sender
-            .get_current_file()
-            .filter(|_| !builder.is_full(piece_limit))
-            .cloned()
-        {
+        while !builder.is_full(piece_limit) && (self.sender.has_unread_files() || self.sender.has_task()) {
+            let path = self
+                .sender
+                .get_current_file()
+                .map(|file| file.path.clone())
+                .unwrap_or_default();
             let event = self.sender.run_step(builder, piece_limit);
             for defects in self.sender.defects.drain(..) {
                 progress.quality += defects.quality;
                 if let Some(defect) = defects.descriptions.first() {
-                    tracing::warn!("{}: {}: {}", file.path.display(), defect.source, defect.cause);
+                    tracing::warn!("{}: {}: {}", path.display(), defect.source, defect.cause);
                 }
             }
             match event? {
-                SenderEvent::AwaitingSave => break,
-                SenderEvent::Refused(file, message) => bail!("{}: {message}", file.path.display()),
+                SenderEvent::AwaitingRequest => break,
+                SenderEvent::AwaitingSave => {
+                    progress.is_awaiting_save = true;
+                    break;
+                }
+                SenderEvent::Refused { file, message, .. } => bail!("{}: {message}", file.path.display()),
                 _ => {}
             }
         }
@@ -81,7 +86,7 @@ impl FileSource {
 }
 
 impl Source for FileSource {
-    fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
+    fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
         self.sender.attach_ledger(store);
     }
 
@@ -117,8 +122,10 @@ impl Source for FileSource {
     }
 
     fn finish_run(&mut self) -> Result<()> {
-        let result = self.sender.commit_round().map(drop);
-        self.error.take().map_or(result, Err)
+        match self.sender.finish_round() {
+            Ok(None) => Ok(()),
+            result => self.error.take().map_or(result.map(drop), Err),
+        }
     }
 
     fn get_diagnostics(&self) -> TapDiagnostics {

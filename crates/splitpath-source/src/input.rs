@@ -15,9 +15,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// Small enough to stay in the L2 cache between the read and the decoder.
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
 
-/// The length of the first read after a seek, which is likely to be followed by another seek.
-const SHORT_READ_BYTES: usize = 64;
-
 /// Identifies the first `length` decompressed bytes of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Prefix {
@@ -29,8 +26,6 @@ pub(crate) struct Prefix {
 pub(crate) struct InputWindow {
     file: Arc<File>,
     reader: Box<dyn Read + Send>,
-    is_compressed: bool,
-    max_read_length: usize,
     buffer: Vec<u8>,
     /// The decompressed offset of `buffer[0]`.
     buffer_offset: u64,
@@ -58,7 +53,6 @@ impl InputWindow {
             }
             _ => None,
         };
-        let is_compressed = decompressor.is_some();
         let decompressed = decompressor.unwrap_or_else(|| Box::new(file.clone()));
         Ok(Self {
             file,
@@ -68,8 +62,6 @@ impl InputWindow {
                     .strip_bom(true)
                     .build(decompressed),
             ),
-            is_compressed,
-            max_read_length: usize::MAX,
             buffer: vec![0; INITIAL_BUFFER_BYTES],
             buffer_offset: 0,
             window_start: 0,
@@ -91,26 +83,9 @@ impl InputWindow {
         self.is_at_end
     }
 
-    /// `length` may exceed the window if the input is binary.
     #[inline]
-    pub fn consume_bytes(&mut self, length: usize) -> Result<()> {
-        if length > self.window_end - self.window_start {
-            return self.skip_beyond_window(length);
-        }
+    pub fn consume_bytes(&mut self, length: usize) {
         self.window_start += length;
-        Ok(())
-    }
-
-    #[cold]
-    fn skip_beyond_window(&mut self, length: usize) -> Result<()> {
-        let offset = self.consumed_length() + length as u64;
-        if self.is_compressed || self.hasher.is_some() {
-            return self.skip_to(offset);
-        }
-        self.file.seek_relative((length - self.window().len()) as i64)?;
-        (self.buffer_offset, self.window_start, self.window_end) = (offset, 0, 0);
-        self.max_read_length = SHORT_READ_BYTES;
-        Ok(())
     }
 
     #[inline]
@@ -134,9 +109,7 @@ impl InputWindow {
             );
             self.buffer.resize(2 * self.window_end, 0);
         }
-        let max_length =
-            std::mem::replace(&mut self.max_read_length, usize::MAX).min(self.buffer.len() - self.window_end);
-        let length = self.reader.read(&mut self.buffer[self.window_end..][..max_length])?;
+        let length = self.reader.read(&mut self.buffer[self.window_end..])?;
         self.window_end += length;
         self.is_at_end = length == 0;
         Ok(())

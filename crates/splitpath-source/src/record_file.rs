@@ -6,6 +6,7 @@ use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
 use splitpath_netflow::{Collector, RecordOutput};
 use splitpath_record::Record;
+use std::ops::Range;
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
@@ -42,13 +43,14 @@ impl RecordFile {
             self.input.extend_window()?;
         }
         let length = self.decoder.decode_run(self.input.window(), sink);
-        self.input.consume_bytes(length).map(|()| length > 0)
+        self.input.consume_bytes(length);
+        Ok(length > 0)
     }
 
-    /// Like `read_unit`, but only lowers `min_start_ms`. See [`Decoder::scan_unit`].
+    /// Like `read_unit`, but only appends to `times_ms`. See [`Decoder::scan_unit`].
     #[inline]
-    pub fn scan_unit(&mut self, min_start_ms: &mut u64) -> Result<bool> {
-        self.consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), min_start_ms))
+    pub fn scan_unit(&mut self, times_ms: &mut Vec<Range<u64>>) -> Result<bool> {
+        self.consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), times_ms))
     }
 
     /// See [`Decoder::swap_collector`].
@@ -69,7 +71,7 @@ impl RecordFile {
         loop {
             let length = decode(self.decoder.as_mut(), &self.input)?;
             if length > 0 || self.input.is_at_end() {
-                self.input.consume_bytes(length)?;
+                self.input.consume_bytes(length);
                 return Ok(length > 0);
             }
             self.input.extend_window()?;

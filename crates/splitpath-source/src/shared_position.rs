@@ -15,7 +15,7 @@ pub enum SourceKind {
     Files,
     Spool,
     Directory,
-    /// Accompanies `Spool`, and describes its records that are not yet in the ledger.
+    /// Accompanies `Spool`, and has the times of all its records.
     LiveSample,
 }
 

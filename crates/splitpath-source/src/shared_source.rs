@@ -1,6 +1,6 @@
 //! Lets successive runs of one tap use different kinds of source.
 
-use crate::files::LiveSampler;
+use crate::files::LiveCheck;
 use crate::live::take_open_losses;
 use crate::position_encoding::encode_position;
 use crate::shared_position::{POSITION_TAG, SourceKind, decode_shared_position};
@@ -8,6 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{BatchBuilder, DatedQuality, LedgerStore, Source, SourceProgress, TapDiagnostics};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Saves a source's position beside those of the other kinds. A live tap that is stopped to send a file of late
 /// records then continues without repeating its spool.
@@ -16,8 +17,10 @@ pub struct SharedPositionSource {
     source: Box<dyn Source>,
     positions: BTreeMap<SourceKind, Bytes>,
     resumed_watermark_ms: u64,
-    /// Set for a spool.
-    sampler: Option<LiveSampler>,
+    is_repeatable: bool,
+    /// These are set for a spool.
+    store: Option<Arc<dyn LedgerStore>>,
+    live_check: Option<LiveCheck>,
 }
 
 impl SharedPositionSource {
@@ -27,8 +30,15 @@ impl SharedPositionSource {
             source: Box::new(source),
             positions: BTreeMap::new(),
             resumed_watermark_ms: 0,
-            sampler: None,
+            is_repeatable: false,
+            store: None,
+            live_check: None,
         }
+    }
+
+    /// States whether a spool's input can deliver again what an earlier run has received, as a pipe can.
+    pub fn with_repeatable_input(self, is_repeatable: bool) -> Self {
+        Self { is_repeatable, ..self }
     }
 
     /// A live run holds its watermark while it waits for a template, or for sequence numbers that disprove a gap.
@@ -53,9 +63,9 @@ impl SharedPositionSource {
 }
 
 impl Source for SharedPositionSource {
-    fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
+    fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
         match self.kind {
-            SourceKind::Spool => self.sampler = Some(LiveSampler::new(store)),
+            SourceKind::Spool => self.store = Some(store),
             _ => self.source.attach_ledger(store),
         }
     }
@@ -69,15 +79,14 @@ impl Source for SharedPositionSource {
     }
 
     fn finish_run(&mut self) -> Result<()> {
-        self.sampler.iter_mut().for_each(LiveSampler::finish_run);
         self.source.finish_run()
     }
 
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.positions = decode_shared_position(position)?;
         self.resumed_watermark_ms = watermark_ms;
-        if let Some(sampler) = &mut self.sampler {
-            sampler.resume_from(self.positions.entry(SourceKind::LiveSample).or_default(), watermark_ms)?;
+        if let Some(store) = &self.store {
+            self.live_check = Some(LiveCheck::new(store.clone(), self.is_repeatable, watermark_ms)?);
         }
         self.source
             .resume_from(self.positions.entry(self.kind).or_default(), watermark_ms)
@@ -88,15 +97,19 @@ impl Source for SharedPositionSource {
         if self.kind != SourceKind::Spool && progress.watermark_ms > self.resumed_watermark_ms {
             self.report_open_losses(builder)?;
         }
-        if let Some(sampler) = &mut self.sampler {
-            let position = sampler.add_records(&builder.take_sampled_records(), progress.record_count);
-            self.positions.insert(SourceKind::LiveSample, position);
+        if let Some(check) = &mut self.live_check {
+            self.positions
+                .insert(SourceKind::LiveSample, check.encode_position(builder));
         }
         self.positions.insert(self.kind, progress.position);
         Ok(SourceProgress {
             position: encode_position(POSITION_TAG, &self.positions),
             ..progress
         })
+    }
+
+    fn check_batch(&mut self, builder: &mut BatchBuilder) {
+        self.live_check.iter_mut().for_each(|check| check.check_batch(builder));
     }
 
     fn follow_position(&mut self, position: &[u8]) -> Result<Vec<DatedQuality>> {
@@ -107,9 +120,6 @@ impl Source for SharedPositionSource {
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
         let positions = decode_shared_position(position)?;
-        if let Some((sampler, position)) = self.sampler.as_mut().zip(positions.get(&SourceKind::LiveSample)) {
-            sampler.release_saved(position)?;
-        }
         positions
             .get(&self.kind)
             .map_or(Ok(()), |position| self.source.release_saved(position))

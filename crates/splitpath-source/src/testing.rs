@@ -1,17 +1,25 @@
-//! A ledger without a cluster, for tests and measurements.
+//! A ledger and a log without a cluster, for tests and measurements.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use splitpath_record::{BlobRef, Digest, Ledger, LedgerContent, LedgerStore, Source};
+use splitpath_record::{
+    Batch, BlobRef, Digest, Ledger, LedgerContent, LedgerRequest, LedgerStore, PieceQuery, RunStart, SavedPieces,
+    Source,
+};
 use std::collections::BTreeMap;
+use std::future::ready;
+use std::ops::Range;
 use std::sync::Arc;
 
 #[derive(Default)]
 struct StoredLedger {
     ledger: Ledger,
     version: u64,
-    initial_position: Bytes,
+    run_start: RunStart,
+    /// The epoch, the slice and the content of each block.
+    blocks: Vec<(u32, u64, Bytes)>,
+    retained_from_ms: u64,
     is_locked: bool,
     budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
@@ -24,20 +32,56 @@ pub struct MemoryLedger(Arc<Mutex<StoredLedger>>);
 impl MemoryLedger {
     /// Starts `source` after a run that was sealed at `position` and `watermark_ms`.
     pub fn resume_source(&self, source: &mut dyn Source, position: &Bytes, watermark_ms: u64) -> Result<()> {
-        {
-            let StoredLedger {
-                ledger,
-                version,
-                is_locked,
-                ..
-            } = &mut *self.0.lock();
-            if (std::mem::take(is_locked) || *version == 0) && !position.is_empty() {
-                ledger.uncommitted_positions.push((*version, position.clone()));
-            }
+        let mut stored = self.0.lock();
+        let version = stored.version;
+        if (std::mem::take(&mut stored.is_locked) || version == 0) && !position.is_empty() {
+            stored.ledger.uncommitted_positions.push((version, position.clone()));
         }
-        self.0.lock().initial_position = position.clone();
-        source.attach_ledger(Box::new(self.clone()));
+        stored.run_start.epoch += 1;
+        stored.run_start.position = position.clone();
+        stored.run_start.ledger = Arc::new(stored.ledger.clone());
+        drop(stored);
+        source.attach_ledger(Arc::new(self.clone()));
         source.resume_from(position, watermark_ms)
+    }
+
+    /// Adds a batch of the latest source to the log.
+    pub fn save_batch(&self, batch: &Batch) {
+        let stored = &mut *self.0.lock();
+        let epoch = stored.run_start.epoch;
+        let mut payload = batch.payload.clone();
+        for info in &batch.header.blocks {
+            let slice_ms = info.slice_start_ms;
+            stored
+                .blocks
+                .push((epoch, slice_ms, payload.split_to(info.length as usize)));
+            let time_ms = stored
+                .run_start
+                .stream_times_ms
+                .entry(epoch)
+                .or_insert(slice_ms..slice_ms);
+            *time_ms = time_ms.start.min(slice_ms)..time_ms.end.max(slice_ms + 1);
+        }
+    }
+
+    pub fn withdraw_records(&self, time_ms: Range<u64>) {
+        let mut stored = self.0.lock();
+        stored.blocks.retain(|(_, slice_ms, _)| !time_ms.contains(slice_ms));
+        stored.ledger.add_withdrawal(time_ms, u64::MAX);
+    }
+
+    /// Loses the records from `start_ms` on, as the restore of a backup does.
+    pub fn lose_records(&self, start_ms: u64) {
+        let mut stored = self.0.lock();
+        stored.blocks.retain(|&(_, slice_ms, _)| slice_ms < start_ms);
+        stored.ledger.add_loss(start_ms..u64::MAX);
+    }
+
+    /// Deletes the log before `floor_ms`.
+    pub fn expire_records(&self, floor_ms: u64) {
+        let mut stored = self.0.lock();
+        stored.blocks.retain(|&(_, slice_ms, _)| slice_ms >= floor_ms);
+        stored.retained_from_ms = stored.retained_from_ms.max(floor_ms);
     }
 
     pub fn set_budget_bytes(&self, budget_bytes: u64) {
@@ -50,56 +94,63 @@ impl MemoryLedger {
 }
 
 impl LedgerStore for MemoryLedger {
-    fn get_initial_position(&self) -> Bytes {
-        self.0.lock().initial_position.clone()
+    fn get_run_start(&self) -> RunStart {
+        self.0.lock().run_start.clone()
     }
 
-    fn fetch_status(&mut self) -> Result<(usize, bool)> {
-        let stored = self.0.lock();
-        Ok((stored.ledger.withdrawals_ms.len(), stored.is_locked))
-    }
-
-    fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)> {
+    fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)> {
         let mut stored = self.0.lock();
-        (stored.version, stored.is_locked) = (stored.version + 1, true);
-        Ok((stored.version, Arc::new(stored.ledger.clone())))
+        stored.version += 1;
+        stored.is_locked = true;
+        Box::pin(ready(Ok((stored.version, Arc::new(stored.ledger.clone())))))
     }
 
-    fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes> {
-        blobs.first().map_or(Ok(Bytes::new()), |blob| {
-            self.0
-                .lock()
-                .blobs
-                .get(&blob.digest)
-                .cloned()
-                .context("the blob was deleted")
-        })
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes> {
+        let stored = self.0.lock();
+        let read_blob = |blob: &BlobRef| {
+            ensure!(
+                stored.ledger.content.collect_digests().contains(&blob.digest),
+                "the blob is not committed"
+            );
+            Ok(stored.blobs[&blob.digest].clone())
+        };
+        Box::pin(ready(blobs.first().map_or(Ok(Bytes::new()), read_blob)))
     }
 
-    fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>> {
+    fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)> {
         let blob = BlobRef {
             digest: Digest::from_content(&value),
             length: value.len() as u64,
             holders: Vec::new(),
         };
-        self.0.lock().blobs.insert(blob.digest, value);
-        Ok(vec![blob])
-    }
-
-    fn get_budget_bytes(&self) -> u64 {
-        self.0.lock().budget_bytes.unwrap_or(u64::MAX)
-    }
-
-    fn commit_ledger(&mut self, content: LedgerContent) -> Result<()> {
         let mut stored = self.0.lock();
-        stored
-            .blobs
-            .retain(|digest, _| content.list_blobs().any(|blob| blob.digest == *digest));
-        (
-            stored.ledger.content,
-            stored.ledger.uncommitted_positions,
-            stored.is_locked,
-        ) = (content, Vec::new(), false);
-        Ok(())
+        stored.blobs.insert(blob.digest, value);
+        Box::pin(ready(Ok((vec![blob], stored.budget_bytes.unwrap_or(u64::MAX)))))
+    }
+
+    fn commit_ledger(&self, content: LedgerContent) -> LedgerRequest<()> {
+        let mut stored = self.0.lock();
+        let digests = content.collect_digests();
+        stored.blobs.retain(|digest, _| digests.contains(digest));
+        stored.ledger.content = content;
+        stored.ledger.uncommitted_positions.clear();
+        stored.is_locked = false;
+        Box::pin(ready(Ok(())))
+    }
+
+    fn read_pieces(&self, query: PieceQuery) -> LedgerRequest<SavedPieces> {
+        let stored = self.0.lock();
+        let mut saved = SavedPieces::new(query.filter, stored.retained_from_ms);
+        for &(epoch, slice_ms, ref block) in &stored.blocks {
+            if query.epochs.contains(epoch.into()) && saved.filter.slices_ms.contains(slice_ms) {
+                let mut pieces = Vec::new();
+                saved
+                    .filter
+                    .select_pieces(block, &mut pieces)
+                    .expect("a saved block is valid");
+                saved.add_pieces(epoch, pieces);
+            }
+        }
+        Box::pin(ready(Ok(saved)))
     }
 }

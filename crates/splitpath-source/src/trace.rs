@@ -6,6 +6,7 @@ use splitpath_netflow::RecordOutput;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Address, Attributes, AttributesKey, Endpoint, MAX_RECORD_DURATION_MS, Record};
 use std::io::{self, Write};
+use std::ops::Range;
 
 pub(crate) const TRACE_MAGIC: &[u8] = b"\x89SPTRAC";
 const TRACE_VERSION: u8 = 1;
@@ -195,9 +196,9 @@ pub(crate) struct TraceDecoder {
 }
 
 impl TraceDecoder {
-    /// Reads a signature or a frame header. With `min_start_ms`, it also skips the frame's payload, unverified.
-    fn read_header(&mut self, input: &[u8], is_last: bool, min_start_ms: Option<&mut u64>) -> DecodeResult {
-        match self.parse_header(input, min_start_ms) {
+    /// Reads a signature or a frame header.
+    fn read_header(&mut self, input: &[u8], is_last: bool) -> DecodeResult {
+        match self.parse_header(input) {
             Some(Ok(length)) => {
                 self.frame_offset += (length + self.remaining_length) as u64;
                 Ok(length)
@@ -211,7 +212,7 @@ impl TraceDecoder {
     }
 
     /// Returns the length to consume or the cause of an error, or `None` if `input` is too short.
-    fn parse_header(&mut self, input: &[u8], min_start_ms: Option<&mut u64>) -> Option<Result<usize, String>> {
+    fn parse_header(&mut self, input: &[u8]) -> Option<Result<usize, String>> {
         if !self.is_in_trace {
             self.is_in_trace = input.len() > TRACE_MAGIC.len();
             return Some(match input.get(..=TRACE_MAGIC.len())?.strip_prefix(TRACE_MAGIC) {
@@ -225,16 +226,13 @@ impl TraceDecoder {
         let header = &mut &*input;
         let checksum = u32::from_le_bytes(take_array(header)?);
         let payload_length = u32::from_le_bytes(take_array(header)?) as usize;
-        let frame_start_ms = u64::from_le_bytes(take_array(header)?);
         let frame_length = FRAME_HEADER_BYTES + payload_length;
         if frame_length > MAX_UNIT_BYTES {
             return Some(Err(format!(
                 "the frame length is {frame_length} bytes, above the limit of {MAX_UNIT_BYTES}"
             )));
         }
-        if let Some(min_start_ms) = min_start_ms {
-            *min_start_ms = frame_start_ms.min(*min_start_ms);
-        } else if crc32fast::hash(input.get(CHECKSUM_BYTES..frame_length)?) == checksum {
+        if crc32fast::hash(input.get(CHECKSUM_BYTES..frame_length)?) == checksum {
             self.remaining_length = payload_length;
         } else {
             return Some(Err("the frame does not match its checksum".to_owned()));
@@ -261,7 +259,7 @@ impl TraceDecoder {
 impl Decoder for TraceDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         if self.remaining_length == 0 {
-            return self.read_header(input, is_last, None);
+            return self.read_header(input, is_last);
         }
         let Some(length) = input
             .get(..self.remaining_length)
@@ -292,7 +290,15 @@ impl Decoder for TraceDecoder {
         std::mem::replace(&mut self.remaining_length, payload.len()) - payload.len()
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.read_header(input, is_last, Some(min_start_ms))
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+        let mut payload = &input[..self.remaining_length];
+        while let Some(length) = decode_trace_record(payload, |record, _| times_ms.push(record.start_ms..record.end_ms))
+        {
+            payload = &payload[length..];
+        }
+        match std::mem::replace(&mut self.remaining_length, payload.len()) - payload.len() {
+            0 => self.decode_unit(input, is_last, &mut |_: &Record| {}),
+            length => Ok(length),
+        }
     }
 }

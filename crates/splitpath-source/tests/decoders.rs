@@ -603,12 +603,15 @@ fn generate_rows() -> impl Strategy<Value = Vec<Vec<String>>> {
 fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
     let (mut decoder, mut units, mut offset) = (create_decoder(input, &DecodeOptions::default()), Vec::new(), 0);
     while offset < input.len() {
-        let mut min_start_ms = u64::MAX;
-        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut min_start_ms) else {
+        let mut times_ms = Vec::new();
+        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut times_ms) else {
             break;
         };
         offset += length;
-        units.push((offset, min_start_ms));
+        units.push((
+            offset,
+            times_ms.iter().map(|time_ms| time_ms.start).min().unwrap_or(u64::MAX),
+        ));
     }
     units
 }

@@ -1,25 +1,28 @@
-//! Lets a tap read and write the blobs of its own ledger.
+//! Lets a tap read and write the blobs of its own ledger, and read the digests of its own records.
 
 use crate::Storage;
-use crate::protocol::{ReadLedgerBlob, WriteLedgerBlob};
+use crate::protocol::{PieceDigestPage, ReadLedgerBlob, ReadPieceDigests, WriteLedgerBlob};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_control::state::file_ledger::LedgerState;
 use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_record::{BlobRef, Digest, TapId};
-use splitpath_runtime::{Peer, PermanentError, Request, Router};
+use splitpath_record::{BlobRef, Digest, SequenceSet, TapId};
+use splitpath_runtime::{Peer, PermanentError, Request, Router, WorkClass, get_limits};
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the part of the index that one request lists.
+const MAX_LISTED_BLOCK_COUNT: u64 = 16_384;
 
 /// Retention cannot free the ledgers, so together they get only this fraction of `disk_budget_bytes`.
 const LEDGER_CAPACITY_DIVISOR: u64 = 10;
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
-    let (write_storage, read_storage) = (storage.clone(), storage.clone());
+    let [write_storage, read_storage, piece_storage] = [(); 3].map(|()| storage.clone());
+    router.register_body_handler(move |request| piece_storage.clone().read_piece_digests(request));
     router.register_handler(move |request| write_storage.clone().write_ledger_blob(request));
     router.register_body_handler(move |request| read_storage.clone().read_ledger_blob(request));
 }
@@ -69,6 +72,68 @@ impl Storage {
             hint: "start the tap again",
         })?;
         Ok(((), vec![self.get_blob(blob).await?]))
+    }
+
+    async fn read_piece_digests(self, request: Request<ReadPieceDigests>) -> Result<(PieceDigestPage, Vec<Bytes>)> {
+        let ReadPieceDigests {
+            stream,
+            state_version,
+            sequences,
+            filter,
+        } = request.header;
+        let state = self
+            .wait_for_state(|state| state.version >= state_version && state.streams.taps.contains_key(&stream.tap))
+            .await?;
+        request.peer.authorize_tap(&state.streams.taps[&stream.tap].name)?;
+        let mut page = PieceDigestPage {
+            end_sequence: sequences.end,
+            retained_from_ms: state.processing.get_retained_from_ms(stream.tap),
+        };
+        let mut needed = SequenceSet::from(sequences).difference(&state.processing.get_expired_sequences(stream));
+        let mut blocks = Vec::new();
+        if !needed.is_empty() {
+            let missing = needed.difference(&self.log.find_held(stream, &needed));
+            let held = needed.take_before(missing.iter().next().unwrap_or(u64::MAX));
+            ensure!(
+                !held.is_empty(),
+                "batch {} of stream {stream} is on no node that responds",
+                missing.get_bounds().start
+            );
+            let listed = self.log.limit_block_count(stream, &held, MAX_LISTED_BLOCK_COUNT);
+            page.end_sequence = listed.get_bounds().end;
+            blocks = self
+                .log
+                .list_blocks(stream, &listed, filter.slices_ms.get_bounds())
+                .await?;
+        }
+        blocks.retain(|block| {
+            let mut withdrawals = state.processing.withdrawals.list_for_tap(stream.tap);
+            filter.slices_ms.contains(block.info.slice_start_ms)
+                && !withdrawals
+                    .any(|withdrawal| withdrawal.has_block(stream, block.sequence, block.info.slice_start_ms))
+        });
+        // A page ends with the batch that reaches this many records, whose digests take under half of a body.
+        let mut remaining_count = get_limits().target_page_bytes as i64 / 8;
+        if let Some(last) = blocks.iter().find(|block| {
+            remaining_count -= i64::from(block.info.record_count);
+            remaining_count <= 0
+        }) {
+            page.end_sequence = last.sequence + 1;
+        }
+        blocks.retain(|block| block.sequence < page.end_sequence);
+        let contents = self.log.read_blocks(&blocks).await?;
+        let encode_digests = move || {
+            let mut pieces = Vec::new();
+            contents
+                .iter()
+                .try_for_each(|block| filter.select_pieces(block, &mut pieces))?;
+            anyhow::Ok(postcard::to_vec(&pieces)?)
+        };
+        let body = self
+            .environment
+            .run_blocking(WorkClass::Compute, encode_digests)
+            .await?;
+        Ok((page, vec![body.into()]))
     }
 }
 

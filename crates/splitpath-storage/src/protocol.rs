@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use splitpath_control::state::streams::SavedPrefix;
-use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, StreamId, TapId};
+use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, PieceFilter, StreamId, TapId};
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 use std::ops::Range;
 use std::time::Duration;
@@ -142,6 +142,26 @@ pub struct ReadLedgerBlob {
 }
 
 define_rpc!(ReadLedgerBlob => (), method = 205, lane = Bulk, access = Tap);
+
+/// Returns, as the body, the digests of the pieces that pass `filter` in the first of the saved batches `sequences`.
+/// Batches that are expired, released or withdrawn have none. Fails if the node lacks the first other batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPieceDigests {
+    pub stream: StreamId,
+    /// The node waits until its control state has this version.
+    pub state_version: u64,
+    pub sequences: Range<u64>,
+    pub filter: PieceFilter,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PieceDigestPage {
+    pub end_sequence: u64,
+    /// Pieces before this time may be missing.
+    pub retained_from_ms: u64,
+}
+
+define_rpc!(ReadPieceDigests => PieceDigestPage, method = 1200, lane = Bulk, access = Tap);
 
 /// Returns a saved prefix of at least `batch_count` batches, which the caller knows to be saved.
 /// Fails unless the node knows one, or holds the last of those batches.

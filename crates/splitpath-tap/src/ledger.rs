@@ -2,22 +2,26 @@
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::retry::retry_operation;
+use crate::saved_pieces::read_saved_pieces;
 use crate::seal::seal_stream;
 use crate::sender::FencedError;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use splitpath_control::state::streams::{StreamStatus, StreamsCommand};
+use futures::future::{BoxFuture, OptionFuture};
+use parking_lot::Mutex;
+use splitpath_control::state::file_ledger::LedgerState;
+use splitpath_control::state::streams::{StreamKind, StreamStatus, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient};
-use splitpath_record::{BlobRef, Digest, Ledger, LedgerContent, LedgerStore, SavedPrefix, StreamId, TapId};
+use splitpath_record::{
+    BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStore, PieceQuery, RunStart, SavedPieces, SavedPrefix,
+    StreamId, TapId,
+};
 use splitpath_runtime::get_limits;
 use splitpath_storage::protocol::{ReadLedgerBlob, WriteLedgerBlob};
-use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the pause between two rounds of a watched directory, so that a waiting process gets the lock.
@@ -70,151 +74,145 @@ fn is_open(state: &ClusterState, stream: StreamId) -> bool {
     state.streams.get_status(stream) == Some(StreamStatus::Open)
 }
 
-/// Passes the requests of the source's thread to the task of the run, so that they end with the run.
+/// The requests of a source, which the task of the run carries out between two calls of the source.
+#[derive(Clone, Default)]
+pub(crate) struct RequestSlot(Arc<Mutex<Option<BoxFuture<'static, ()>>>>);
+
+impl RequestSlot {
+    pub fn has_request(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// Returns whether there was a request.
+    pub async fn run_request(&self) -> bool {
+        let request = self.0.lock().take();
+        OptionFuture::from(request).await.is_some()
+    }
+}
+
 pub(crate) struct ClusterLedgerStore {
-    client: ControlClient,
-    stream: StreamId,
-    saved_prefix: watch::Receiver<SavedPrefix>,
-    requests: mpsc::Sender<BoxFuture<'static, ()>>,
-    initial_position: Bytes,
-    locked_version: u64,
-    locked_digests: BTreeSet<Digest>,
-    budget_bytes: u64,
+    pub client: ControlClient,
+    pub stream: StreamId,
+    pub run_start: RunStart,
+    pub saved_prefix: watch::Receiver<SavedPrefix>,
+    pub requests: RequestSlot,
+    /// The ledger when this stream last locked it.
+    pub locked: Arc<Mutex<LedgerState>>,
+    /// For a supplement, a prefix of the live stream that has all input from before this run.
+    pub live_prefix: Arc<OnceLock<SavedPrefix>>,
 }
 
 impl ClusterLedgerStore {
-    /// Also returns the future that carries out the requests.
-    pub fn new(
-        client: ControlClient,
-        stream: StreamId,
-        saved_prefix: watch::Receiver<SavedPrefix>,
-        initial_position: Bytes,
-    ) -> (Self, impl Future<Output = Infallible>) {
-        let (requests, mut receiver) = mpsc::channel(1);
-        let store = Self {
-            client,
-            stream,
-            saved_prefix,
-            requests,
-            initial_position,
-            locked_version: 0,
-            locked_digests: BTreeSet::new(),
-            budget_bytes: u64::MAX,
-        };
-        (store, async move {
-            while let Some(request) = receiver.recv().await {
-                request.await;
-            }
-            std::future::pending().await
-        })
-    }
-
-    fn fetch_state(&self) -> Result<Arc<ClusterState>> {
-        self.run_request(
-            "read the ledger",
-            |client| async move { Ok(client.fetch_state().await?) },
-        )
-    }
-
-    fn run_request<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+    fn submit_request<T: Send + 'static>(
         &self,
-        activity: &'static str,
-        operation: impl Fn(ControlClient) -> F + Send + Sync + 'static,
-    ) -> Result<T> {
-        let (client, (sender, receiver)) = (self.client.clone(), std::sync::mpsc::sync_channel(1));
-        let request =
-            async move { drop(sender.send(retry_operation(activity, None, || operation(client.clone())).await)) };
-        drop(self.requests.try_send(request.boxed()));
-        receiver.recv().context("the tap has stopped")?
+        request: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> LedgerRequest<T> {
+        let (request, response) = request.remote_handle();
+        *self.requests.0.lock() = Some(request.boxed());
+        response.boxed()
     }
 }
 
+/// Describes the tap of `stream` as of `state`.
+pub(crate) fn describe_run_start(state: &ClusterState, stream: StreamId, position: Bytes) -> RunStart {
+    let mut start = RunStart {
+        epoch: stream.epoch,
+        position,
+        ledger: state.streams.taps[&stream.tap].ledger.value.clone(),
+        ..RunStart::default()
+    };
+    for (StreamId { epoch, .. }, entry) in state.streams.list_streams(stream.tap) {
+        start
+            .stream_times_ms
+            .insert(epoch, entry.saved_prefix.totals.time_ms.clone());
+        if entry.kind == StreamKind::Live {
+            start.live_epochs.insert_range(epoch.into()..u64::from(epoch) + 1);
+        }
+    }
+    start
+}
+
 impl LedgerStore for ClusterLedgerStore {
-    fn get_initial_position(&self) -> Bytes {
-        self.initial_position.clone()
+    fn get_run_start(&self) -> RunStart {
+        self.run_start.clone()
     }
 
-    fn fetch_status(&mut self) -> Result<(usize, bool)> {
-        let state = self.fetch_state()?;
-        let (ledger, withdrawals) = (
-            &state.streams.taps[&self.stream.tap].ledger,
-            &state.processing.withdrawals,
-        );
-        let is_withdrawing = withdrawals.entries.iter().any(|entry| {
-            entry.request.tap == self.stream.tap && !(entry.pending_ms.is_empty() && entry.get_mask_ms().is_empty())
-        });
-        Ok((
-            ledger.value.withdrawals_ms.len(),
-            ledger.lock_holder.is_some() || is_withdrawing,
-        ))
-    }
-
-    fn lock_ledger(&mut self) -> Result<(u64, Arc<Ledger>)> {
+    fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)> {
         let stream = self.stream;
-        let state = self.run_request("lock the ledger", move |client| async move {
-            acquire_lock(&client, stream).await
-        })?;
-        anyhow::ensure!(is_open(&state, stream), FencedError(stream));
-        let ledger = &state.streams.taps[&stream.tap].ledger;
-        self.locked_version = ledger.version;
-        self.locked_digests = ledger.value.content.collect_digests();
-        Ok((ledger.version, ledger.value.clone()))
+        let client = self.client.clone();
+        let locked = self.locked.clone();
+        self.submit_request(async move {
+            let state = retry_operation("lock the ledger", None, || acquire_lock(&client, stream)).await?;
+            anyhow::ensure!(is_open(&state, stream), FencedError(stream));
+            let mut ledger = state.streams.taps[&stream.tap].ledger.clone();
+            ledger.add_unrecorded_loss(state.cluster_version, state.processing.released.has_batches(stream.tap));
+            *locked.lock() = ledger.clone();
+            Ok((ledger.version, ledger.value.clone()))
+        })
     }
 
-    fn read_value(&mut self, blobs: &[BlobRef]) -> Result<Bytes> {
-        let read_blob = |blob: &BlobRef| {
-            let request = ReadLedgerBlob {
-                tap: self.stream.tap,
-                version: self.locked_version,
-                digest: blob.digest,
-            };
-            self.run_request("read the ledger", move |client| async move {
-                Ok(client.call_any_with_body(&request, BLOB_TIMEOUT).await?.1)
-            })
-        };
-        Ok(blobs.iter().map(read_blob).collect::<Result<Vec<_>>>()?.concat().into())
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes> {
+        let tap = self.stream.tap;
+        let client = self.client.clone();
+        let version = self.locked.lock().version;
+        self.submit_request(async move {
+            let mut value = Vec::new();
+            for BlobRef { digest, .. } in blobs {
+                let request = ReadLedgerBlob { tap, version, digest };
+                let read_blob = || client.call_any_with_body(&request, BLOB_TIMEOUT);
+                value.extend_from_slice(&retry_operation("read the ledger", None, read_blob).await?.1);
+            }
+            Ok(value.into())
+        })
     }
 
-    fn write_value(&mut self, value: Bytes) -> Result<Vec<BlobRef>> {
+    fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)> {
+        let client = self.client.clone();
         let request = WriteLedgerBlob {
             tap: self.stream.tap,
-            version: self.locked_version,
+            version: self.locked.lock().version,
         };
-        let write_blob = |chunk| {
-            let content = value.slice_ref(chunk);
-            let (blob, budget_bytes) = self.run_request("write the ledger", move |client| {
-                let body = vec![content.clone()];
-                async move { Ok(client.send_body_to_any(&request, body, BLOB_TIMEOUT).await?.0) }
-            })?;
-            self.budget_bytes = budget_bytes;
-            Ok(blob)
-        };
-        value.chunks(get_limits().target_page_bytes).map(write_blob).collect()
-    }
-
-    fn get_budget_bytes(&self) -> u64 {
-        self.budget_bytes
-    }
-
-    fn commit_ledger(&mut self, mut content: LedgerContent) -> Result<()> {
-        // The nodes remove lost blobs even while the ledger is locked. Restoring those would fail the next run too.
-        let state = self.fetch_state()?;
-        let current_digests = state.streams.taps[&self.stream.tap]
-            .ledger
-            .value
-            .content
-            .collect_digests();
-        content.remove_lost_blobs(&(&self.locked_digests - &current_digests));
-        let (stream, version, saved_prefix) = (self.stream, self.locked_version, self.saved_prefix.borrow().clone());
-        let command = Command::Streams(StreamsCommand::CommitLedger {
-            stream,
-            version,
-            content,
-            saved_prefix,
-        });
-        self.run_request("commit the ledger", move |client| {
-            let command = command.clone();
-            async move { Ok(client.propose(command).await?) }
+        self.submit_request(async move {
+            let mut blobs = Vec::new();
+            let mut budget_bytes = u64::MAX;
+            for chunk in value.chunks(get_limits().target_page_bytes) {
+                let write_blob = || client.send_body_to_any(&request, vec![value.slice_ref(chunk)], BLOB_TIMEOUT);
+                let (response, _) = retry_operation("write the ledger", None, write_blob).await?;
+                blobs.push(response.0);
+                budget_bytes = response.1;
+            }
+            Ok((blobs, budget_bytes))
         })
+    }
+
+    fn commit_ledger(&self, mut content: LedgerContent) -> LedgerRequest<()> {
+        let stream = self.stream;
+        let client = self.client.clone();
+        let LedgerState { version, value, .. } = self.locked.lock().clone();
+        let saved_prefix = self.saved_prefix.borrow().clone();
+        self.submit_request(async move {
+            // The nodes remove lost blobs even while the ledger is locked. Restoring those would fail the next run too.
+            let state = retry_operation("read the ledger", None, || client.fetch_state()).await?;
+            let current_digests = state.streams.taps[&stream.tap].ledger.value.content.collect_digests();
+            content.remove_lost_blobs(&(&value.content.collect_digests() - &current_digests));
+            let command = Command::Streams(StreamsCommand::CommitLedger {
+                stream,
+                version,
+                content,
+                saved_prefix,
+            });
+            retry_operation("commit the ledger", None, || client.propose(command.clone())).await
+        })
+    }
+
+    fn read_pieces(&self, query: PieceQuery) -> LedgerRequest<SavedPieces> {
+        let saved_prefix = self.saved_prefix.borrow().clone();
+        self.submit_request(read_saved_pieces(
+            self.client.clone(),
+            self.stream,
+            saved_prefix,
+            self.live_prefix.clone(),
+            query,
+        ))
     }
 }

@@ -15,6 +15,7 @@ mod reader;
 mod registry;
 mod retry;
 mod run;
+mod saved_pieces;
 mod seal;
 mod sender;
 mod standby;

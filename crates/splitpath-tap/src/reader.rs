@@ -1,6 +1,7 @@
 //! Reads the source into batches, and releases each at its scheduled time.
 
 use crate::TapConfig;
+use crate::ledger::RequestSlot;
 use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
 use anyhow::Result;
@@ -22,7 +23,10 @@ const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 struct SourceState {
     source: Box<dyn Source>,
+    requests: RequestSlot,
     builder: BatchBuilder,
+    /// The batch has all its records, and waits for the source's check.
+    is_batch_complete: bool,
 }
 
 /// When the batch under construction is complete.
@@ -44,15 +48,24 @@ impl SourceState {
 
     /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
     fn read_once(&mut self, previous: &SourceProgress, limits: BatchLimits) -> Result<(SourceProgress, Option<Batch>)> {
-        let remaining_count = limits.max_record_count - previous.record_count;
-        let mut progress = self.source.read_records(&mut self.builder, remaining_count as usize)?;
-        progress.record_count += previous.record_count;
-        progress.quality += previous.quality;
-        let is_complete = progress.is_finished
-            || progress.record_count >= limits.max_record_count
-            || self.builder.is_full(limits.max_record_count as usize)
-            || (progress.record_count > 0 && Instant::now() >= limits.due_at)
-            || Instant::now() >= limits.idle_due_at;
+        let mut progress = previous.clone();
+        if !self.is_batch_complete {
+            let remaining_count = limits.max_record_count.saturating_sub(previous.record_count);
+            progress = self.source.read_records(&mut self.builder, remaining_count as usize)?;
+            progress.record_count += previous.record_count;
+            progress.quality += previous.quality;
+            self.is_batch_complete = !self.requests.has_request()
+                && (progress.is_finished
+                    || progress.is_awaiting_save
+                    || progress.record_count >= limits.max_record_count
+                    || self.builder.is_full(limits.max_record_count as usize)
+                    || (progress.record_count > 0 && Instant::now() >= limits.due_at)
+                    || Instant::now() >= limits.idle_due_at);
+        }
+        if self.is_batch_complete {
+            self.source.check_batch(&mut self.builder);
+        }
+        let is_complete = !self.requests.has_request() && std::mem::take(&mut self.is_batch_complete);
         let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
         let batch = is_complete.then(|| {
             self.builder.finish(&SourceProgress {
@@ -67,6 +80,7 @@ impl SourceState {
 pub(crate) struct SourceReader {
     environment: Environment,
     input: Arc<parking_lot::Mutex<SourceState>>,
+    requests: RequestSlot,
     /// The watermark and source position after the last batch.
     end: (u64, Bytes),
     sent_batch_count: u64,
@@ -81,6 +95,7 @@ impl SourceReader {
     pub fn new(
         environment: Environment,
         source: Box<dyn Source>,
+        requests: RequestSlot,
         kind: StreamKind,
         saved_prefix: watch::Receiver<SavedPrefix>,
         clock: watch::Receiver<Option<ClusterClock>>,
@@ -89,6 +104,8 @@ impl SourceReader {
         let input = Arc::new(
             SourceState {
                 source,
+                requests: requests.clone(),
+                is_batch_complete: false,
                 builder: BatchBuilder::resume_after(&resume_point),
             }
             .into(),
@@ -97,6 +114,7 @@ impl SourceReader {
         Self {
             environment,
             input,
+            requests,
             end,
             sent_batch_count: resume_point.batch_count,
             kind,
@@ -144,12 +162,23 @@ impl SourceReader {
         self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
             .await?;
         self.read_until_end(config, &output).await?;
-        self.saved_prefix
-            .clone()
+        self.wait_until_saved().await?;
+        self.release_saved().await?;
+        loop {
+            self.requests.run_request().await;
+            self.access_input(|input| input.source.finish_run()).await?;
+            if !self.requests.has_request() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn wait_until_saved(&self) -> Result<()> {
+        let mut saved_prefix = self.saved_prefix.clone();
+        saved_prefix
             .wait_for(|prefix| prefix.batch_count == self.sent_batch_count)
             .await?;
-        self.release_saved().await?;
-        self.access_input(|input| input.source.finish_run()).await
+        Ok(())
     }
 
     async fn read_until_end(&mut self, config: &TapConfig, output: &mpsc::Sender<PendingBatch>) -> Result<()> {
@@ -188,6 +217,9 @@ impl SourceReader {
                     .await?;
                 self.sent_batch_count += 1;
             }
+            if progress.is_awaiting_save {
+                self.wait_until_saved().await?;
+            }
             if progress.is_finished {
                 if Some(progress.watermark_ms) != config.watermark.until_ms || progress.watermark_ms <= self.end.0 {
                     break;
@@ -223,6 +255,7 @@ impl SourceReader {
         let started_at = Instant::now();
         let mut previous = SourceProgress::default();
         loop {
+            self.requests.run_request().await;
             let saved_position = self.take_saved_position()?;
             let limits = BatchLimits {
                 max_record_count,

@@ -3,7 +3,7 @@
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::diagnostics::DiagnosticsReporter;
 use crate::eligible::maintain_eligible_set;
-use crate::ledger::ClusterLedgerStore;
+use crate::ledger::{ClusterLedgerStore, RequestSlot, describe_run_start};
 use crate::placement::{Placement, collect_nodes, collect_zones};
 use crate::reader::SourceReader;
 use crate::retry::retry_operation;
@@ -16,7 +16,7 @@ use futures::FutureExt;
 use splitpath_control::ClusterClock;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
-use splitpath_record::{JoinSettings, Source, StreamId, TapId};
+use splitpath_record::{JoinSettings, RunStart, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
@@ -31,8 +31,7 @@ struct OpenedStream {
     stream: StreamId,
     kind: StreamKind,
     resume_point: SavedPrefix,
-    /// That of `resume_point`, or of the live stream beside a supplement.
-    tap_position: bytes::Bytes,
+    run_start: RunStart,
     destinations: Vec<Destination>,
     cluster_version: u8,
     eligible_version: u64,
@@ -62,7 +61,7 @@ pub async fn run_tap(
         stream,
         kind,
         resume_point,
-        tap_position,
+        run_start,
         destinations,
         cluster_version,
         eligible_version,
@@ -74,11 +73,24 @@ pub async fn run_tap(
     });
 
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
-    let (ledger_store, ledger_requests) =
-        ClusterLedgerStore::new(client.clone(), stream, prefix_receiver.clone(), tap_position);
-    source.attach_ledger(Box::new(ledger_store));
-
-    let mut reader = SourceReader::new(environment.clone(), source, kind, prefix_receiver, clock_receiver);
+    let requests = RequestSlot::default();
+    source.attach_ledger(Arc::new(ClusterLedgerStore {
+        client: client.clone(),
+        stream,
+        run_start,
+        saved_prefix: prefix_receiver.clone(),
+        requests: requests.clone(),
+        locked: Arc::default(),
+        live_prefix: Arc::default(),
+    }));
+    let mut reader = SourceReader::new(
+        environment.clone(),
+        source,
+        requests,
+        kind,
+        prefix_receiver,
+        clock_receiver,
+    );
     let follow_version = reader.follow_cluster_version(&client, cluster_version);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
@@ -116,7 +128,7 @@ pub async fn run_tap(
         biased;
         result = transfer => result,
         Err(error) = maintenance => Err(error),
-        (never, ..) = futures::future::join4(ledger_requests, refresh_clock(&client, clock), report_periodically, follow_version) => match never {},
+        (_, never, _) = futures::future::join3(refresh_clock(&client, clock), report_periodically, follow_version) => never,
     };
     if result.as_ref().is_err_and(|error| error.is::<FencedError>()) {
         // The report only raises an alarm, so it does not delay the exit for long.
@@ -281,7 +293,7 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         stream,
         kind,
         resume_point,
-        tap_position,
+        run_start: describe_run_start(&state, stream, tap_position),
         destinations,
         cluster_version: state.cluster_version,
         eligible_version: paused.map_or(0, |(_, paused)| paused.get_next_writer_version()),

@@ -43,6 +43,7 @@ pub async fn run_live_tap(
             source,
             has_udp_socket,
             is_standby,
+            ..
         } => (Some(source.get_intake_handle()), *has_udp_socket && !is_standby),
         LiveInput::Directory(_) => (None, false),
     };
@@ -118,13 +119,18 @@ fn create_link_runs(
         LiveInput::Directory(sources) => (links.iter().zip(sources))
             .map(|(link, source)| run_link(link, Box::new(SharedPositionSource::new(SourceKind::Directory, source))))
             .collect(),
-        LiveInput::Spool { source, is_standby, .. } => Vec::from_iter(links.iter().map(|link| {
+        LiveInput::Spool {
+            source,
+            is_standby,
+            has_stdin,
+            ..
+        } => Vec::from_iter(links.iter().map(|link| {
             let (source, options) = (source.clone(), link.options.clone());
             let create_source = move || -> Box<dyn Source> {
-                Box::new(SharedPositionSource::new(
-                    SourceKind::Spool,
-                    source.create_link_source(options.clone()),
-                ))
+                Box::new(
+                    SharedPositionSource::new(SourceKind::Spool, source.create_link_source(options.clone()))
+                        .with_repeatable_input(has_stdin),
+                )
             };
             if !is_standby {
                 return run_link(link, create_source());

@@ -80,6 +80,11 @@ impl ClusterState {
             _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
             Command::RaiseClusterVersion(version) => {
                 if self.cluster_version < 3 && version >= 3 {
+                    for (&tap, registration) in &mut self.streams.taps {
+                        registration
+                            .ledger
+                            .add_unrecorded_loss(self.cluster_version, self.processing.released.has_batches(tap));
+                    }
                     self.compact_history();
                 }
                 self.cluster_version = self.cluster_version.max(version);

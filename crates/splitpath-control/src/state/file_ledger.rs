@@ -9,6 +9,7 @@ use super::processing::{BlobPurpose, Revision};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, Ledger, LedgerContent, SavedPrefix, StreamId, TapId};
+use splitpath_runtime::ClusterVersion;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,24 +65,30 @@ impl LedgerState {
         }
     }
 
-    /// Lets the records in `time_ms` be sent again. The withdrawal must cover all batches that were saved at `version`.
-    pub fn record_withdrawal(&mut self, version: u64, time_ms: Range<u64>) -> Result<(), Rejection> {
+    /// Returns the ledger for a withdrawal, which must cover all batches that were saved at `version`.
+    pub fn get_unchanged_mut(&mut self, version: u64) -> Result<&mut Ledger, Rejection> {
         if (self.version, self.lock_holder) != (version, None) {
             return Err(Rejection::Invalid(
                 "the tap has sent files since the withdrawal was prepared".into(),
             ));
         }
-        Arc::make_mut(&mut self.value).withdrawals_ms.push(time_ms);
-        Ok(())
+        Ok(Arc::make_mut(&mut self.value))
     }
 
-    /// Undoes the last `record_withdrawal`, if it had these arguments and no process has used the ledger since.
+    /// Undoes the last withdrawal, if it had these arguments and no process has used the ledger since.
     pub fn cancel_withdrawal(&mut self, version: u64, time_ms: &Range<u64>) -> bool {
         self.version == version
             && Arc::make_mut(&mut self.value)
                 .withdrawals_ms
                 .pop_if(|last_ms| last_ms == time_ms)
                 .is_some()
+    }
+
+    /// Before cluster version 3, a release of lost batches left no trace in the ledger.
+    pub fn add_unrecorded_loss(&mut self, cluster_version: ClusterVersion, has_released_batches: bool) {
+        if cluster_version < 3 && has_released_batches {
+            Arc::make_mut(&mut self.value).add_loss(0..u64::MAX);
+        }
     }
 
     /// Drops the references to blobs that have no copy left.

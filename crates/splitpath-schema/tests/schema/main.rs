@@ -41,7 +41,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     ),
     (
         "live-sample",
-        "files/entry.rs#LIVE_POSITION_TAG;",
+        "files/live_history.rs#LIVE_POSITION_TAG;",
         &["source/src/files/entry.rs"],
     ),
     (

@@ -1,95 +1,215 @@
-//! Compares a file with the ledger, reading as little of both as possible.
+//! Compares a file with the ledger and the log before any of it is sent, reading as little of each as possible.
 
+use super::content::{ContentMatch, match_content};
+use super::entry::{EntryKind, FileEntry};
+use super::file_times::FileTimes;
 use super::ledger::LedgerRound;
-use super::pages::PageStore;
-use super::reader::{FileReader, FileVersion, ReadOptions};
-use super::repeats::RepeatedRecords;
-use super::scan::{FileScan, LeadingBytes};
-use crate::start_index::StartIndex;
-use crate::tally::{MAX_TIME_UNIT_MS, RecordTally};
+use super::matcher::{MatchSummary, PieceMatcher};
+use super::reader::{FileReader, ReadOptions};
+use super::refusal::{Conflicts, RefusalCause};
+use super::repeats::{RepeatCheck, RepeatedPieces, SentPrefix};
 use anyhow::Result;
 use splitpath_netflow::Collector;
-use splitpath_record::SequenceSet;
+use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceQuery, SequenceSet};
+use std::path::Path;
+use std::sync::Arc;
 
-/// The first pass over a file of this size takes long enough to announce it.
-const SLOW_SCAN_BYTES: u64 = 1 << 30;
-/// A copy of a record can have lost its milliseconds, or start at the original's end.
-const TIME_MARGIN_MS: u64 = 1000;
-
-pub(super) struct ScannedFile {
-    pub version: FileVersion,
-    /// `None` in a single pass.
-    pub start_index: Option<StartIndex>,
-    /// The earliest start of this file and all later ones, once all are scanned.
-    pub unread_from_ms: u64,
+/// How a file is to be sent.
+#[derive(Default)]
+pub(super) struct FilePlan {
+    pub repeats: RepeatedPieces,
+    pub conflicts: Conflicts,
+    /// The length of the file's beginning whose defects are reported already.
+    pub reported_length: u64,
+    /// See [`FileSummary::continued_ids`](super::entry::FileSummary::continued_ids).
+    pub continued_ids: Vec<u64>,
+    /// Set if the file continues the exporter state of resent files: the end of its records.
+    pub resent_until_ms: Option<u64>,
+    /// See [`RecordTally::with_digests_from`](crate::tally::RecordTally::with_digests_from).
+    pub digests_from_ms: u64,
 }
 
-/// Also advances `state` past the file.
-pub(super) fn scan_start_times(
-    version: &FileVersion,
+/// Decides how to send the file at `path`, whose `times` are those under the current exporter state. Everything that
+/// the source has read before it must be saved.
+pub(super) async fn plan_file(
+    path: &Path,
+    times: Option<Arc<FileTimes>>,
     options: &ReadOptions,
-    state: &mut Collector,
-) -> Result<StartIndex> {
-    if version.length >= SLOW_SCAN_BYTES {
-        tracing::info!(
-            "reading the start times of {} ({} MiB)",
-            version.path.display(),
-            version.length >> 20
-        );
+    round: &mut LedgerRound,
+) -> Result<FilePlan> {
+    let mut times = match times {
+        Some(times) => times,
+        None if !round.has_entries() => return Ok(FilePlan::default()),
+        None => Arc::new(FileReader::open(path, options, &round.exporter_states.current, false)?.scan_times()?),
+    };
+    let ledger = round.ledger.clone();
+    let has_exporter_state = !round.exporter_states.current.is_empty();
+    // Running totals give no records under the exporter state that has counted them.
+    let searched_ms = match times.time_ms.is_empty() && has_exporter_state {
+        true => (0..u64::MAX).into(),
+        false => times.time_ms.widen_ranges(MAX_TIME_UNIT_MS),
+    };
+    let mut entries = round.find_entries(&searched_ms).await?;
+    let mut matches = match_content(path, &entries)?;
+    let mut plan = FilePlan::default();
+    if has_exporter_state && let Some(time_ms) = find_resent_time(&times, &entries, &matches, &ledger) {
+        round.exporter_states.prepare_resent_state(time_ms.get_bounds());
+        plan.resent_until_ms = Some(time_ms.get_bounds().end);
+        times = Arc::new(FileReader::open(path, options, round.exporter_states.get_state(true), false)?.scan_times()?);
+        entries = round.find_entries(&times.time_ms.union(&time_ms)).await?;
+        matches.retain(|found| entries.iter().any(|entry| Arc::ptr_eq(entry, &found.entry)));
     }
-    let mut reader = FileReader::open(&version.path, options, state, false)?;
-    let start_index = reader.scan_start_times()?;
-    reader.records.swap_collector(state);
-    Ok(start_index)
+    let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
+    let options_digest = options.compute_digest();
+    let (matches, other_matches): (Vec<_>, Vec<_>) = (matches.into_iter()).partition(|found| {
+        found
+            .entry
+            .summary
+            .get_options_digest()
+            .is_none_or(|digest| digest == options_digest)
+    });
+    let prefixes = count_prefix_records(path, options, state, matches, &ledger, &mut plan)?;
+    if plan.repeats.is_file_saved {
+        return Ok(plan);
+    }
+
+    let mut check = RepeatCheck::new(&ledger, &entries, &prefixes);
+    check.repeats = std::mem::take(&mut plan.repeats);
+    check.conflicts = std::mem::take(&mut plan.conflicts);
+    check.has_running_totals = times.has_running_totals;
+    check.is_resent = plan.resent_until_ms.is_some();
+    let intact_prefixes = prefixes.iter().filter(|prefix| prefix.entry.summary.is_intact(&ledger));
+    let saved_length = intact_prefixes
+        .filter_map(|prefix| Some(prefix.entry.summary.content?[1].length))
+        .max();
+    let mut query = PieceQuery {
+        // The last unit of a prefix can have further records.
+        filter: times.build_filter(saved_length.unwrap_or(0).saturating_sub(1)),
+        epochs: (0..u64::MAX).into(),
+        awaited_epochs: round.live_history.epochs.clone(),
+        has_timeout: false,
+    };
+    let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);
+    let has_unseen_totals = times.has_running_totals && (has_live_input || check.is_resent);
+    if has_unseen_totals {
+        query.filter = times.build_overlap_filter();
+    }
+    // If the last pieces of a saved record are withdrawn, the log does not show its end.
+    let needs_all_records = has_unseen_totals
+        || !prefixes.is_empty()
+        || !other_matches.is_empty()
+        || !times.time_ms.is_disjoint(&ledger.get_changed_ms(0));
+    let mut summary = MatchSummary::default();
+    loop {
+        let saved = round.store.read_pieces(query.clone()).await?;
+        let next_key_hash = saved.filter.max_key_hash.checked_add(1);
+        // The log will not tell the next file what it shares with this one.
+        if times.tail_from_ms.max(times.time_ms.get_bounds().start) < saved.retained_from_ms {
+            plan.digests_from_ms = times.tail_from_ms;
+        }
+        let mut matcher = PieceMatcher::new(saved, &query.awaited_epochs, &mut summary);
+        let end_bound_ms = check
+            .begin_pass(matcher.retained_from_ms)
+            .max(matcher.get_end_bound_ms());
+        let is_needed = |offset| needs_all_records || times.end_index.get_min_start_after(offset) < end_bound_ms;
+        if is_needed(0) {
+            let mut reader = FileReader::open(path, options, state, false)?;
+            reader.visit_records(is_needed, |record| check.add_record(record, &mut matcher))?;
+        }
+        matcher.finish();
+        match next_key_hash {
+            Some(key_hash) => query.filter.min_key_hash = key_hash,
+            None => break,
+        }
+    }
+    for ContentMatch { entry, .. } in other_matches {
+        if entry.summary.is_intact(&ledger) && check.equal_count < entry.summary.record_count {
+            check
+                .conflicts
+                .add_times(RefusalCause::OtherOptions, &entry.summary.time_ms);
+        }
+    }
+    (plan.repeats, plan.conflicts) = check.finish(summary);
+    Ok(plan)
 }
 
-/// Compares `file` with the ledger. Decodes it only as far as its times overlap those of earlier files, unless that
-/// part is related to one of them. Only then does the tally cover the whole file.
-pub(super) fn find_repeats(
-    file: &ScannedFile,
-    leading_bytes: &LeadingBytes,
+/// If the current exporter state has counted the file's running totals, or those of a version of it, returns its time.
+fn find_resent_time(
+    times: &FileTimes,
+    entries: &[Arc<FileEntry>],
+    matches: &[ContentMatch],
+    ledger: &Ledger,
+) -> Option<SequenceSet> {
+    let is_original = |found: &&ContentMatch| found.is_whole_file && found.entry.summary.kind == EntryKind::Complete;
+    if let Some(original) = matches.iter().find(is_original) {
+        return Some(original.entry.summary.time_ms.clone());
+    }
+    let replaces_entry = |entry: &Arc<FileEntry>| {
+        entry.summary.kind == EntryKind::Complete
+            && !entry.summary.is_intact(ledger)
+            && entry.summary.time_ms.get_bounds().end >= times.max_end_ms
+    };
+    (!times.time_ms.is_empty() && entries.iter().any(replaces_entry)).then(|| times.time_ms.clone())
+}
+
+/// Finds how many of the file's records each of `matches` has, and notes in `plan` what follows from them.
+fn count_prefix_records(
+    path: &Path,
     options: &ReadOptions,
     state: &Collector,
-    round: &LedgerRound,
-    pages: &mut PageStore,
-) -> Result<(RepeatedRecords, RecordTally)> {
-    let open_reader = || FileReader::open(&file.version.path, options, state, false);
-    let start_index = match &file.start_index {
-        _ if !round.has_entries() => return Ok(Default::default()),
-        Some(start_index) => start_index,
-        None => &scan_start_times(&file.version, options, &mut state.clone())?,
-    };
-    let mut time_ms = SequenceSet::from(start_index.get_min_start_after(0)..u64::MAX);
-    // For an old file, finding its latest time costs less than comparing it with all later files.
-    if round.count_page_bytes(&time_ms) > file.version.length {
-        let mut scan = FileScan::new(open_reader()?, &[]);
-        scan.read_records(|_| true)?;
-        time_ms = scan.tally.get_time_ms();
+    matches: Vec<ContentMatch>,
+    ledger: &Ledger,
+    plan: &mut FilePlan,
+) -> Result<Vec<SentPrefix>> {
+    let mut prefixes = Vec::new();
+    let mut reader = None;
+    let mut read_count = 0;
+    let mut count_before_unit = 0;
+    for ContentMatch {
+        entry,
+        length,
+        is_whole_file,
+    } in matches
+    {
+        let summary = &entry.summary;
+        let mut record_count = if summary.kind == EntryKind::Interrupted {
+            summary.record_count
+        } else {
+            u64::MAX
+        };
+        if !is_whole_file || summary.get_options_digest().is_none() {
+            let reader = match &mut reader {
+                Some(reader) => reader,
+                None => reader.insert(FileReader::open(path, options, state, false)?),
+            };
+            while reader.records.input.consumed_length() < length
+                && let Some(unit_count) = reader.count_unit_records()?
+            {
+                count_before_unit = read_count;
+                read_count += unit_count;
+            }
+            let is_row_extended = !reader.records.input.is_blank_since(length);
+            // The options of an earlier release are unknown, but ones that select other records give another number.
+            if summary.get_options_digest().is_none()
+                && !is_row_extended
+                && ![0, read_count].contains(&summary.record_count)
+            {
+                continue;
+            }
+            record_count = record_count.min(if is_row_extended { count_before_unit } else { read_count });
+            if is_row_extended && record_count < summary.record_count && summary.is_intact(ledger) {
+                plan.conflicts.add_times(RefusalCause::ExtendedRow, &summary.time_ms);
+            }
+        }
+        if summary.is_intact(ledger) {
+            plan.reported_length = length;
+            plan.repeats.is_file_saved |= is_whole_file && summary.kind == EntryKind::Complete;
+        } else if is_whole_file && summary.kind == EntryKind::Complete && plan.resent_until_ms.is_some() {
+            plan.repeats.min_start_ms = summary.time_ms.get_bounds().start;
+        }
+        plan.continued_ids
+            .extend((summary.kind == EntryKind::Interrupted).then_some(summary.id));
+        prefixes.push(SentPrefix { record_count, entry });
     }
-    if time_ms.is_empty() {
-        // A withdrawn file can give no records at all under the exporter state that has counted it.
-        time_ms = round.get_withdrawals_ms().iter().cloned().collect();
-    }
-    let widen_range = |range: &std::ops::Range<u64>| {
-        range.start.saturating_sub(TIME_MARGIN_MS)..range.end.saturating_add(MAX_TIME_UNIT_MS)
-    };
-    let entries = round.find_entries(pages, &time_ms.ranges().iter().map(widen_range).collect())?;
-    let Some(end_ms) = entries
-        .iter()
-        .map(|entry| entry.summary.time_ms.get_bounds().end + TIME_MARGIN_MS)
-        .max()
-    else {
-        return Ok(Default::default());
-    };
-    let mut scan = FileScan::new(open_reader()?, &entries);
-    scan.match_content(&file.version.path, leading_bytes)?;
-    scan.read_records(|offset| start_index.get_min_start_after(offset) <= end_ms)?;
-    if !scan.has_related_entry() {
-        return Ok(Default::default());
-    }
-    scan.read_records(|_| true)?;
-    Ok((
-        RepeatedRecords::from_scan(&scan, round.get_withdrawals_ms()),
-        scan.tally,
-    ))
+    Ok(prefixes)
 }

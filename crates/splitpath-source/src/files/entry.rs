@@ -1,14 +1,11 @@
 //! What the ledger knows about one file that was sent.
 
 use crate::input::Prefix;
-use crate::tally::{RecordTally, sample_digests};
 use serde::{Deserialize, Serialize};
-use splitpath_record::SequenceSet;
-use std::ops::Range;
+use splitpath_record::{Ledger, Record, SequenceSet};
 
-/// Begins the entries in the position of a live source.
-pub(super) const LIVE_POSITION_TAG: &[u8] = b"R\x01";
-const MAX_RANGE_COUNT: usize = 8;
+/// Of the times of an entry.
+pub(super) const MAX_RANGE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum EntryKind {
@@ -28,49 +25,59 @@ pub(super) enum EntryKind {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FileSummary {
     pub kind: EntryKind,
-    /// Includes the records that were skipped because other files had them.
+    /// Includes the records that were skipped because they were saved already.
     pub record_count: u64,
-    pub digest_sum: u64,
+    pub id: u64,
+    /// See [`RecordTally`](crate::tally::RecordTally) for these two.
     pub half_sum: u64,
-    /// See [`RecordTally::get_time_unit_ms`].
     pub time_unit_ms: u64,
-    pub boundary_digests: [u64; 4],
+    /// The tally's `digests_from_ms`, the digest of the decoding options, the latest start, and 0. Release 0.2.0 wrote
+    /// four record digests here, and both releases read each other's entries during an upgrade.
+    pub parameters: [u64; 4],
     /// Includes the start of every piece.
     pub time_ms: SequenceSet,
     /// The first few bytes, which are quick to compare, and all bytes that gave the records. They identify the file
-    /// even if it now decodes differently. `None` if the records end inside a message.
+    /// even if it now decodes differently.
     pub content: Option<[Prefix; 2]>,
     /// The number of withdrawals before the file was sent. Only later ones apply to it.
     pub withdrawal_count: usize,
-    /// The `digest_sum` of each interrupted entry that this file continued, and makes obsolete.
-    pub continued_sums: Vec<u64>,
+    /// The `id` of each interrupted entry that this file continued, and makes obsolete.
+    pub continued_ids: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FileEntry {
     pub summary: FileSummary,
-    /// Those of all records in file order, or a sample.
+    /// See [`FileEntry::get_digests_from_ms`].
     #[serde(with = "digest_bytes")]
     pub digests: Vec<u64>,
 }
 
 impl FileSummary {
-    pub fn from_tally(tally: &RecordTally) -> Self {
-        Self {
-            record_count: tally.record_count,
-            digest_sum: tally.digest_sum,
-            half_sum: tally.half_sum,
-            time_unit_ms: tally.get_time_unit_ms(),
-            boundary_digests: tally.get_boundary_digests(),
-            time_ms: limit_range_count(tally.get_time_ms()),
-            ..Self::default()
+    /// Returns the part of `time_ms` in which the entry may still have records after the withdrawals of `ledger`.
+    pub fn get_counted_ms(&self, ledger: &Ledger) -> SequenceSet {
+        let withdrawn_ms = ledger.get_withdrawn_ms(self.withdrawal_count);
+        match self.kind {
+            EntryKind::Live => self.time_ms.difference(&withdrawn_ms.difference(&ledger.refilled_ms)),
+            _ => self.time_ms.difference(&withdrawn_ms),
         }
     }
 
-    /// Returns the part of `time_ms` that is still counted after the tap's `withdrawals_ms`.
-    pub fn get_counted_ms(&self, withdrawals_ms: &[Range<u64>]) -> SequenceSet {
-        self.time_ms
-            .difference(&withdrawals_ms.iter().skip(self.withdrawal_count).cloned().collect())
+    /// Returns whether all records of the entry certainly still count.
+    pub fn is_intact(&self, ledger: &Ledger) -> bool {
+        self.time_ms.is_disjoint(&ledger.get_changed_ms(self.withdrawal_count))
+    }
+
+    /// Returns whether `record` certainly starts or ends after all records of the entry.
+    pub fn precedes_record(&self, record: &Record) -> bool {
+        matches!(self.kind, EntryKind::Complete | EntryKind::Interrupted)
+            && (record.end_ms > self.time_ms.get_bounds().end
+                || self.get_options_digest().is_some() && record.start_ms > self.parameters[2])
+    }
+
+    pub fn get_options_digest(&self) -> Option<u64> {
+        let [_, options_digest, _, legacy_digest] = self.parameters;
+        (self.kind != EntryKind::Legacy && legacy_digest == 0).then_some(options_digest)
     }
 }
 
@@ -84,53 +91,33 @@ impl From<FileSummary> for FileEntry {
 }
 
 impl FileEntry {
-    pub fn has_all_digests(&self) -> bool {
-        self.digests.len() as u64 == self.summary.record_count
-    }
-
-    /// Returns a copy with at most `max_count` digests.
-    pub fn to_sample(&self, max_count: usize) -> Self {
-        Self {
-            summary: self.summary.clone(),
-            digests: sample_digests(&self.digests, max_count),
-        }
-    }
-
-    /// Returns one entry with the times of `entries`, and a sample of at most `max_count` of their digests.
-    pub fn merge_entries<'a>(kind: EntryKind, entries: impl Iterator<Item = &'a Self>, max_count: usize) -> Self {
-        let mut merged = Self::from(FileSummary {
+    /// Returns an entry for unknown records in `time_ms`, which were saved after the withdrawals of `ledger`.
+    pub fn from_time(kind: EntryKind, time_ms: &SequenceSet, ledger: &Ledger) -> Self {
+        Self::from(FileSummary {
             kind,
             record_count: u64::MAX,
+            time_ms: time_ms.limit_range_count(MAX_RANGE_COUNT),
+            withdrawal_count: ledger.count_withdrawals(),
             ..FileSummary::default()
-        });
-        for entry in entries {
-            let summary = &mut merged.summary;
-            summary.time_ms = limit_range_count(summary.time_ms.union(&entry.summary.time_ms));
-            summary.time_unit_ms = summary.time_unit_ms.max(entry.summary.time_unit_ms);
-            summary.withdrawal_count = summary.withdrawal_count.max(entry.summary.withdrawal_count);
-            summary.digest_sum = summary.digest_sum.wrapping_add(entry.summary.digest_sum);
-            summary.boundary_digests = entry.summary.boundary_digests;
-            merged.digests.extend(entry.list_digests());
-        }
-        merged.to_sample(max_count)
+        })
     }
 
-    /// Returns each known digest, once per record if all are known.
-    pub fn list_digests(&self) -> impl Iterator<Item = u64> {
-        let boundaries = if self.has_all_digests() {
-            &[][..]
+    /// Returns one entry with the times in which `entries` may still have records.
+    pub fn merge_entries<'a>(kind: EntryKind, entries: impl Iterator<Item = &'a Self>, ledger: &Ledger) -> Self {
+        let times_ms = entries.flat_map(|entry| entry.summary.get_counted_ms(ledger).ranges().to_vec());
+        Self::from_time(kind, &times_ms.collect(), ledger)
+    }
+
+    /// `digests` has those of all records that end at or after the returned time.
+    pub fn get_digests_from_ms(&self) -> u64 {
+        if self.digests.len() as u64 == self.summary.record_count {
+            0
+        } else if self.digests.is_empty() || self.summary.get_options_digest().is_none() {
+            u64::MAX
         } else {
-            &self.summary.boundary_digests
-        };
-        self.digests.iter().chain(boundaries).copied()
+            self.summary.parameters[0]
+        }
     }
-}
-
-/// Fills the shortest gaps of `set`, which bounds its size.
-pub(super) fn limit_range_count(set: SequenceSet) -> SequenceSet {
-    let mut gaps: Vec<_> = set.ranges().windows(2).map(|pair| pair[0].end..pair[1].start).collect();
-    gaps.sort_by_key(|gap| gap.end - gap.start);
-    SequenceSet::from(set.get_bounds()).difference(&gaps.into_iter().rev().take(MAX_RANGE_COUNT - 1).collect())
 }
 
 /// Stores digests as little-endian bytes. As variable-length integers they would be longer and slower.

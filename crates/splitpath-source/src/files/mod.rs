@@ -1,18 +1,24 @@
 //! Sends files, each record once. A command's list of files and a watched directory share all of this.
 
 mod comparison;
+mod content;
 mod entry;
+mod file_times;
 mod ledger;
 mod legacy;
-mod live_sample;
+mod live_check;
+mod live_history;
+mod matcher;
 mod open_file;
 mod pages;
 mod reader;
+mod refusal;
 mod repeats;
-mod scan;
 mod sender;
+mod task;
 
-pub(crate) use live_sample::LiveSampler;
+pub(crate) use ledger::get_position_suffix;
+pub(crate) use live_check::LiveCheck;
 pub(crate) use reader::FileVersion;
 pub use sender::FileOptions;
 pub(crate) use sender::{FileSender, SenderEvent};

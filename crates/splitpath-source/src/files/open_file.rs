@@ -1,14 +1,13 @@
 //! Reads the unsaved records of one file into batches.
 
-use super::entry::FileSummary;
-use super::ledger::LedgerRound;
+use super::comparison::FilePlan;
+use super::content::LeadingBytes;
+use super::entry::{FileSummary, MAX_RANGE_COUNT};
 use super::reader::FileReader;
-use super::repeats::RepeatedRecords;
-use super::scan::LeadingBytes;
 use crate::sink::{RecordFilter, RecordSink};
 use crate::tally::RecordTally;
 use anyhow::Result;
-use splitpath_record::{BatchBuilder, Record};
+use splitpath_record::{BatchBuilder, Record, mix_words};
 
 /// Bounds the time of a step that finds no new records.
 const MAX_STEP_UNIT_COUNT: usize = 1 << 17;
@@ -18,9 +17,9 @@ pub(super) struct OpenFile {
     pub reader: FileReader,
     pub leading_bytes: LeadingBytes,
     pub tally: RecordTally,
-    pub repeats: RepeatedRecords,
-    /// The file continues the exporter state of resent files.
-    pub is_resent: bool,
+    pub plan: FilePlan,
+    pub options_digest: u64,
+    pub withdrawal_count: usize,
     pub pushed_count: u64,
 }
 
@@ -28,22 +27,24 @@ impl OpenFile {
     /// Reads until `builder` is full. Returns false at the end of the file.
     pub fn read_records(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<bool> {
         let Self {
-            reader, tally, repeats, ..
+            reader, tally, plan, ..
         } = self;
-        let (previous_count, mut skipped_count, mut has_more) = (tally.record_count, 0, Ok(true));
-        let mut filter_record = |record: &Record, tally: &RecordTally, builder: &mut BatchBuilder| {
-            skipped_count += u64::from(!repeats.push_unsaved_pieces(tally.record_count - 1, record, builder));
+        let previous_count = tally.record_count;
+        let mut skipped_count = 0;
+        let mut has_more = Ok(true);
+        let has_repeats = plan.repeats.has_effect();
+        let mut filter_record = |record: &Record, _: &RecordTally, builder: &mut BatchBuilder| {
+            skipped_count += u64::from(!plan.repeats.push_unsaved_pieces(record, builder));
         };
-        let filter = (previous_count < repeats.get_end_index()).then_some::<&mut RecordFilter>(&mut filter_record);
+        let filter = has_repeats.then_some::<&mut RecordFilter>(&mut filter_record);
         let mut sink = RecordSink::new(builder, piece_limit, tally, filter);
         for _ in 0..MAX_STEP_UNIT_COUNT {
             if !matches!(has_more, Ok(true)) || sink.is_full() {
                 break;
             }
-            let is_reported = repeats.withdrawn_from_ms.is_none()
-                && (sink.tally.record_count < repeats.prefix_count
-                    || reader.records.input.consumed_length() < repeats.known_length);
-            has_more = reader.read_units(&mut sink, !is_reported);
+            // A run has no defects, so it can cross the end of the reported part.
+            let is_reported = reader.records.input.consumed_length() < plan.reported_length;
+            has_more = reader.read_units(&mut sink);
             if is_reported {
                 drop((reader.records.take_defects(), std::mem::take(&mut reader.defects)));
             }
@@ -52,17 +53,23 @@ impl OpenFile {
         has_more
     }
 
-    pub fn summarize_read_part(&self, round: &LedgerRound) -> FileSummary {
+    pub fn summarize_read_part(&self) -> FileSummary {
         let prefix = self.reader.records.input.compute_prefix();
         FileSummary {
-            content: self
-                .reader
-                .overflow
-                .is_empty()
-                .then(|| [self.leading_bytes.compute_prefix(prefix.length), prefix]),
-            continued_sums: self.repeats.continued_sums.clone(),
-            withdrawal_count: round.get_withdrawals_ms().len(),
-            ..FileSummary::from_tally(&self.tally)
+            record_count: self.tally.record_count,
+            id: mix_words(prefix.digest ^ self.withdrawal_count as u64, self.tally.record_count),
+            half_sum: self.tally.half_sum,
+            time_unit_ms: self.tally.get_time_unit_ms(),
+            parameters: [
+                self.tally.digests_from_ms,
+                self.options_digest,
+                self.tally.get_max_start_ms(),
+                0,
+            ],
+            time_ms: self.tally.get_time_ms().limit_range_count(MAX_RANGE_COUNT),
+            content: Some([self.leading_bytes.compute_prefix(prefix.length), prefix]),
+            withdrawal_count: self.withdrawal_count,
+            ..FileSummary::default()
         }
     }
 }

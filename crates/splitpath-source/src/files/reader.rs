@@ -1,14 +1,16 @@
 //! One pass over one file.
 
+use super::file_times::{FileTimes, FileTimesBuilder};
 use crate::input::InputWindow;
 use crate::record_buffer::RecordBuffer;
 use crate::record_file::RecordFile;
 use crate::sink::RecordSink;
-use crate::start_index::{StartIndex, StartIndexBuilder};
+use crate::start_index::StartIndex;
+use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects, InvalidRecord};
 use anyhow::Result;
 use splitpath_netflow::{Collector, Defect};
-use splitpath_record::{AttributesKey, Record};
+use splitpath_record::{AttributesKey, BatchBuilder, Record};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -19,7 +21,7 @@ use std::time::SystemTime;
 pub(crate) struct FileVersion {
     pub modified_at: SystemTime,
     pub path: PathBuf,
-    inode: u64,
+    pub inode: u64,
     pub length: u64,
 }
 
@@ -48,6 +50,13 @@ pub(crate) struct ReadOptions {
     pub decode: DecodeOptions,
     /// A live source cannot stop, so invalid input is a defect instead of an error.
     pub is_live: bool,
+}
+
+impl ReadOptions {
+    /// Returns a value that differs between options. If it changes with a release, the log identifies the records.
+    pub fn compute_digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(format!("{:?}", self.decode).as_bytes())
+    }
 }
 
 pub(super) fn is_system_error(error: &anyhow::Error) -> bool {
@@ -84,18 +93,14 @@ impl FileReader {
         })
     }
 
-    /// Reads one unit, or with `allows_runs` several until `sink` is full. Returns false at the end of the file.
+    /// Reads one unit, or several until `sink` is full. Returns false at the end of the file.
     #[inline]
-    pub fn read_units(&mut self, sink: &mut RecordSink, allows_runs: bool) -> Result<bool> {
+    pub fn read_units(&mut self, sink: &mut RecordSink) -> Result<bool> {
         if let Some(record) = self.overflow.pop_record() {
             sink.push_record(&record, AttributesKey::pack_record(&record));
             return Ok(true);
         }
-        let result = match if allows_runs {
-            self.records.read_run(sink)
-        } else {
-            Ok(false)
-        } {
+        let result = match self.records.read_run(sink) {
             Ok(false) => self.records.read_unit(&mut |record: &Record| match sink.is_full() {
                 true => self.overflow.push_record(record),
                 false => sink.push_record(record, AttributesKey::pack_record(record)),
@@ -103,6 +108,36 @@ impl FileReader {
             result => result,
         };
         result.or_else(|error| self.skip_invalid_input(error))
+    }
+
+    /// Calls `visit_record` with each record, up to an invalid one, while `is_needed` holds for the offset.
+    pub fn visit_records(
+        &mut self,
+        is_needed: impl Fn(u64) -> bool,
+        mut visit_record: impl FnMut(&Record),
+    ) -> Result<()> {
+        let mut unused_builder = BatchBuilder::new(0);
+        let mut tally = RecordTally::default();
+        let mut filter = |record: &Record, _: &RecordTally, _: &mut BatchBuilder| visit_record(record);
+        let mut sink = RecordSink::new(&mut unused_builder, usize::MAX, &mut tally, Some(&mut filter));
+        while is_needed(self.records.input.consumed_length()) {
+            match self.read_units(&mut sink) {
+                Ok(true) => {}
+                Err(error) if is_system_error(&error) => return Err(error),
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads one unit, and returns the number of its records, or `None` at the end or at an invalid record.
+    pub fn count_unit_records(&mut self) -> Result<Option<u64>> {
+        let mut record_count = 0;
+        let result = self.records.read_unit(&mut |_: &Record| record_count += 1);
+        match result.or_else(|error| self.skip_invalid_input(error)) {
+            Err(error) if is_system_error(&error) => Err(error),
+            result => Ok(matches!(result, Ok(true)).then_some(record_count)),
+        }
     }
 
     /// Returns whether a live source can continue after `error`.
@@ -118,33 +153,40 @@ impl FileReader {
         let input = &mut self.records.input;
         self.defects
             .add_invalid_record(&self.path.display(), invalid, input.window());
-        input.consume_bytes(invalid.length.min(input.window().len()))?;
+        input.consume_bytes(invalid.length.min(input.window().len()));
         Ok(invalid.length > 0)
     }
 
-    /// Reads the start times of the whole file. If one stops the reader it could become any time when the file is
+    /// Reads the times of the whole file. If one stops the reader it could become any time when the file is
     /// repaired, so the index then promises nothing. The error is reported when `read_units` reaches it.
     ///
     /// Fails if the file cannot be decompressed: its checksum comes last, and the damage before it may look valid.
-    pub fn scan_start_times(&mut self) -> Result<StartIndex> {
-        let mut index = StartIndexBuilder::default();
-        loop {
-            let mut min_start_ms = u64::MAX;
-            match self
-                .records
-                .scan_unit(&mut min_start_ms)
-                .or_else(|error| self.skip_invalid_input(error))
-            {
-                Ok(true) => index.add_unit(self.records.input.consumed_length(), min_start_ms),
-                Ok(false) => return Ok(index.finish()),
+    pub fn scan_times(&mut self) -> Result<FileTimes> {
+        let mut times = FileTimesBuilder::new();
+        let mut times_ms = Vec::new();
+        let is_complete = loop {
+            times_ms.clear();
+            let result = self.records.scan_unit(&mut times_ms);
+            match result.or_else(|error| self.skip_invalid_input(error)) {
+                Ok(true) => times.add_unit(self.records.input.consumed_length(), &times_ms),
+                Ok(false) => break true,
                 Err(error) if error.is::<io::Error>() => {
                     return Err(error.context("the file is truncated, damaged or unreadable"));
                 }
                 Err(_) => {
                     self.records.input.skip_to(u64::MAX)?;
-                    return Ok(StartIndex::create_unknown());
+                    break false;
                 }
             }
+        };
+        let mut times = times.finish();
+        if !is_complete {
+            times.start_index = StartIndex::create_unknown();
         }
+        let mut state = Collector::default();
+        self.records.swap_collector(&mut state);
+        times.has_running_totals = state.has_running_totals();
+        self.records.swap_collector(&mut state);
+        Ok(times)
     }
 }

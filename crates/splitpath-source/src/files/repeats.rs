@@ -1,257 +1,312 @@
-//! Decides which records of a file are already saved, or why that cannot be told.
+//! Decides which pieces of a file are already saved, or why that cannot be told. No I/O.
+//!
+//! The log decides wherever it is retained. The ledger decides for the part of a file that has the bytes of a sent
+//! one, and past retention for the records of which it has digests.
 
-use super::entry::{EntryKind, FileSummary};
-use super::scan::FileScan;
-use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
-use splitpath_record::{BatchBuilder, Record, SequenceSet};
-use std::ops::Range;
+use super::entry::{EntryKind, FileEntry};
+use super::matcher::{MIN_CHANGED_RECORD_COUNT, MatchSummary, PieceMatch, PieceMatcher};
+use super::refusal::{Conflicts, RefusalCause};
+use crate::tally::{RecordTally, digest_record};
+use splitpath_record::{BatchBuilder, Ledger, MAX_TIME_UNIT_MS, PieceDigest, Record, SequenceSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-/// Fewer records than this can have the same keys and times as those of another file, and still be new.
-const MIN_RECOUNTED_RECORD_COUNT: u64 = 16;
-
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-enum RefusalCause {
-    #[error(
-        "it repeats some records of a file that was already sent, and too little is known of that file to tell which"
-    )]
-    UnknownOverlap,
-    #[error("it is a version of a file that was already sent, and saved records of that file have changed")]
-    ChangedRecords,
-    #[error("a row that was already saved as the end of a truncated file has been extended since")]
-    ExtendedRow,
-    #[error("it has further copies of records that are already saved")]
-    FurtherCopies,
-    #[error("files of its time were already sent, and the ledger cannot identify them")]
-    UnidentifiedFiles,
-    #[error(
-        "it repeats records that the tap has received by socket or standard input, of which only a sample is known"
-    )]
-    LiveOverlap,
-    #[error("it has records that differ from saved ones only by the rounding of their times")]
-    RoundedTimes,
+/// States that the file's first `record_count` records are those of `entry`.
+pub(super) struct SentPrefix {
+    pub record_count: u64,
+    pub entry: Arc<FileEntry>,
 }
 
-/// Why a file is not sent, and the times of the saved records that it conflicts with.
-pub(super) struct FileRefusal {
-    cause: RefusalCause,
-    time_ms: SequenceSet,
-}
-
-impl FileRefusal {
-    pub fn format_message(&self, tap_name: &str) -> String {
-        let widen_range =
-            |time_ms: &Range<u64>| align_down(time_ms.start, INTERVAL_MS)..time_ms.end.next_multiple_of(INTERVAL_MS);
-        let intervals_ms: SequenceSet = self.time_ms.ranges().iter().map(widen_range).collect();
-        let commands = intervals_ms.ranges().iter().map(|time_ms| {
-            let (from, to) = (format_time(time_ms.start), format_time(time_ms.end));
-            format!("`splitpath records withdraw --tap {tap_name} --from {from} --to {to} --reason TEXT`")
-        });
-        format!(
-            "the file is refused, because {}. To replace what is saved, run {}, then send all files of that time again. \
-             To add its records although some may count twice, use --allow-duplicates",
-            self.cause,
-            Vec::from_iter(commands).join(" and ")
-        )
-    }
-}
-
-/// The records of a file that are already saved. Each has the number of withdrawals before it was last saved.
+/// The pieces of a file that are already saved.
 #[derive(Default)]
-pub(super) struct RepeatedRecords {
-    /// Record counts of saved prefixes.
-    prefixes: Vec<(u64, usize)>,
-    /// Record indexes, ascending.
-    records: Vec<(u64, usize)>,
-    withdrawals_ms: Vec<Range<u64>>,
-    /// The length of the file's beginning that was read before, in records and in bytes.
-    pub prefix_count: u64,
-    pub known_length: u64,
-    repeated_count: u64,
-    /// See [`FileSummary::continued_sums`].
-    pub continued_sums: Vec<u64>,
-    /// The earliest time of which a related file's records were withdrawn.
-    pub withdrawn_from_ms: Option<u64>,
-    /// Reading the file would change nothing.
-    pub is_file_known: bool,
-    pub refusal: Option<FileRefusal>,
+pub(super) struct RepeatedPieces {
+    /// One bit per piece, in file order.
+    words: Vec<u64>,
+    pub is_file_saved: bool,
+    /// A file that is sent again can lack the earlier record which gave an interim record its start.
+    pub min_start_ms: u64,
+    next_index: usize,
 }
 
-impl RepeatedRecords {
-    /// `scan` must have read the whole file.
-    pub fn from_scan(scan: &FileScan, withdrawals_ms: &[Range<u64>]) -> Self {
-        let file = FileSummary {
-            time_ms: scan.tally.get_time_ms(),
-            ..FileSummary::from_tally(&scan.tally)
-        };
-        let shared_records = Vec::from_iter(scan.entries.iter().map(|entry| scan.list_shared_records(entry)));
-        let mut repeats = Self {
-            withdrawals_ms: withdrawals_ms.to_vec(),
-            known_length: scan.known_length,
-            ..Self::default()
-        };
-        for prefix in &scan.prefix_matches {
-            let entry = &scan.entries[prefix.entry_index].summary;
-            repeats.prefixes.push((prefix.record_count, entry.withdrawal_count));
-            repeats
-                .continued_sums
-                .extend((entry.kind == EntryKind::Interrupted).then_some(entry.digest_sum));
-            repeats.prefix_count = repeats.prefix_count.max(prefix.record_count);
-            repeats.is_file_known |= prefix.record_count == file.record_count
-                && !scan.is_invalid
-                && entry.kind == EntryKind::Complete
-                && entry.get_counted_ms(withdrawals_ms) == entry.time_ms;
-        }
-        for (entry, shared) in scan
-            .entries
-            .iter()
-            .zip(&shared_records)
-            .filter(|(entry, _)| entry.has_all_digests())
-        {
-            let saved_copies = shared
-                .iter()
-                .flat_map(|(saved_count, copies)| copies.iter().take(*saved_count));
-            repeats
-                .records
-                .extend(saved_copies.map(|&(_, index)| (index, entry.summary.withdrawal_count)));
-        }
-        repeats
-            .records
-            .sort_unstable_by_key(|&(index, withdrawal_count)| (index, std::cmp::Reverse(withdrawal_count)));
-        repeats.records.dedup_by_key(|(index, _)| *index);
-        let later_count = repeats
-            .records
-            .iter()
-            .filter(|(index, _)| *index >= repeats.prefix_count)
-            .count();
-        repeats.repeated_count = repeats.prefix_count + later_count as u64;
-        for (entry_index, shared) in shared_records.iter().enumerate() {
-            repeats.check_entry(scan, &file, entry_index, shared);
-        }
-        repeats
-    }
-
-    /// Adds a refusal if the records that seem new may repeat or replace those of the entry.
-    fn check_entry(
-        &mut self,
-        scan: &FileScan,
-        file: &FileSummary,
-        entry_index: usize,
-        shared: &[(usize, &[(u64, u64)])],
-    ) {
-        let (entry, has_all_digests) = (
-            &scan.entries[entry_index].summary,
-            scan.entries[entry_index].has_all_digests(),
-        );
-        let is_prefix = scan
-            .prefix_matches
-            .iter()
-            .any(|prefix| prefix.entry_index == entry_index);
-        let has_same_halves = (entry.record_count, entry.half_sum) == (file.record_count, file.half_sum);
-        let counted_ms = entry.get_counted_ms(&self.withdrawals_ms);
-        let withdrawn_from_ms = entry.time_ms.difference(&counted_ms).iter().next();
-        if is_prefix || has_same_halves || !shared.is_empty() {
-            self.withdrawn_from_ms = self.withdrawn_from_ms.into_iter().chain(withdrawn_from_ms).min();
-        }
-        let shared_count = shared
-            .iter()
-            .map(|(saved_count, copies)| copies.len().min(*saved_count) as u64)
-            .sum::<u64>();
-        let copy_indexes = || {
-            shared
-                .iter()
-                .flat_map(|(_, copies)| copies.iter().map(|&(_, index)| index))
-        };
-        let is_changed = match entry.kind {
-            // The operator has withdrawn what was wrong, and sends the corrected file.
-            _ if is_prefix || withdrawn_from_ms.is_some() => false,
-            EntryKind::Live if !has_same_halves => false,
-            EntryKind::Legacy => {
-                (entry.record_count, entry.time_ms.get_bounds().start)
-                    == (file.record_count, file.time_ms.get_bounds().start)
-            }
-            _ if has_same_halves && entry.record_count >= MIN_RECOUNTED_RECORD_COUNT => true,
-            _ => has_all_digests && (entry.record_count.div_ceil(2)..entry.record_count).contains(&shared_count),
-        };
-        let common_ms = counted_ms.intersection(&file.time_ms);
-        let is_new = |index| self.find_withdrawal_count(index).is_none();
-        let (cause, time_ms) = match entry.kind {
-            _ if self.repeated_count == file.record_count => return,
-            _ if scan.truncated_entry_index == Some(entry_index) && withdrawn_from_ms.is_none() => {
-                (RefusalCause::ExtendedRow, counted_ms)
-            }
-            _ if is_changed => (RefusalCause::ChangedRecords, counted_ms),
-            EntryKind::Unidentified if self.prefix_count == 0 => (RefusalCause::UnidentifiedFiles, common_ms),
-            // Equal rows of one file all count, wherever a crash divides them.
-            EntryKind::Interrupted if is_prefix => return,
-            // The times of a sample need not cover the pieces of all the records that the file repeats.
-            EntryKind::Live
-                if !has_all_digests
-                    && !common_ms.is_empty()
-                    && copy_indexes().any(|index| index >= self.prefix_count) =>
-            {
-                (RefusalCause::LiveOverlap, file.time_ms.clone())
-            }
-            _ if !has_all_digests && copy_indexes().any(|index| index >= self.prefix_count) => {
-                (RefusalCause::UnknownOverlap, common_ms)
-            }
-            _ if copy_indexes().any(is_new) => (RefusalCause::FurtherCopies, common_ms),
-            _ if scan.list_rounded_copies(&scan.entries[entry_index]).any(is_new) => {
-                let unit_ms = file.time_unit_ms.max(entry.time_unit_ms);
-                let widen_range = |range: &Range<u64>| range.start.saturating_sub(unit_ms)..range.end + unit_ms;
-                let file_ms = file.time_ms.ranges().iter().map(widen_range).collect();
-                (RefusalCause::RoundedTimes, counted_ms.intersection(&file_ms))
-            }
-            _ => return,
-        };
-        if !time_ms.is_empty() {
-            let refusal = self.refusal.get_or_insert(FileRefusal {
-                cause,
-                time_ms: SequenceSet::default(),
-            });
-            refusal.time_ms = refusal.time_ms.union(&time_ms);
+impl RepeatedPieces {
+    fn limit_start<'a>(&self, record: &Record<'a>) -> Record<'a> {
+        Record {
+            start_ms: record.start_ms.max(self.min_start_ms).min(record.end_ms),
+            ..*record
         }
     }
 
-    /// Returns `None` if the record at `index` is new.
-    fn find_withdrawal_count(&self, index: u64) -> Option<usize> {
-        let record = self
-            .records
-            .binary_search_by_key(&index, |(index, _)| *index)
-            .ok()
-            .map(|found| &self.records[found]);
-        self.prefixes
-            .iter()
-            .filter(|(record_count, _)| index < *record_count)
-            .chain(record)
-            .map(|(_, count)| *count)
-            .max()
+    fn insert_piece(&mut self, index: usize) {
+        self.words.resize(self.words.len().max(index / 64 + 1), 0);
+        self.words[index / 64] |= 1 << (index % 64);
     }
 
-    /// Returns the index after the last repeated record.
-    pub fn get_end_index(&self) -> u64 {
-        self.records
-            .last()
-            .map_or(0, |(index, _)| index + 1)
-            .max(self.prefix_count)
+    fn contains_piece(&self, index: usize) -> bool {
+        self.is_file_saved
+            || self
+                .words
+                .get(index / 64)
+                .is_some_and(|word| word >> (index % 64) & 1 == 1)
     }
 
-    /// Pushes the record at `index` if it is new, or else those of its pieces that were withdrawn. Returns whether it
-    /// pushed anything.
-    pub fn push_unsaved_pieces(&self, index: u64, record: &Record, builder: &mut BatchBuilder) -> bool {
+    /// Returns whether the remaining records must pass through `push_unsaved_pieces`.
+    pub fn has_effect(&self) -> bool {
+        self.is_file_saved || self.min_start_ms > 0 || self.next_index < 64 * self.words.len()
+    }
+
+    /// Pushes what is not saved of the file's next record. Returns whether it pushed anything.
+    pub fn push_unsaved_pieces(&mut self, record: &Record, builder: &mut BatchBuilder) -> bool {
+        let record = self.limit_start(record);
         let previous_count = builder.record_count();
-        match self.find_withdrawal_count(index) {
-            None => builder.push(record),
-            Some(withdrawal_count) => record.cut_at_intervals(|piece| {
-                if self
-                    .withdrawals_ms
-                    .iter()
-                    .skip(withdrawal_count)
-                    .any(|time_ms| time_ms.contains(&piece.start_ms))
-                {
+        let mut index = self.next_index;
+        record.cut_at_intervals(|_| self.next_index += 1);
+        if (index..self.next_index).any(|index| self.contains_piece(index)) {
+            record.cut_at_intervals(|piece| {
+                if !self.contains_piece(index) {
                     builder.push(piece);
                 }
-            }),
+                index += 1;
+            });
+        } else {
+            builder.push(&record);
         }
         builder.record_count() > previous_count
+    }
+}
+
+/// What the ledger says about the pieces of one entry.
+struct EntryStatus {
+    entry: Arc<FileEntry>,
+    /// The number of the file's first records that are the entry's.
+    prefix_count: Option<u64>,
+    /// Where its pieces may still count, and where they certainly do.
+    counted_ms: SequenceSet,
+    intact_ms: SequenceSet,
+}
+
+/// Gets all records of a file once for each range of key hashes.
+pub(super) struct RepeatCheck {
+    statuses: Vec<EntryStatus>,
+    /// Indexes into `statuses`.
+    prefix_indexes: Vec<usize>,
+    /// The sorted digests of the entries past retention, with the entry's index, and whether a record has matched.
+    digests: Vec<(u64, u32, bool)>,
+    /// The time of all withdrawals and losses.
+    changed_ms: SequenceSet,
+    pub has_running_totals: bool,
+    pub is_resent: bool,
+    pub repeats: RepeatedPieces,
+    pub conflicts: Conflicts,
+    /// Of the current pass.
+    tally: RecordTally,
+    pieces: Vec<(PieceDigest, PieceMatch)>,
+    /// The records that are saved as they are, and those with a piece that is not.
+    pub equal_count: u64,
+    new_count: u64,
+    /// The entries, by index, with a digest near that of a new record past retention, the least distance, and the
+    /// times of those records.
+    near_entries: BTreeMap<usize, (u64, Conflicts)>,
+}
+
+impl RepeatCheck {
+    pub fn new(ledger: &Ledger, entries: &[Arc<FileEntry>], prefixes: &[SentPrefix]) -> Self {
+        let statuses = Vec::from_iter(entries.iter().map(|entry| {
+            let prefix = prefixes.iter().find(|prefix| Arc::ptr_eq(&prefix.entry, entry));
+            EntryStatus {
+                entry: entry.clone(),
+                prefix_count: prefix.map(|prefix| prefix.record_count),
+                counted_ms: entry.summary.get_counted_ms(ledger),
+                intact_ms: (entry.summary.time_ms).difference(&ledger.get_changed_ms(entry.summary.withdrawal_count)),
+            }
+        }));
+        Self {
+            prefix_indexes: (0..statuses.len())
+                .filter(|&index| statuses[index].prefix_count.is_some())
+                .collect(),
+            statuses,
+            digests: Vec::new(),
+            changed_ms: ledger.get_changed_ms(0),
+            has_running_totals: false,
+            is_resent: false,
+            repeats: RepeatedPieces::default(),
+            conflicts: Conflicts::default(),
+            tally: RecordTally::default(),
+            pieces: Vec::new(),
+            equal_count: 0,
+            new_count: 0,
+            near_entries: Default::default(),
+        }
+    }
+
+    /// Returns a time before which every record ends that the ledger must decide on.
+    pub fn begin_pass(&mut self, retained_from_ms: u64) -> u64 {
+        let mut end_bound_ms = 0;
+        self.digests.clear();
+        for (EntryStatus { entry, counted_ms, .. }, index) in self.statuses.iter().zip(0..) {
+            if !counted_ms.is_disjoint(&(0..retained_from_ms).into()) {
+                self.digests
+                    .extend(entry.digests.iter().map(|&digest| (digest, index, false)));
+                end_bound_ms = end_bound_ms.max(entry.summary.time_ms.get_bounds().end + MAX_TIME_UNIT_MS);
+            }
+        }
+        self.digests.sort_unstable();
+        self.tally = RecordTally::with_digests_from(0);
+        self.repeats.next_index = 0;
+        end_bound_ms
+    }
+
+    pub fn add_record(&mut self, record: &Record, matcher: &mut PieceMatcher) {
+        let record = self.repeats.limit_start(record);
+        let record_index = self.tally.record_count;
+        let first_index = self.repeats.next_index;
+        self.tally.add_record(&record);
+        self.pieces.clear();
+        record.cut_at_intervals(|piece| self.pieces.push((PieceDigest::from_piece(piece), PieceMatch::New)));
+        self.repeats.next_index += self.pieces.len();
+        let key_hash = self.pieces[0].0.key_hash;
+        if !matcher.key_hashes.contains(&key_hash) {
+            return;
+        }
+        (self.pieces.iter_mut()).for_each(|(piece, found)| *found = matcher.match_piece(piece));
+        let is_expired = record.start_ms < matcher.retained_from_ms;
+        let digest = digest_record(key_hash, record.byte_count, record.end_ms);
+        let digest_indexes = if is_expired {
+            self.match_digest(digest)
+        } else {
+            Vec::new()
+        };
+        // The pieces of a record are saved together, so a retained one tells about the expired ones.
+        let (last, last_match) = self.pieces[self.pieces.len() - 1];
+        let is_last_decisive =
+            last.get_start_ms() >= matcher.retained_from_ms && !self.changed_ms.contains(last.get_start_ms());
+        let mut saved_count = 0;
+        for (&(piece, found), index) in self.pieces.iter().zip(first_index..) {
+            let start_ms = piece.get_start_ms();
+            let is_retained = start_ms >= matcher.retained_from_ms;
+            let is_intact = |&index: &usize| self.statuses[index].intact_ms.contains(start_ms);
+            let is_in_prefix = |&&index: &&usize| Some(record_index) < self.statuses[index].prefix_count;
+            let is_saved = found != PieceMatch::New
+                || self.prefix_indexes.iter().filter(is_in_prefix).any(is_intact)
+                || !is_retained && digest_indexes.iter().any(is_intact)
+                || !is_retained && last_match != PieceMatch::New && !self.changed_ms.contains(start_ms);
+            if is_saved {
+                self.repeats.insert_piece(index);
+                saved_count += 1;
+            } else if is_retained {
+                matcher.find_similar_piece(&piece);
+                if self.has_running_totals {
+                    matcher.find_overlapping_pieces(&piece, self.is_resent);
+                }
+            } else if (self.has_running_totals || !is_last_decisive || last_match != PieceMatch::New)
+                && self
+                    .statuses
+                    .iter()
+                    .any(|status| status.may_hide_piece(start_ms, &record))
+            {
+                self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
+            }
+        }
+        if saved_count == 0 {
+            matcher.find_other_start(&last, record.byte_count);
+            if is_expired {
+                self.find_near_digests(digest, record.start_ms);
+            }
+        }
+        self.equal_count += u64::from(saved_count == self.pieces.len() && last_match != PieceMatch::OtherDirection);
+        self.new_count += u64::from(saved_count < self.pieces.len());
+    }
+
+    /// Consumes one copy of `digest` from each entry that has one left, and returns the indexes of those entries.
+    fn match_digest(&mut self, digest: u64) -> Vec<usize> {
+        let mut entry_indexes = Vec::new();
+        let mut index = self.digests.partition_point(|other| other.0 < digest);
+        while let Some(&(_, entry_index, _)) = self.digests.get(index).filter(|other| other.0 == digest) {
+            // Consuming the last free copy keeps the order.
+            let free_end = self
+                .digests
+                .partition_point(|&other| other < (digest, entry_index, true));
+            if free_end > index {
+                self.digests[free_end - 1].2 = true;
+                entry_indexes.push(entry_index as usize);
+            }
+            index = self
+                .digests
+                .partition_point(|&other| other <= (digest, entry_index, true));
+        }
+        entry_indexes
+    }
+
+    /// Notes the entries that have the key and bytes of a new record, with the same or a nearby end.
+    fn find_near_digests(&mut self, digest: u64, start_ms: u64) {
+        let first_index = self
+            .digests
+            .partition_point(|other| other.0 <= digest.saturating_sub(MAX_TIME_UNIT_MS));
+        let later = self.digests[first_index..]
+            .iter()
+            .take(MIN_CHANGED_RECORD_COUNT as usize);
+        for &(other, index, _) in later.take_while(|other| other.0.abs_diff(digest) < MAX_TIME_UNIT_MS) {
+            let status = &self.statuses[index as usize];
+            if other == digest && status.intact_ms.contains(start_ms) && !status.is_resumed() {
+                self.conflicts.add_time(RefusalCause::FurtherCopies, start_ms);
+            } else if other != digest && status.counted_ms.contains(start_ms) && status.prefix_count.is_none() {
+                let (distance_ms, conflicts) = self
+                    .near_entries
+                    .entry(index as usize)
+                    .or_insert((u64::MAX, Conflicts::default()));
+                *distance_ms = other.abs_diff(digest).min(*distance_ms);
+                conflicts.add_time(RefusalCause::RoundedTimes, start_ms);
+            }
+        }
+    }
+
+    pub fn finish(mut self, summary: MatchSummary) -> (RepeatedPieces, Conflicts) {
+        // The equal rows of one file all count, wherever a crash divides them.
+        let repeats_only_prefix =
+            (self.statuses.iter()).any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count));
+        let is_resumed = self.statuses.iter().any(EntryStatus::is_resumed);
+        let found = if repeats_only_prefix {
+            summary.certain
+        } else {
+            summary.into_conflicts()
+        };
+        let time_unit_ms = self.tally.get_time_unit_ms();
+        self.near_entries.retain(|&index, (distance_ms, _)| {
+            let entry_unit_ms = self.statuses[index].entry.summary.time_unit_ms;
+            entry_unit_ms != time_unit_ms && *distance_ms < entry_unit_ms.max(time_unit_ms)
+        });
+        for Conflicts { cause, intervals_ms } in self.near_entries.values().map(|(_, near)| near).chain([&found]) {
+            cause.inspect(|&cause| self.conflicts.add_times(cause, intervals_ms));
+        }
+        let file_ms = self.tally.get_time_ms();
+        for status in self.statuses.iter().filter(|status| status.prefix_count.is_none()) {
+            let entry = &status.entry.summary;
+            let has_same_halves = entry.record_count >= MIN_CHANGED_RECORD_COUNT
+                && self.tally.digests_from_ms == 0
+                && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
+            let has_most_records = status.intact_ms == entry.time_ms
+                && entry.time_ms.is_subset(&file_ms)
+                && (entry.record_count.div_ceil(2)..entry.record_count).contains(&self.equal_count);
+            if self.new_count > 0 && !is_resumed && (has_most_records || has_same_halves && self.equal_count == 0) {
+                self.conflicts
+                    .add_times(RefusalCause::ChangedRecords, &status.counted_ms);
+            }
+        }
+        self.repeats.next_index = 0;
+        (self.repeats, self.conflicts)
+    }
+}
+
+impl EntryStatus {
+    fn is_resumed(&self) -> bool {
+        self.prefix_count.is_some() && self.entry.summary.kind == EntryKind::Interrupted
+    }
+
+    /// Returns whether it is unknown if the entry counts the piece at `start_ms` of `record`.
+    fn may_hide_piece(&self, start_ms: u64, record: &Record) -> bool {
+        let summary = &self.entry.summary;
+        let is_identified = self.prefix_count.is_some() || record.end_ms >= self.entry.get_digests_from_ms();
+        self.counted_ms.contains(start_ms)
+            && !summary.precedes_record(record)
+            && !(is_identified && self.intact_ms.contains(start_ms))
     }
 }

@@ -1,23 +1,24 @@
-//! Works through a queue of files: scans each, compares it with the ledger, reads it, and commits it once it is saved.
+//! Works through a queue of files: scans each, compares it with what is saved, reads it, and commits it once it is saved.
 
-use super::comparison::{ScannedFile, find_repeats, scan_start_times};
-use super::entry::{EntryKind, FileSummary};
-use super::ledger::LedgerRound;
+use super::comparison::{FilePlan, plan_file};
+use super::content::LeadingBytes;
+use super::entry::{EntryKind, FileEntry, FileSummary};
+use super::file_times::FileTimes;
+use super::ledger::{LedgerRound, RoundPosition};
 use super::open_file::OpenFile;
-use super::pages::PageStore;
 use super::reader::{FileReader, FileVersion, ReadOptions, add_unreadable_file, is_system_error};
-use super::scan::LeadingBytes;
-use crate::defects::CollectorOutput;
+use super::task::Task;
 use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use splitpath_netflow::Collector;
-use splitpath_record::{BatchBuilder, LedgerStore, Record, TapDiagnostics};
+use splitpath_record::{BatchBuilder, LedgerStore, SequenceSet, TapDiagnostics};
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::sync::Arc;
 
-const SAVE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The first pass over a file of this size takes long enough to announce it.
+const SLOW_SCAN_BYTES: u64 = 1 << 30;
 
 /// How files are read and sent.
 #[derive(Clone, Debug, Default)]
@@ -40,23 +41,46 @@ pub struct FileOptions {
 /// The result of one step.
 pub(crate) enum SenderEvent {
     Progress,
-    /// The round ends once its records are saved.
+    /// The next step needs the answer to a request.
+    AwaitingRequest,
+    /// The next step needs everything that was read to be saved.
     AwaitingSave,
     /// The files are saved, and the ledger lists them.
     Committed(Vec<FileVersion>),
     /// Nothing of the first file was sent. It stays in the queue.
-    Refused(FileVersion, String),
+    Refused {
+        file: FileVersion,
+        message: String,
+        time_ms: SequenceSet,
+    },
     /// A live source has dropped a file that was renamed or modified.
     FileChanged,
     /// The queue is empty, and everything is committed.
     Idle,
 }
 
+struct ScannedFile {
+    version: FileVersion,
+    /// `None` in a single pass.
+    times: Option<Arc<FileTimes>>,
+    /// The earliest start of this file and all later ones, once all are scanned.
+    unread_from_ms: u64,
+}
+
+enum TaskResult {
+    Locked(Box<LedgerRound>),
+    Planned(Box<LedgerRound>, Result<FilePlan>),
+    Committed,
+}
+
 pub(crate) struct FileSender {
     pub options: FileOptions,
     read_options: ReadOptions,
-    pages: Option<PageStore>,
-    round: Option<LedgerRound>,
+    store: Option<Arc<dyn LedgerStore>>,
+    /// While there is a task, it has the round.
+    round: Option<Box<LedgerRound>>,
+    task: Option<Task<Result<TaskResult>>>,
+    position: RoundPosition,
     unscanned_files: VecDeque<FileVersion>,
     /// The exporter state after the last scanned file.
     scan_state: Option<Collector>,
@@ -64,6 +88,8 @@ pub(crate) struct FileSender {
     open_file: Option<OpenFile>,
     uncommitted_files: Vec<FileVersion>,
     saved_position: Bytes,
+    /// The last file that was read had new records.
+    has_pushed_records: bool,
     /// The tap's watermark at the start.
     pub initial_watermark_ms: u64,
     /// Of the files that are read, without outliers.
@@ -85,7 +111,9 @@ impl FileSender {
                 is_live,
             },
             options,
-            pages: None,
+            store: None,
+            task: None,
+            position: RoundPosition::default(),
             round: None,
             unscanned_files: VecDeque::new(),
             scan_state: None,
@@ -93,6 +121,7 @@ impl FileSender {
             open_file: None,
             uncommitted_files: Vec::new(),
             saved_position: Bytes::new(),
+            has_pushed_records: false,
             initial_watermark_ms: 0,
             latest_start_ms: 0,
             record_count: 0,
@@ -102,21 +131,27 @@ impl FileSender {
         }
     }
 
-    pub fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
-        self.pages = Some(PageStore::new(store));
+    pub fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
+        self.store = Some(store);
     }
 
-    /// A source calls this before its first position, which replaces one that the ledger may have to import.
+    /// Makes the next steps lock the ledger. A source calls this before its first position, which replaces one that
+    /// the ledger may have to import.
     pub fn begin_round(&mut self) -> Result<()> {
-        if self.round.is_none() {
-            let pages = self.pages.as_mut().context("the source has no ledger")?;
-            self.round = Some(LedgerRound::begin(pages, self.initial_watermark_ms)?);
-        }
+        let round = LedgerRound::begin(
+            self.store.clone().context("the source has no ledger")?,
+            self.initial_watermark_ms,
+        );
+        self.task = Some(Task::new(async { round.await.map(TaskResult::Locked) }));
         Ok(())
     }
 
     pub fn enqueue_files(&mut self, files: Vec<FileVersion>) {
         self.unscanned_files.extend(files);
+    }
+
+    pub fn has_task(&self) -> bool {
+        self.task.is_some()
     }
 
     pub fn has_unread_files(&self) -> bool {
@@ -148,127 +183,151 @@ impl FileSender {
     }
 
     pub fn run_step(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<SenderEvent> {
-        let Some(version) = self
-            .get_current_file()
-            .filter(|_| !self.round.as_ref().is_some_and(LedgerRound::is_full))
-            .cloned()
-        else {
-            return match self.round.as_ref().map(LedgerRound::has_read_files) {
-                None => Ok(SenderEvent::Idle),
-                Some(true) if self.encode_position() != self.saved_position => {
-                    std::thread::sleep(SAVE_POLL_INTERVAL);
-                    Ok(SenderEvent::AwaitingSave)
-                }
-                Some(_) => self.commit_round().map(SenderEvent::Committed),
-            };
-        };
-        self.begin_round()?;
-        let was_open = self.open_file.is_some();
-        let result = match self.unscanned_files.is_empty() {
-            false => self.scan_file(&version).map(|()| None),
-            true if was_open => self.read_file(&version, builder, piece_limit).map(|()| None),
-            true => self.start_file(&version),
-        };
-        let is_live = self.read_options.is_live;
-        match result {
-            // The comparison with the ledger holds only for the version that it read.
-            _ if is_live && !was_open && self.get_current_file() == Some(&version) && !version.is_current() => {
-                self.remove_current_file();
-                Ok(SenderEvent::FileChanged)
+        if self.task.is_some() {
+            return self.continue_task();
+        }
+        let is_round_full = self.round.as_ref().is_some_and(|round| round.is_full());
+        let is_saved = self.position.files.is_empty() || self.saved_position.starts_with(&self.position.encode(None));
+        match self.get_current_file().filter(|_| !is_round_full).cloned() {
+            None if self.round.is_none() => return Ok(SenderEvent::Idle),
+            Some(_) if self.round.is_none() => self.begin_round()?,
+            Some(version) if !self.unscanned_files.is_empty() => return self.scan_file(version),
+            Some(version) if self.open_file.is_some() => {
+                (self.read_file(&version, builder, piece_limit)).with_context(|| version.path.display().to_string())?
             }
-            Err(error) if is_live && !self.unscanned_files.is_empty() && !is_system_error(&error) => {
-                if !error.is::<std::io::Error>() {
-                    return Ok(SenderEvent::Refused(version, format!("the file is refused: {error:#}")));
-                }
-                add_unreadable_file(self.defects.push_mut(Defects::default()), &version.path, &error);
-                self.complete_file(&RecordTally::default());
+            Some(_) if is_saved || !self.has_pushed_records => self.begin_comparison(),
+            None if is_saved => self.begin_commit(),
+            _ => return Ok(SenderEvent::AwaitingSave),
+        }
+        Ok(SenderEvent::Progress)
+    }
+
+    fn continue_task(&mut self) -> Result<SenderEvent> {
+        let Some(result) = self.task.as_mut().and_then(Task::poll_result) else {
+            return Ok(SenderEvent::AwaitingRequest);
+        };
+        self.task = None;
+        match result? {
+            TaskResult::Locked(round) => {
+                self.position.ledger_version = self.round.insert(round).version;
                 Ok(SenderEvent::Progress)
             }
-            Err(error) => Err(error.context(version.path.display().to_string())),
-            Ok(Some(refusal)) => Ok(SenderEvent::Refused(version, refusal)),
-            Ok(None) => Ok(SenderEvent::Progress),
+            TaskResult::Planned(round, plan) => {
+                self.round = Some(round);
+                let version = self.files[0].version.clone();
+                let event = plan.and_then(|plan| self.open_planned_file(&version, plan));
+                // The plan holds only for the version that it has read.
+                if self.remove_changed_file(&version) {
+                    return Ok(SenderEvent::FileChanged);
+                }
+                event.with_context(|| version.path.display().to_string())
+            }
+            TaskResult::Committed => {
+                self.position.files.clear();
+                Ok(SenderEvent::Committed(std::mem::take(&mut self.uncommitted_files)))
+            }
         }
     }
 
-    fn scan_file(&mut self, version: &FileVersion) -> Result<()> {
+    /// Removes the current file of a live source, if it no longer has `version`.
+    fn remove_changed_file(&mut self, version: &FileVersion) -> bool {
+        self.read_options.is_live && !version.is_current() && self.remove_current_file().is_some()
+    }
+
+    fn scan_file(&mut self, version: FileVersion) -> Result<SenderEvent> {
         let round = self.round.as_ref().expect("a round has begun");
         let state = self
             .scan_state
             .get_or_insert_with(|| round.exporter_states.current.clone());
-        let start_index = (!self.options.is_single_pass)
-            .then(|| scan_start_times(version, &self.read_options, state))
-            .transpose()?;
-        let unread_from_ms = start_index.as_ref().map_or(0, |index| index.get_min_start_after(0));
-        self.files.push_back(ScannedFile {
-            version: version.clone(),
-            start_index,
-            unread_from_ms,
-        });
-        self.remove_current_file();
-        Ok(())
+        let scan_times = || {
+            if version.length >= SLOW_SCAN_BYTES {
+                tracing::info!(
+                    "reading the times of {} ({} MiB)",
+                    version.path.display(),
+                    version.length >> 20
+                );
+            }
+            let mut reader = FileReader::open(&version.path, &self.read_options, state, false)?;
+            let times = reader.scan_times()?;
+            reader.records.swap_collector(state);
+            anyhow::Ok(Arc::new(times))
+        };
+        match (!self.options.is_single_pass).then(scan_times).transpose() {
+            Ok(times) => {
+                let unread_from_ms = times
+                    .as_ref()
+                    .map_or(0, |times| times.start_index.get_min_start_after(0));
+                self.files.push_back(ScannedFile {
+                    version,
+                    times,
+                    unread_from_ms,
+                });
+                self.remove_current_file();
+            }
+            Err(_) if self.remove_changed_file(&version) => return Ok(SenderEvent::FileChanged),
+            Err(error) if !self.read_options.is_live || is_system_error(&error) => {
+                return Err(error.context(version.path.display().to_string()));
+            }
+            Err(error) if error.is::<std::io::Error>() => {
+                add_unreadable_file(self.defects.push_mut(Defects::default()), &version.path, &error);
+                self.complete_file(&RecordTally::default());
+            }
+            Err(error) => {
+                return Ok(SenderEvent::Refused {
+                    file: version,
+                    message: format!("the file is refused: {error:#}"),
+                    time_ms: SequenceSet::default(),
+                });
+            }
+        }
+        Ok(SenderEvent::Progress)
     }
 
-    /// Opens the first file, completes it if it is known, or returns its refusal.
-    fn start_file(&mut self, version: &FileVersion) -> Result<Option<String>> {
-        let (round, pages) = self.round.as_mut().zip(self.pages.as_mut()).expect("a round has begun");
-        let (file, options, leading_bytes) = (
-            &self.files[0],
-            &self.read_options,
-            LeadingBytes::read_file(&version.path)?,
-        );
-        let mut state = &round.exporter_states.current;
-        let (mut repeats, mut tally) = find_repeats(file, &leading_bytes, options, state, round, pages)?;
-        let resent_from_ms = repeats
-            .withdrawn_from_ms
-            .filter(|_| !repeats.is_file_known && !state.is_empty());
-        if let Some(from_ms) = resent_from_ms {
-            let (withdrawal_count, states) = (round.get_withdrawals_ms().len(), &mut round.exporter_states);
-            if states
-                .resent
-                .as_ref()
-                .is_none_or(|(count, _)| *count != withdrawal_count)
-            {
-                let mut collector = states.current.clone();
-                let mut output = CollectorOutput {
-                    records: &mut |_: &Record| {},
-                    defects: &mut Defects::default(),
-                    source: &"",
-                };
-                collector.mark_history_incomplete(from_ms - 1, &mut output);
-                states.resent = Some((withdrawal_count, collector));
-            }
-            state = &round.exporter_states.resent.as_ref().expect("it was just set").1;
-            (repeats, tally) = find_repeats(file, &leading_bytes, options, state, round, pages)?;
-        } else {
-            state = &round.exporter_states.current;
+    fn begin_comparison(&mut self) {
+        let mut round = self.round.take().expect("a round has begun");
+        let path = self.files[0].version.path.clone();
+        let times = self.files[0].times.clone();
+        let options = self.read_options.clone();
+        self.task = Some(Task::new(async move {
+            let plan = plan_file(&path, times, &options, &mut round).await;
+            Ok(TaskResult::Planned(round, plan))
+        }));
+    }
+
+    fn open_planned_file(&mut self, version: &FileVersion, plan: FilePlan) -> Result<SenderEvent> {
+        let round = self.round.as_ref().expect("a round has begun");
+        let link_name = self
+            .options
+            .decode
+            .link
+            .extra_link_name()
+            .unwrap_or(&self.options.tap_name);
+        if let Some(message) = plan
+            .conflicts
+            .format_refusal(link_name)
+            .filter(|_| !self.options.allows_duplicates)
+        {
+            return Ok(SenderEvent::Refused {
+                file: version.clone(),
+                message,
+                time_ms: self.files[0]
+                    .times
+                    .as_ref()
+                    .map(|times| times.time_ms.clone())
+                    .unwrap_or_default(),
+            });
         }
-        if repeats.is_file_known {
-            tracing::info!(
-                "{}: all {} records are already saved",
-                version.path.display(),
-                tally.record_count
-            );
-            self.complete_file(&tally);
-            return Ok(None);
-        }
-        if let Some(refusal) = repeats.refusal.as_ref().filter(|_| !self.options.allows_duplicates) {
-            return Ok(Some(refusal.format_message(
-                options.decode.link.extra_link_name().unwrap_or(&self.options.tap_name),
-            )));
-        }
-        let (reader, is_resent) = (
-            FileReader::open(&version.path, options, state, true)?,
-            resent_from_ms.is_some(),
-        );
+        let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
         self.open_file = Some(OpenFile {
-            reader,
-            leading_bytes,
-            tally: RecordTally::default(),
-            repeats,
-            is_resent,
+            reader: FileReader::open(&version.path, &self.read_options, state, true)?,
+            leading_bytes: LeadingBytes::read_file(&version.path)?,
+            tally: RecordTally::with_digests_from(plan.digests_from_ms),
+            plan,
+            options_digest: self.read_options.compute_digest(),
+            withdrawal_count: round.ledger.count_withdrawals(),
             pushed_count: 0,
         });
-        Ok(None)
+        Ok(SenderEvent::Progress)
     }
 
     fn read_file(&mut self, version: &FileVersion, builder: &mut BatchBuilder, piece_limit: usize) -> Result<()> {
@@ -294,15 +353,25 @@ impl FileSender {
         if has_more? {
             return Ok(());
         }
-        round.add_entry(
-            FileSummary {
-                kind: EntryKind::Complete,
-                ..file.summarize_read_part(round)
-            },
-            file.tally.get_digests(),
-        );
-        let state = match &mut round.exporter_states.resent {
-            Some((_, state)) if file.is_resent => state,
+        round.read_file_count += 1;
+        self.has_pushed_records = file.pushed_count > 0;
+        if !file.plan.repeats.is_file_saved {
+            let summary = file.summarize_read_part();
+            self.position.files.push(summary.clone().into());
+            round.add_entry(FileEntry {
+                summary: FileSummary {
+                    kind: EntryKind::Complete,
+                    continued_ids: std::mem::take(&mut file.plan.continued_ids),
+                    ..summary
+                },
+                digests: std::mem::take(&mut file.tally.digests),
+            });
+        }
+        let state = match (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
+            (Some((end_ms, state)), Some(resent_until_ms)) => {
+                *end_ms = resent_until_ms;
+                state
+            }
             _ => &mut round.exporter_states.current,
         };
         file.reader.records.swap_collector(state);
@@ -310,7 +379,8 @@ impl FileSender {
             .link_selector
             .list_exporters(&self.options.decode.link, &self.options.tap_name);
         self.diagnostics.alarms = state.list_alarms();
-        let (tally, path) = (std::mem::take(&mut file.tally), version.path.display());
+        let tally = std::mem::take(&mut file.tally);
+        let path = version.path.display();
         match tally.record_count - file.pushed_count {
             _ if tally.record_count == 0 && !self.read_options.is_live => tracing::warn!("{path} has no records"),
             0 => {}
@@ -341,29 +411,43 @@ impl FileSender {
     }
 
     pub fn encode_position(&mut self) -> Bytes {
-        let Some(round) = &mut self.round else {
-            return Bytes::new();
-        };
-        round.encode_position(
-            self.open_file
-                .as_ref()
-                .map(|file| (file.summarize_read_part(round), file.tally.get_digests())),
-        )
+        let open_file = self.open_file.as_ref().filter(|file| !file.plan.repeats.is_file_saved);
+        self.position
+            .encode(open_file.map(|file| file.summarize_read_part().into()))
     }
 
     pub fn set_saved_position(&mut self, position: &[u8]) {
         self.saved_position = Bytes::copy_from_slice(position);
     }
 
-    /// Ends the round, and returns its completed files. Everything that was read must be saved.
-    pub fn commit_round(&mut self) -> Result<Vec<FileVersion>> {
-        if let Some((mut round, pages)) = self.round.take().zip(self.pages.as_mut()) {
-            if let Some(file) = self.open_file.take() {
-                round.add_entry(file.summarize_read_part(&round), file.tally.get_digests());
-            }
-            round.commit_entries(pages)?;
+    /// Everything that was read must be saved.
+    fn begin_commit(&mut self) {
+        let mut round = self.round.take().expect("a round has begun");
+        if let Some(file) = self.open_file.take().filter(|file| !file.plan.repeats.is_file_saved) {
+            round.add_entry(FileEntry {
+                summary: file.summarize_read_part(),
+                digests: file.tally.digests,
+            });
         }
-        Ok(std::mem::take(&mut self.uncommitted_files))
+        self.task = Some(Task::new(async {
+            round.commit_entries().await.map(|()| TaskResult::Committed)
+        }));
+    }
+
+    /// Ends the round, and returns its completed files, or `None` if it must be called again after a request.
+    /// Everything that was read must be saved.
+    pub fn finish_round(&mut self) -> Result<Option<Vec<FileVersion>>> {
+        while self.round.is_some() || self.task.is_some() {
+            if self.round.is_some() {
+                self.begin_commit();
+            }
+            match self.continue_task()? {
+                SenderEvent::AwaitingRequest => return Ok(None),
+                SenderEvent::Committed(files) => return Ok(Some(files)),
+                _ => {}
+            }
+        }
+        Ok(Some(Vec::new()))
     }
 
     /// Returns a lower bound of the starts of the queue's unread records.
@@ -372,12 +456,12 @@ impl FileSender {
         match self
             .open_file
             .as_ref()
-            .zip(self.files.front().and_then(|file| file.start_index.as_ref()))
+            .zip(self.files.front().and_then(|file| file.times.as_ref()))
         {
             _ if !self.unscanned_files.is_empty() => 0,
-            Some((OpenFile { reader, .. }, start_index)) => {
+            Some((OpenFile { reader, .. }, times)) => {
                 let offset = reader.records.input.consumed_length() - u64::from(!reader.overflow.is_empty());
-                start_index.get_min_start_after(offset).min(get_from_ms(1))
+                times.start_index.get_min_start_after(offset).min(get_from_ms(1))
             }
             None => get_from_ms(0),
         }

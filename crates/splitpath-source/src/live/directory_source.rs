@@ -1,14 +1,16 @@
 //! Sends the files that appear in a directory. Files can be read again, so they are not spooled.
 
+mod refusal_marks;
 mod watched_directory;
 
 use super::clock::{LiveClock, read_wall_clock_ms};
 use super::{LiveOptions, POLL_TIMEOUT};
 use crate::Defects;
-use crate::files::{FileOptions, FileSender, FileVersion, SenderEvent};
+use crate::files::{FileOptions, FileSender, FileVersion, SenderEvent, get_position_suffix};
 use anyhow::{Context, Result};
+use refusal_marks::RefusalMarks;
 use splitpath_netflow::Defect;
-use splitpath_record::{AlarmKind, BatchBuilder, LedgerStore, Source, SourceProgress, TapDiagnostics};
+use splitpath_record::{AlarmKind, BatchBuilder, LedgerStore, SequenceSet, Source, SourceProgress, TapDiagnostics};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +25,10 @@ pub struct DirectorySource {
     link_index: usize,
     options: LiveOptions,
     sender: FileSender,
+    marks: RefusalMarks,
+    saved_marks: Vec<u8>,
+    /// They are moved once their marks are saved.
+    refused_files: Vec<FileVersion>,
     clock: LiveClock,
     watermark_ms: u64,
     /// Every file that was complete at this time is queued or read.
@@ -51,6 +57,9 @@ impl DirectorySource {
                 true,
             ),
             options: link,
+            marks: RefusalMarks::default(),
+            saved_marks: Vec::new(),
+            refused_files: Vec::new(),
             clock: LiveClock::new(),
             watermark_ms: 0,
             listed_ms: 0,
@@ -85,14 +94,20 @@ impl DirectorySource {
         Ok(file_count > 0)
     }
 
-    /// A refused file can be sent later, so it is not counted as a loss.
-    fn refuse_file(&mut self, file: &FileVersion, message: &str) -> Result<()> {
+    /// A refused file can be sent later, so it marks `time_ms` without being counted as a loss.
+    fn refuse_file(&mut self, file: &FileVersion, message: &str, mut time_ms: SequenceSet, builder: &mut BatchBuilder) {
+        if time_ms.is_empty() {
+            // Records that cannot be read belong to the time for which the watermark is waiting.
+            let now_ms = self.clock.get_time_ms();
+            time_ms.insert_range(now_ms.saturating_sub(self.options.max_delay_ms)..now_ms + 1);
+        }
+        self.marks.add_file(file.inode, &time_ms, builder);
         tracing::error!("{}: {message}", file.path.display());
         let mut defects = Defects::default();
         defects.add_defect(&file.path.display(), &Defect::from_undecodable(message, &[]));
         self.directory.reject_file.record_defects(defects);
         self.sender.remove_current_file();
-        self.directory.finish_file(file, self.link_index, true)
+        self.refused_files.push(file.clone());
     }
 
     fn finish_files(&self, files: &[FileVersion]) -> Result<()> {
@@ -103,18 +118,27 @@ impl DirectorySource {
 }
 
 impl Source for DirectorySource {
-    fn attach_ledger(&mut self, store: Box<dyn LedgerStore>) {
+    fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
         self.sender.attach_ledger(store);
     }
 
-    fn resume_from(&mut self, _position: &[u8], watermark_ms: u64) -> Result<()> {
-        (self.watermark_ms, self.sender.initial_watermark_ms) = (watermark_ms, watermark_ms);
+    fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
+        self.saved_marks = get_position_suffix(position).to_vec();
+        self.marks = RefusalMarks::decode(&self.saved_marks)?;
+        self.watermark_ms = watermark_ms;
+        self.sender.initial_watermark_ms = watermark_ms;
         self.sender.begin_round()
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        if self.saved_marks == self.marks.encode() {
+            for file in self.refused_files.drain(..) {
+                self.directory.finish_file(&file, self.link_index, true)?;
+            }
+        }
         let mut progress = SourceProgress::default();
-        let (piece_limit, started_at) = (builder.record_count().saturating_add(max_record_count), Instant::now());
+        let piece_limit = builder.record_count().saturating_add(max_record_count);
+        let started_at = Instant::now();
         let mut event = self.sender.run_step(builder, piece_limit)?;
         while matches!(event, SenderEvent::Progress)
             && !builder.is_full(piece_limit)
@@ -123,16 +147,21 @@ impl Source for DirectorySource {
             event = self.sender.run_step(builder, piece_limit)?;
         }
         match event {
-            SenderEvent::Progress | SenderEvent::AwaitingSave => {}
+            SenderEvent::Progress | SenderEvent::AwaitingRequest => {}
+            SenderEvent::AwaitingSave => progress.is_awaiting_save = true,
             SenderEvent::Committed(files) => {
                 self.finish_files(&files)?;
                 // Lets a waiting command or withdrawal lock the ledger.
                 std::thread::sleep(POLL_TIMEOUT);
             }
-            SenderEvent::Refused(file, message) => self.refuse_file(&file, &message)?,
+            SenderEvent::Refused { file, message, time_ms } => self.refuse_file(&file, &message, time_ms, builder),
             // The next listing finds it again.
             SenderEvent::FileChanged => self.listed_ms = 0,
+            SenderEvent::Idle if !self.refused_files.is_empty() => progress.is_awaiting_save = true,
             SenderEvent::Idle => {
+                if !self.marks.is_empty() {
+                    self.marks.retain_files(&self.directory.list_unsent_inodes()?, builder);
+                }
                 let has_files = self.queue_files()?;
                 progress.is_finished = !has_files
                     && self
@@ -157,18 +186,19 @@ impl Source for DirectorySource {
         Ok(SourceProgress {
             record_count: std::mem::take(&mut self.sender.record_count),
             watermark_ms: self.watermark_ms,
-            position: self.sender.encode_position(),
+            position: [self.sender.encode_position(), self.marks.encode()].concat().into(),
             ..progress
         })
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
         self.sender.set_saved_position(position);
+        self.saved_marks = get_position_suffix(position).to_vec();
         Ok(())
     }
 
     fn finish_run(&mut self) -> Result<()> {
-        let files = self.sender.commit_round()?;
+        let files = self.sender.finish_round()?.unwrap_or_default();
         self.finish_files(&files)
     }
 

@@ -13,7 +13,8 @@ use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, RecordOutput};
-use splitpath_record::AttributesKey;
+use splitpath_record::{AttributesKey, Record};
+use std::ops::Range;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -306,25 +307,17 @@ impl Decoder for CsvDecoder {
         std::mem::take(&mut self.nfdump.defects)
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, min_start_ms)
+            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, times_ms)
         {
             return Ok(length);
         }
-        if let Some(header) = &self.header
-            && let Some((field, length)) = self
-                .splitter
-                .find_unquoted_field(input, header.get_field_index(Column::Start))
-            && let Ok(start_ms) = self.parser.times.parse_field(field)
-        {
-            *min_start_ms = start_ms.min(*min_start_ms);
-            return Ok(length);
-        }
-
-        self.read_row(input, is_last, |parser, _, fields| {
-            *min_start_ms = parser.parse_time(fields, Column::Start)?.min(*min_start_ms);
-            Ok(())
+        self.read_row(input, is_last, |parser, nfdump, fields| match fields.header.dialect {
+            Dialect::Standard => parser.parse_times(fields).map(|time_ms| times_ms.push(time_ms)),
+            Dialect::Nfdump => nfdump.decode_row(parser, fields, &mut |record: &Record| {
+                times_ms.push(record.start_ms..record.end_ms)
+            }),
         })
     }
 }

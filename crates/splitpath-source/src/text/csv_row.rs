@@ -99,21 +99,6 @@ impl RowSplitter {
         }
     }
 
-    /// Returns the field at `index` and the length of the first row, if that row is complete and has no quotes.
-    #[inline(always)]
-    pub fn find_unquoted_field<'a>(&self, input: &'a [u8], index: usize) -> Option<(TextField<'a>, usize)> {
-        let end = memchr2(self.terminator, b'"', input).filter(|&end| input[end] == self.terminator)?;
-        let mut delimiters = memchr_iter(self.delimiter, &input[..end]);
-        let start = if index == 0 { 0 } else { delimiters.nth(index - 1)? + 1 };
-        Some((
-            TextField {
-                tail: &input[start..],
-                length: delimiters.next().unwrap_or(end) - start,
-            },
-            end + 1,
-        ))
-    }
-
     /// The fast path for a row without quotes that ends within whole chunks. Returns its field count and length.
     #[inline(always)]
     fn split_unquoted_row(&mut self, input: &[u8]) -> Option<(usize, usize)> {

@@ -9,6 +9,8 @@ use super::row_limit::TextDecoder;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
 use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_record::Record;
+use std::ops::Range;
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
@@ -37,7 +39,7 @@ impl JsonDecoder {
 
     /// Passes the next object to `parse_object`, or skips one byte between objects.
     #[inline(always)]
-    fn read_object<const NEEDS_ONLY_START: bool>(
+    fn read_object(
         &mut self,
         input: &[u8],
         is_last: bool,
@@ -49,7 +51,7 @@ impl JsonDecoder {
         if !self.is_dialect_known {
             self.detect_dialect(input);
         }
-        let object = match self.splitter.split_object::<NEEDS_ONLY_START>(input) {
+        let object = match self.splitter.split_object(input) {
             Ok(object) => object,
             Err(ObjectError::Incomplete) if !is_last => return Ok(0),
             Err(ObjectError::Incomplete) => {
@@ -85,7 +87,7 @@ impl JsonDecoder {
         for dialect in Dialect::ALL {
             let mut splitter = ObjectSplitter::new(dialect);
             if splitter
-                .split_object::<false>(input)
+                .split_object(input)
                 .is_ok_and(|object| object.get_field(Column::SourceAddress).length > 0)
             {
                 (self.splitter, self.is_dialect_known) = (splitter, true);
@@ -143,7 +145,7 @@ impl Decoder for JsonDecoder {
             self.line_number += 1;
             return Ok(length);
         }
-        self.read_object::<false>(input, is_last, |parser, nfdump, object| match object.dialect() {
+        self.read_object(input, is_last, |parser, nfdump, object| match object.dialect() {
             Dialect::Standard => parser.parse_standard_record(object, |record| output.emit_record(record)),
             Dialect::Nfdump => nfdump.decode_row(parser, object, output),
         })
@@ -166,10 +168,12 @@ impl Decoder for JsonDecoder {
         std::mem::take(&mut self.nfdump.defects)
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.read_object::<true>(input, is_last, |parser, _, object| {
-            *min_start_ms = parser.parse_time(object, Column::Start)?.min(*min_start_ms);
-            Ok(())
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+        self.read_object(input, is_last, |parser, nfdump, object| match object.dialect() {
+            Dialect::Standard => parser.parse_times(object).map(|time_ms| times_ms.push(time_ms)),
+            Dialect::Nfdump => nfdump.decode_row(parser, object, &mut |record: &Record| {
+                times_ms.push(record.start_ms..record.end_ms)
+            }),
         })
     }
 }

@@ -6,7 +6,7 @@
 use super::column::{COLUMN_COUNT, Column, Dialect, Fields};
 use super::field::{TextField, match_byte, match_range};
 use bytes::Bytes;
-use memchr::{memchr_iter, memchr2, memchr3};
+use memchr::{memchr_iter, memchr3};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 /// The number of different prefixes remembered for each member index.
@@ -92,12 +92,8 @@ impl ObjectSplitter {
         }
     }
 
-    /// Splits the object at the front of `input`. With `NEEDS_ONLY_START`, the members after `start` are skipped if the
-    /// object ends its line.
-    pub fn split_object<'a, const NEEDS_ONLY_START: bool>(
-        &'a mut self,
-        input: &'a [u8],
-    ) -> Result<Object<'a>, ObjectError> {
+    /// Splits the object at the front of `input`.
+    pub fn split_object<'a>(&'a mut self, input: &'a [u8]) -> Result<Object<'a>, ObjectError> {
         self.values.fill(ValueLocation::Absent);
         let (mut offset, mut newline_count) = (0, 0);
         for member_index in 0..MAX_MEMBER_COUNT {
@@ -123,18 +119,6 @@ impl ObjectSplitter {
             newline_count += prefix.newline_count;
             let (value_offset, column) = (offset + prefix.text.len(), prefix.column);
             offset = self.read_value(input, value_offset, column, &mut newline_count)?;
-            if NEEDS_ONLY_START
-                && column == Some(Column::Start)
-                && let Some(end) = memchr2(b'\n', b'{', &input[offset..])
-                && let [.., b'}', b'\n'] | [.., b'}', b'\r', b'\n'] = input[offset..=offset + end]
-            {
-                return Ok(Object {
-                    input,
-                    splitter: self,
-                    length: offset + end,
-                    newline_count,
-                });
-            }
         }
         Err(ObjectError::Syntax {
             offset,

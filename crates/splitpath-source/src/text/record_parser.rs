@@ -93,6 +93,12 @@ pub(super) struct RecordParser {
 }
 
 impl RecordParser {
+    /// Returns the start and the end, without checking their order.
+    #[inline(always)]
+    pub fn parse_times<'a>(&mut self, fields: &impl Fields<'a>) -> Result<std::ops::Range<u64>, FieldError> {
+        Ok(self.parse_time(fields, Column::Start)?..self.parse_time(fields, Column::End)?)
+    }
+
     pub fn new(time_zone: Option<TimeZone>) -> Self {
         Self {
             times: TimeParser::new(time_zone),

@@ -3,6 +3,7 @@
 use crate::{DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, RecordSink};
 use memchr::memchr2;
 use splitpath_netflow::{Collector, RecordOutput};
+use std::ops::Range;
 
 pub(crate) trait TextDecoder: Decoder {
     /// Returns the number of the next line, from 1.
@@ -63,8 +64,8 @@ impl<D: TextDecoder> Decoder for RowLimiter<D> {
         }
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, min_start_ms: &mut u64) -> DecodeResult {
-        self.read_unit(input, |decoder| decoder.scan_unit(input, is_last, min_start_ms))
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+        self.read_unit(input, |decoder| decoder.scan_unit(input, is_last, times_ms))
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -1,8 +1,10 @@
-//! However records are delivered, each counts once or its file is refused, and new records are never refused.
+//! However records are delivered, each counts once or its file is refused, and within retention new records are never
+//! refused.
 
 use crate::fixture::{FileFixture, HEADER, HOUR_START_MS, compress_gzip, convert_to_trace, format_row};
 use fastrand::Rng;
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
+use splitpath_runtime::{Limits, set_thread_limits};
 use std::collections::BTreeSet;
 
 /// Spreads consecutive ids over one hour, so that all files overlap in time and most new records are late.
@@ -72,9 +74,10 @@ impl Deliveries {
 
 /// Returns the numbers of overlapping files that were accepted and refused.
 ///
-/// Files of small parts may be abandoned after a crash. Larger ones are resumed, since only a sample of their saved
-/// part is known until then.
+/// At these limits, files of 256 records have no digests, and 4,096 saved pieces need several passes.
 fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    let mut floor_ms = HOUR_START_MS;
     let mut deliveries = Deliveries {
         random: Rng::with_seed(seed),
         next_id: 0,
@@ -96,7 +99,7 @@ fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
                 0 => fixture.watch_file(&content, max_batch_count),
                 _ => fixture.run_batches(&[fixture.write_file("flows", &content)], max_batch_count),
             };
-            if !matches!(result, Ok(false)) || (max_part_count < 600 && random.bool()) {
+            if !matches!(result, Ok(false)) || random.bool() {
                 break result;
             }
         };
@@ -116,11 +119,24 @@ fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
                     format!("{error:#}").contains("splitpath records withdraw"),
                     "seed {seed}: {error:#}"
                 );
-                assert!(new_count < ids.len(), "seed {seed}: new records are refused: {error:#}");
+                let has_expired_record = ids.iter().any(|&id| get_start_ms(id) < floor_ms);
+                assert!(
+                    new_count < ids.len() || has_expired_record,
+                    "seed {seed}: new records are refused: {error:#}"
+                );
                 assert_eq!(added_count, 0, "seed {seed}: a refused file is partly saved");
             }
         }
         outcome_counts[usize::from(result.is_err())] += usize::from(new_count < ids.len());
+        if seed % 8 >= 4 && random.u8(..8) == 0 {
+            floor_ms += random.u64(..20) * SLICE_MS;
+            fixture.ledger.expire_records(floor_ms);
+        }
+        if random.u8(..30) == 0 {
+            let start_ms = HOUR_START_MS + random.u64(..120) * SLICE_MS;
+            fixture.saved_ids.retain(|&id| get_start_ms(id) < start_ms);
+            fixture.ledger.lose_records(start_ms);
+        }
         if random.u8(..10) == 0 {
             let start_ms = HOUR_START_MS + random.u64(..12) * INTERVAL_MS;
             let time_ms = start_ms..start_ms + random.u64(1..6) * INTERVAL_MS;

@@ -115,7 +115,7 @@ impl FileFixture {
     }
 
     pub fn withdraw_records(&self, time_ms: Range<u64>) {
-        self.ledger.access_ledger(|ledger| ledger.withdrawals_ms.push(time_ms));
+        self.ledger.withdraw_records(time_ms);
     }
 
     fn run_source(&mut self, mut source: impl Source, max_batch_count: usize) -> Result<bool> {
@@ -125,6 +125,7 @@ impl FileFixture {
         for _ in 0..max_batch_count {
             let progress = source.read_records(&mut builder, self.batch_record_count)?;
             let mut batch = builder.finish(&progress);
+            self.ledger.save_batch(&batch);
             for info in batch.header.blocks {
                 self.late_block_count += usize::from(info.is_late);
                 decode_block(&batch.payload.split_to(info.length as usize), |record| {

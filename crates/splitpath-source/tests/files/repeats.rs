@@ -4,6 +4,8 @@ use crate::fixture::{FileFixture, HEADER, HOUR_START_MS, format_file, format_row
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::Record;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
+use splitpath_runtime::{Limits, set_thread_limits};
+use splitpath_source::SubscriberPrefixes;
 
 /// Formats a file with a record in every millisecond.
 fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
@@ -12,23 +14,91 @@ fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
 }
 
 #[test]
-fn a_sampled_file_counts_once_in_any_order_and_a_partial_overlap_is_refused() {
+fn parts_of_a_large_file_count_once_and_are_refused_past_retention() {
     const COUNT: u64 = 270_000;
     let mut fixture = FileFixture::new(65_536);
     fixture.send_file(format_dense_file(0..COUNT));
     fixture.send_file(format_dense_file((0..COUNT).rev().chain([COUNT])));
-    for overlap in [0..1, COUNT..COUNT + 1, 1234..1250] {
-        let expected = "records withdraw --tap link --from 2027-01-08T10:00:00Z --to 2027-01-08T10:05:00Z";
-        fixture.assert_file_refused(format_dense_file(overlap.chain([COUNT + 1])), expected);
+    for overlap in [0..1, COUNT..COUNT + 1, 1234..1235] {
+        fixture.send_file(format_dense_file(overlap.chain([COUNT + 1])));
     }
-    fixture.send_file(HEADER.to_owned() + &format_row(HOUR_START_MS + 7, COUNT + 1));
-    fixture.saved_ids.sort();
-    assert!(fixture.saved_ids.iter().copied().eq(0..COUNT + 2));
+    fixture.ledger.expire_records(HOUR_START_MS + HOUR_MS);
+    fixture.send_file(format_dense_file(0..COUNT));
+    let expected = "records withdraw --tap link --from 2027-01-08T10:00:00Z --to 2027-01-08T10:05:00Z";
+    fixture.assert_file_refused(format_dense_file([4321]), expected);
+    fixture.send_file(format_dense_file([COUNT + 2]));
+    fixture.assert_saved_once_on_time(0..COUNT + 3);
     fixture.options.allows_duplicates = true;
     for _ in 0..2 {
-        fixture.send_file(format_dense_file(0..3));
-        assert_eq!(fixture.saved_ids.len() as u64, COUNT + 5);
+        fixture.send_file(format_dense_file([4321]));
+        assert_eq!(fixture.saved_ids.len() as u64, COUNT + 4);
     }
+}
+
+#[test]
+fn large_rotated_files_that_overlap_count_once_past_retention() {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    let mut fixture = FileFixture::new(200);
+    fixture.ledger.expire_records(HOUR_START_MS + HOUR_MS);
+    for index in 0..4 {
+        // An exporter delays some records by its idle timeout, and repeats the one at the boundary.
+        let is_in_file = |id: &u64| (id + id % 2 * 500) / 10_000 == index || *id == (index + 1) * 10_000;
+        fixture.send_file(format_dense_file((0..35_000).filter(is_in_file)));
+    }
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..35_000));
+}
+
+#[test]
+fn lost_records_are_sent_again_or_refused_past_retention() {
+    let mut fixture = FileFixture::new(100);
+    [0..300, 300..600]
+        .into_iter()
+        .for_each(|ids| fixture.send_file(format_file(ids)));
+    fixture.ledger.lose_records(0);
+    fixture.ledger.expire_records(HOUR_START_MS + INTERVAL_MS);
+    fixture.saved_ids.clear();
+    fixture.assert_file_refused(format_file(0..300), "cannot identify");
+    (0..2).for_each(|_| fixture.send_file(format_file(300..600)));
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    fixture.send_file(format_file(0..300));
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..600));
+}
+
+#[test]
+fn a_file_whose_options_now_give_directions_is_refused() {
+    let mut fixture = FileFixture::new(100);
+    fixture.send_file(format_file(0..3));
+    fixture.options.decode.time_zone = Some(jiff::tz::TimeZone::UTC);
+    fixture.send_file(format_file(0..3));
+    fixture.options.decode.subscriber_prefixes = SubscriberPrefixes::new(&["192.0.2.0/24".parse().unwrap()]);
+    fixture.assert_file_refused(format_file(0..3), "other options");
+    fixture.assert_saved_once_on_time(0..3);
+}
+
+#[test]
+fn the_ledger_and_the_position_stay_small_after_any_history() {
+    let mut fixture = FileFixture::new(7);
+    for index in 0..400 {
+        let paths = [fixture.write_file("a.csv", format_file(index * 9000..index * 9000 + 30))];
+        while !fixture.run_batches(&paths, 1).unwrap() {
+            let ledger_bytes = fixture
+                .ledger
+                .access_ledger(|ledger| postcard::to_vec(ledger).unwrap().len());
+            assert!(
+                ledger_bytes < 2500 && fixture.position.len() < 200,
+                "{ledger_bytes} bytes"
+            );
+        }
+        let start_ms = HOUR_START_MS + index * 9_000_000;
+        fixture.withdraw_records(start_ms..start_ms + INTERVAL_MS);
+    }
+    // The ledger has dropped the first withdrawals.
+    fixture.send_file(format_file(0..30));
+    assert_eq!(fixture.saved_ids.len(), 401 * 30);
+    fixture.ledger.expire_records(HOUR_START_MS + DAY_MS);
+    fixture.assert_file_refused(format_file(9000..9030), "cannot identify");
 }
 
 #[test]
@@ -47,11 +117,14 @@ fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
 fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
     let (mut fixture, text) = (FileFixture::new(100), format_file(1..50));
     fixture.send_file(&text);
-    fixture.assert_file_refused(
-        HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"),
-        "have changed",
-    );
-    fixture.assert_file_refused(text.repeat(2), "further copies");
+    for floor_ms in [0, HOUR_START_MS + HOUR_MS] {
+        fixture.ledger.expire_records(floor_ms);
+        fixture.assert_file_refused(
+            HEADER.to_owned() + &text[HEADER.len()..].replace('\n', "000\n"),
+            "have changed",
+        );
+        fixture.assert_file_refused(text.repeat(2), "further copies");
+    }
 }
 
 #[test]
@@ -76,6 +149,7 @@ fn a_command_with_overlapping_files_resumes_after_crashes() {
 fn the_ledger_stays_within_its_budget_and_still_identifies_every_file() {
     let mut fixture = FileFixture::new(5000);
     fixture.ledger.set_budget_bytes(40_000);
+    fixture.ledger.expire_records(HOUR_START_MS + HOUR_MS);
     for index in (0..60).chain(0..60) {
         fixture.send_file(format_dense_file(index * 1000..(index + 1) * 1000));
         assert!(
@@ -111,12 +185,14 @@ fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
 }
 
 #[test]
-fn the_times_of_a_lost_page_are_refused_until_they_are_withdrawn() {
+fn the_times_of_a_lost_page_are_refused_past_retention_until_they_are_withdrawn() {
     let mut fixture = FileFixture::new(100);
     fixture.send_file(format_file(0..10));
     fixture
         .ledger
         .access_ledger(|ledger| ledger.content.pages[0].entries = None);
+    fixture.send_file(format_file(0..5));
+    fixture.ledger.expire_records(HOUR_START_MS + HOUR_MS);
     fixture.assert_file_refused(format_file(0..10), "cannot identify");
     fixture.send_file(format_file(300..310));
     fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
@@ -186,7 +262,10 @@ fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new(
         for (first, second) in [(&exact, &rounded), (&rounded, &exact)] {
             let mut fixture = FileFixture::new(100);
             fixture.send_file(first);
-            fixture.assert_file_refused(second, "rounding of their times");
+            for floor_ms in [0, HOUR_START_MS + HOUR_MS] {
+                fixture.ledger.expire_records(floor_ms);
+                fixture.assert_file_refused(second, "rounding of their times");
+            }
             fixture.send_file(format_part(200..400, unit_ms, 3 * unit_ms));
             fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + 2 * INTERVAL_MS);
             fixture.send_file(second);
@@ -198,6 +277,7 @@ fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new(
 fn a_budget_too_small_for_all_summaries_holds_and_old_files_are_refused() {
     let mut fixture = FileFixture::new(100);
     fixture.ledger.set_budget_bytes(4000);
+    fixture.ledger.expire_records(HOUR_START_MS + HOUR_MS);
     for index in 0..300 {
         fixture.send_file(format_file(index * 10..(index + 1) * 10));
         let content = fixture.ledger.access_ledger(|ledger| ledger.content.clone());

@@ -1,21 +1,18 @@
-//! Files that repeat records which a live tap has saved.
+//! Files that repeat records which a live tap has saved, and live input that repeats saved records.
 
 use crate::fixture::*;
 use splitpath_record::Source;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::ops::Range;
 
-/// With `is_crashing`, the run ends without its commit.
-fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_crashing: bool) {
+/// `is_piped` says that the input is standard input and not a socket.
+fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_piped: bool) {
     let position = std::mem::take(&mut fixture.position);
     let stream = fixture.open_stream(format!("{CSV_HEADER}{}", format_rows(byte_counts)));
     fixture.position = position;
-    let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream));
-    if is_crashing {
-        fixture.save_until(&mut source, |_| false)
-    } else {
-        fixture.save_all(source)
-    }
+    let source = SharedPositionSource::new(SourceKind::Spool, stream).with_repeatable_input(is_piped);
+    let source = fixture.resume_source(source);
+    fixture.save_all(source)
 }
 
 fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
@@ -37,35 +34,45 @@ fn a_file_adds_only_the_records_that_a_quiet_live_tap_has_missed() {
 }
 
 #[test]
-fn a_file_that_overlaps_sampled_live_records_is_refused_until_they_are_withdrawn() {
-    for is_crashing in [false, true] {
-        let mut fixture = LiveFixture::new();
-        receive_rows(&mut fixture, 0..5000, is_crashing);
-        receive_rows(&mut fixture, 6000..11_000, is_crashing);
-        for overlapping in [4999..6000, 5000..6001, 1000..3000, 0..11_000] {
-            let message = format!("{:#}", send_file(&mut fixture, overlapping).unwrap_err());
-            assert!(
-                message.contains("socket") && message.contains("records withdraw"),
-                "{message}"
-            );
-        }
-        send_file(&mut fixture, 5000..6000).unwrap();
-        assert_eq!(
-            std::mem::take(&mut fixture.saved_byte_counts),
-            Vec::from_iter(0..11_000)
-        );
-        fixture
-            .ledger
-            .access_ledger(|ledger| ledger.withdrawals_ms.push(START_MS..START_MS + 300_000));
-        (0..2).for_each(|_| send_file(&mut fixture, 0..11_000).unwrap());
-        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..11_000));
+fn a_file_that_overlaps_live_records_counts_once_and_is_refused_past_retention() {
+    let mut fixture = LiveFixture::new();
+    receive_rows(&mut fixture, 0..5000, false);
+    receive_rows(&mut fixture, 6000..11_000, false);
+    for overlapping in [4999..5500, 5000..6001, 1234..1235, 0..11_000] {
+        send_file(&mut fixture, overlapping).unwrap();
     }
+    assert_eq!(
+        std::mem::take(&mut fixture.saved_byte_counts),
+        Vec::from_iter(0..11_000)
+    );
+    fixture.ledger.expire_records(START_MS + 300_000);
+    let message = format!("{:#}", send_file(&mut fixture, 10_000..11_001).unwrap_err());
+    assert!(
+        message.contains("left retention") && message.contains("records withdraw"),
+        "{message}"
+    );
+    fixture.ledger.withdraw_records(START_MS..START_MS + 300_000);
+    (0..2).for_each(|_| send_file(&mut fixture, 0..11_001).unwrap());
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..11_001));
 }
 
 #[test]
-fn repeated_crashes_keep_the_position_small_and_the_latest_runs_recognisable() {
+fn a_spool_after_a_file_and_input_that_is_piped_twice_count_once_or_are_marked() {
     let mut fixture = LiveFixture::new();
-    (0..24).for_each(|index| receive_rows(&mut fixture, index * 100..(index + 1) * 100, true));
-    assert!(fixture.position.len() < 3000, "{}", fixture.position.len());
-    assert!(send_file(&mut fixture, 0..1500).is_err() && send_file(&mut fixture, 2399..2500).is_err());
+    send_file(&mut fixture, 100..300).unwrap();
+    receive_rows(&mut fixture, 0..400, false);
+    receive_rows(&mut fixture, 0..500, true);
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..500));
+    assert_eq!(fixture.quality.loss_marks, 0);
+    fixture.ledger.expire_records(START_MS + 300_000);
+    receive_rows(&mut fixture, 0..500, true);
+    assert!(fixture.quality.loss_marks > 0);
+}
+
+#[test]
+fn equal_records_from_a_socket_all_count_across_restarts() {
+    let mut fixture = LiveFixture::new();
+    (0..24).for_each(|_| receive_rows(&mut fixture, 0..100, false));
+    assert_eq!(fixture.saved_byte_counts.len(), 2400);
+    assert!(fixture.position.len() < 1000, "{}", fixture.position.len());
 }

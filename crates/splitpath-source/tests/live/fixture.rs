@@ -129,7 +129,9 @@ impl LiveFixture {
         let mut builder = BatchBuilder::new(self.watermark_ms);
         let mut progress = source.read_records(&mut builder, max_record_count).unwrap();
         self.quality += std::mem::take(&mut progress.quality);
+        source.check_batch(&mut builder);
         let mut batch = builder.finish(&progress);
+        self.ledger.save_batch(&batch);
         for block in &batch.header.blocks {
             decode_block(&batch.payload.split_to(block.length as usize), |record| {
                 self.saved_byte_counts.push(record.byte_count)

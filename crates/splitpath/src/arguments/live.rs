@@ -55,6 +55,7 @@ pub enum LiveInput {
     Spool {
         source: Box<SpoolSource>,
         has_udp_socket: bool,
+        has_stdin: bool,
         is_standby: bool,
     },
     /// One source for each link.
@@ -117,6 +118,7 @@ impl LiveArguments {
         Ok(LiveInput::Spool {
             source,
             has_udp_socket: !self.listen_udp.is_empty(),
+            has_stdin: self.stdin,
             is_standby: self.is_standby,
         })
     }

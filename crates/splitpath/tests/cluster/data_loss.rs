@@ -151,7 +151,7 @@ fn release_of_live_flows_that_cannot_be_recomputed_keeps_every_byte_and_publishe
 }
 
 #[test]
-fn the_files_of_a_lost_ledger_page_are_refused() {
+fn the_files_of_a_lost_ledger_page_are_found_in_the_log() {
     let (trace, cluster) = start_cluster(FREQUENT_CHECKPOINTS);
     send_without_final_watermark(&trace, &cluster);
     damage_files(&cluster, "blobs", |path| {
@@ -163,7 +163,7 @@ fn the_files_of_a_lost_ledger_page_are_refused() {
     command.arg(trace.get_tap_path(&trace.taps[0]));
     // A command that has locked the ledger before the nodes find the loss fails with another message.
     expect_failure(&mut command, &["ledger"]);
-    expect_failure(&mut command, &["cannot identify", "records withdraw"]);
+    expect_success(&mut command);
     close_all_hours(&trace, &cluster);
     cluster.wait_for_truth(&trace);
 }

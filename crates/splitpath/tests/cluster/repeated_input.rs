@@ -71,7 +71,7 @@ fn a_final_watermark_after_the_cluster_clock_is_refused() {
 }
 
 #[test]
-fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withdrawn() {
+fn a_file_that_overlaps_a_running_live_tap_adds_only_its_other_records() {
     let (trace, cluster) = start_cluster();
     let (tap, path) = (&trace.taps[0], trace.get_tap_path(&trace.taps[0]));
     let mut command = cluster.build_tap_command(tap, "--stdin");
@@ -83,7 +83,7 @@ fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withd
         .collect();
     std::io::Write::write_all(live.0.stdin.as_mut().unwrap(), rows.as_bytes()).unwrap();
     let withdrawal =
-        "records withdraw --tap link01 --from 2020-01-01T00:00:00Z --to 2020-01-01T03:00:00Z --reason test";
+        "records withdraw --tap link01 --from 2020-01-01T00:10:00Z --to 2020-01-01T00:15:00Z --reason test";
     cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
     wait_until(|| {
         let report: serde_json::Value = serde_json::from_str(&cluster.fetch_report()).unwrap();
@@ -92,15 +92,9 @@ fn a_file_that_overlaps_a_running_live_tap_is_refused_until_the_overlap_is_withd
             .then_some(())
             .ok_or(report.to_string())
     });
-    expect_failure(
-        cluster.build_tap_command(tap, "").arg(&path),
-        &["socket or standard input", "records withdraw"],
-    );
+    expect_success(cluster.build_tap_command(tap, "").arg(&path));
+    assert!(live.is_running());
     live.send_signal(Signal::KILL);
-    expect_failure(
-        cluster.build_tap_command(tap, "").arg(&path),
-        &["socket or standard input"],
-    );
     expect_success(cluster.build_command(withdrawal).arg("--confirm"));
     expect_success(cluster.build_tap_command(tap, "").arg(&path));
     cluster.wait_for_truth(&trace);

@@ -204,6 +204,10 @@ pub(super) fn release_lost_data(
         ));
     }
     let floor_ms = lost.find_floor_ms(state, start_ms);
+    let has_late_blocks =
+        |stream| (state.streams.streams.get(stream)).is_none_or(|entry| entry.saved_prefix.totals.late_block_count > 0);
+    let has_lost_late_records =
+        lost.contains_any(&state.processing.expired.sums) || lost.batches.keys().any(has_late_blocks);
     if lost.affects_published_hours(state, floor_ms) {
         freeze_published_hours(state);
     }
@@ -251,6 +255,18 @@ pub(super) fn release_lost_data(
     }
     live.checkpoints
         .retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
+    if state.cluster_version >= 3 {
+        // Published hours keep their records, apart from late ones that they did not have yet.
+        let start_ms = if has_lost_late_records {
+            0
+        } else {
+            state.archive.published_until_ms
+        };
+        let time_ms = start_ms.min(state.processing.get_joinable_from_ms())..u64::MAX;
+        for tap in state.streams.taps.values_mut() {
+            Arc::make_mut(&mut tap.ledger.value).add_loss(time_ms.clone());
+        }
+    }
     for (&stream, prefix) in &lost.stream_ends {
         state.streams.extend_saved_prefix(stream, prefix)?;
     }

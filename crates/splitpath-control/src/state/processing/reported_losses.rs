@@ -73,6 +73,10 @@ pub struct ReleasedLosses {
 }
 
 impl ReleasedLosses {
+    pub fn has_batches(&self, tap: splitpath_record::TapId) -> bool {
+        self.batches.keys().any(|stream| stream.tap == tap)
+    }
+
     pub fn get_sequences(&self, stream: StreamId) -> SequenceSet {
         self.batches.get(&stream).cloned().unwrap_or_default()
     }

@@ -3,7 +3,7 @@
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, Track};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BlobRef, SequenceSet, StreamId};
+use splitpath_record::{BlobRef, SequenceSet, StreamId, TapId};
 
 /// The commit for which a blob is written: an output or a sum of `revision` at or before `time_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,6 +107,18 @@ impl ProcessingState {
     pub fn get_uncounted_sequences(&self, stream: StreamId) -> SequenceSet {
         let late = self.list_uncounted_blocks().filter(|late| late.blocks.stream == stream);
         late.flat_map(|late| late.blocks.sequences.ranges()).cloned().collect()
+    }
+
+    /// Returns the time from which the log has every record of `tap` that counts.
+    pub fn get_retained_from_ms(&self, tap: TapId) -> u64 {
+        let masks_ms = self
+            .withdrawals
+            .list_for_tap(tap)
+            .map(|withdrawal| withdrawal.get_mask_ms());
+        let ends_ms = masks_ms
+            .filter(|mask_ms| !mask_ms.is_empty())
+            .map(|mask_ms| mask_ms.end);
+        ends_ms.fold(self.get_joinable_from_ms(), u64::max)
     }
 
     /// Returns the batches of `stream` that nothing will read again. The set only grows.

@@ -3,7 +3,7 @@
 use super::retention::get_recomputable_from_ms;
 use super::state::ProcessingState;
 use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
-use crate::state::streams::StreamStatus;
+use crate::state::streams::{StreamKind, StreamStatus};
 use crate::state::{ClusterState, Rejection};
 use std::ops::Range;
 
@@ -78,8 +78,19 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
             "the retained log has reached the limit of {MAX_WITHDRAWAL_COUNT} withdrawals"
         )));
     }
+    let is_live = (state.streams.list_unsealed_streams(request.tap)).any(|(_, stream)| stream.kind == StreamKind::Live);
+    let live_from_ms = if is_live {
+        state.processing.get_joinable_from_ms()
+    } else {
+        u64::MAX
+    };
     let tap = state.streams.get_tap_mut(request.tap)?;
-    tap.ledger.record_withdrawal(ledger_version, request.time_ms.clone())?;
+    let ledger = tap.ledger.get_unchanged_mut(ledger_version)?;
+    if state.cluster_version >= 3 {
+        ledger.add_withdrawal(request.time_ms.clone(), live_from_ms);
+    } else {
+        ledger.withdrawals_ms.push(request.time_ms.clone());
+    }
     let (next_epoch, processing) = (tap.next_epoch, &mut state.processing);
     let unsealed = state
         .streams

@@ -150,19 +150,20 @@ impl<S: GroupSplitter> VectorReader<S> {
         is_valid.then_some(bounds.length)
     }
 
-    /// Lowers `min_start_ms` to the starts of some leading rows, and returns their length.
-    pub fn scan_rows(&mut self, input: &[u8], parser: &mut RecordParser, min_start_ms: &mut u64) -> usize {
+    /// Appends the times of some leading rows to `times_ms`, and returns their length.
+    pub fn scan_rows(&mut self, input: &[u8], parser: &mut RecordParser, times_ms: &mut Vec<Range<u64>>) -> usize {
         let row_count = self.split_group(input);
         let mut offset = 0;
         for (index, bounds) in self.bounds[..row_count].iter().enumerate() {
             let Some(window) = self.splitter.get_window(&input[offset..], index) else {
                 break;
             };
-            let field = bounds.get_field(window, Column::Start);
-            let Ok(start_ms) = parser.times.parse_field(field) else {
+            let [Ok(start_ms), Ok(end_ms)] =
+                [Column::Start, Column::End].map(|column| parser.times.parse_field(bounds.get_field(window, column)))
+            else {
                 break;
             };
-            *min_start_ms = start_ms.min(*min_start_ms);
+            times_ms.push(start_ms..end_ms);
             offset += bounds.length;
         }
         offset

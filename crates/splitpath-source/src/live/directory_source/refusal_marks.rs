@@ -1,0 +1,84 @@
+//! Keeps the intervals of refused files marked as partial, until the files are sent or dismissed.
+
+use crate::position_encoding::{decode_position, encode_position};
+use anyhow::Result;
+use bytes::Bytes;
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{BatchBuilder, SequenceSet, SourceQuality};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MARKS_TAG: &[u8] = b"M\x01";
+/// These bound the source position.
+const MAX_FILE_COUNT: usize = 16;
+const MAX_RANGE_COUNT: usize = 4;
+/// Stands for all further files, whose marks last until no refused file is left.
+const OVERFLOW_INODE: u64 = u64::MAX;
+
+/// The marked intervals of each file, by inode. They are part of the position, so they change with the batch that
+/// adds or lifts the marks.
+#[derive(Default)]
+pub(super) struct RefusalMarks(BTreeMap<u64, SequenceSet>);
+
+impl RefusalMarks {
+    pub fn decode(encoded: &[u8]) -> Result<Self> {
+        decode_position(MARKS_TAG, encoded).map(Self)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        if self.is_empty() {
+            Bytes::new()
+        } else {
+            encode_position(MARKS_TAG, &self.0)
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add_file(&mut self, inode: u64, time_ms: &SequenceSet, builder: &mut BatchBuilder) {
+        self.change_files(builder, |files| {
+            let key = if files.len() < MAX_FILE_COUNT {
+                inode
+            } else {
+                OVERFLOW_INODE
+            };
+            let marked_ms = files.entry(key).or_default();
+            *marked_ms = marked_ms
+                .union(&time_ms.align_ranges(INTERVAL_MS))
+                .limit_range_count(MAX_RANGE_COUNT);
+        });
+    }
+
+    /// Lifts the marks of the files that are not among `inodes`.
+    pub fn retain_files(&mut self, inodes: &BTreeSet<u64>, builder: &mut BatchBuilder) {
+        self.change_files(builder, |files| {
+            files.retain(|inode, _| inodes.contains(inode) || *inode == OVERFLOW_INODE && !inodes.is_empty())
+        });
+    }
+
+    fn change_files(&mut self, builder: &mut BatchBuilder, change: impl FnOnce(&mut BTreeMap<u64, SequenceSet>)) {
+        let collect_times =
+            |marks: &Self| SequenceSet::from_iter(marks.0.values().flat_map(SequenceSet::ranges).cloned());
+        let previous_ms = collect_times(self);
+        change(&mut self.0);
+        let marked_ms = collect_times(self);
+        let mark = SourceQuality {
+            loss_marks: 1,
+            ..SourceQuality::default()
+        };
+        for (time_ms, quality) in [
+            (marked_ms.difference(&previous_ms), mark),
+            (previous_ms.difference(&marked_ms), mark.to_retraction()),
+        ] {
+            // A retraction must have the range of its mark.
+            for start_ms in time_ms
+                .ranges()
+                .iter()
+                .flat_map(|range| range.clone().step_by(INTERVAL_MS as usize))
+            {
+                builder.add_quality(start_ms..start_ms + INTERVAL_MS, quality);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Reads the digests of a tap's saved records from the nodes that hold them.
+
+use crate::activity::{WriterStatus, wait_for_writer};
+use crate::retry::retry_operation;
+use crate::seal::seal_stream;
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use splitpath_control::state::streams::{StreamKind, StreamStatus};
+use splitpath_control::{ClusterState, ControlClient};
+use splitpath_record::time::format_time;
+use splitpath_record::{PieceQuery, SavedPieces, SavedPrefix, StreamId};
+use splitpath_runtime::RpcError;
+use splitpath_storage::protocol::{PieceDigestPage, ReadPieceDigests};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const ACTIVITY: &str = "compare the input with the tap's saved records";
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A live tap without a backlog saves its input within this time.
+const SPOOL_DELAY: Duration = Duration::from_millis(1500);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Answers `query` for the tap of `own_stream`, which is saved up to `own_prefix`.
+pub(crate) async fn read_saved_pieces(
+    client: ControlClient,
+    own_stream: StreamId,
+    own_prefix: SavedPrefix,
+    live_prefix: Arc<OnceLock<SavedPrefix>>,
+    query: PieceQuery,
+) -> Result<SavedPieces> {
+    let timeout = query.has_timeout.then_some(QUERY_TIMEOUT);
+    let state = retry_operation(ACTIVITY, timeout, || client.fetch_state()).await?;
+    let mut saved = SavedPieces::new(query.filter, state.processing.get_retained_from_ms(own_stream.tap));
+    for (stream, entry) in Vec::from_iter(state.streams.list_streams(own_stream.tap)) {
+        let is_receiving = entry.kind == StreamKind::Live
+            && entry.status != StreamStatus::Sealed
+            && query.awaited_epochs.contains(stream.epoch.into());
+        let prefix = if stream == own_stream {
+            own_prefix.clone()
+        } else if is_receiving {
+            let watermark_ms = saved.filter.ends_ms.get_bounds().end;
+            retry_operation(ACTIVITY, timeout, || {
+                wait_for_backlog(&client, stream, watermark_ms, &live_prefix)
+            })
+            .await?
+        } else {
+            entry.saved_prefix.clone()
+        };
+        if !query.epochs.contains(stream.epoch.into())
+            || saved.filter.slices_ms.is_disjoint(&prefix.totals.time_ms.into())
+        {
+            continue;
+        }
+        let mut sequence = 0;
+        while sequence < prefix.batch_count {
+            let request = ReadPieceDigests {
+                stream,
+                state_version: state.version,
+                sequences: sequence..prefix.batch_count,
+                filter: saved.filter.clone(),
+            };
+            let (page, body) = retry_operation(ACTIVITY, timeout, || read_page(&client, &state, &request)).await?;
+            saved.add_pieces(stream.epoch, postcard::from_bytes(&body)?);
+            saved.retained_from_ms = saved.retained_from_ms.max(page.retained_from_ms);
+            sequence = page.end_sequence;
+        }
+    }
+    Ok(saved)
+}
+
+/// Asks the nodes to which the tap is writing first, since they usually hold its earlier batches too.
+async fn read_page(
+    client: &ControlClient,
+    state: &ClusterState,
+    request: &ReadPieceDigests,
+) -> Result<(PieceDigestPage, Bytes), RpcError> {
+    for (node, member) in Vec::from_iter(state.membership.list_up_members()) {
+        let is_eligible = (state.streams.list_unsealed_streams(request.stream.tap))
+            .any(|(_, stream)| stream.eligible.contains(&node));
+        if is_eligible
+            && let Ok(page) = (client.environment())
+                .call_with_body(&member.address, request, Vec::new(), PAGE_TIMEOUT)
+                .await
+        {
+            return Ok(page);
+        }
+    }
+    client.call_any_with_body(request, PAGE_TIMEOUT).await
+}
+
+/// Returns the saved prefix of another process's live `stream`, once it has saved the input that it has now, or all
+/// before `watermark_ms`. Seals the stream if its writer has stopped, so that the next writer compares its spool with
+/// the files.
+async fn wait_for_backlog(
+    client: &ControlClient,
+    stream: StreamId,
+    watermark_ms: u64,
+    complete_prefix: &OnceLock<SavedPrefix>,
+) -> Result<SavedPrefix> {
+    if let Some(prefix) = complete_prefix.get() {
+        return Ok(prefix.clone());
+    }
+    let state = client.fetch_state().await?;
+    let mut previous: Option<(Instant, u64)> = None;
+    loop {
+        let prefix = match wait_for_writer(client, &state, stream).await {
+            WriterStatus::Running(prefix) => prefix,
+            WriterStatus::Silent => {
+                let state = seal_stream(client, state, stream).await?;
+                let entry = state.streams.streams.get(&stream);
+                return Ok(entry.map(|entry| entry.saved_prefix.clone()).unwrap_or_default());
+            }
+            WriterStatus::Unknown => bail!("no node of stream {stream} responds"),
+        };
+        // Only with a backlog does a live watermark advance faster than the clock.
+        let has_backlog = previous.is_none_or(|(read_at, previous_ms)| {
+            Duration::from_millis(prefix.watermark_ms.saturating_sub(previous_ms)) > read_at.elapsed() + SPOOL_DELAY
+        });
+        if !has_backlog {
+            return Ok(complete_prefix.get_or_init(|| *prefix).clone());
+        } else if prefix.watermark_ms >= watermark_ms {
+            return Ok(*prefix);
+        }
+        if previous.replace((Instant::now(), prefix.watermark_ms)).is_some() {
+            tracing::info!(
+                "waiting for the live tap's backlog; its watermark is {}",
+                format_time(prefix.watermark_ms)
+            );
+        }
+        tokio::time::sleep(SPOOL_DELAY).await;
+    }
+}
