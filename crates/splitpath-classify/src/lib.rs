@@ -7,6 +7,7 @@ mod attribute_index;
 mod class;
 mod classifier;
 mod default_rules;
+mod lint;
 mod parser;
 mod range_index;
 mod range_tree;
@@ -20,6 +21,7 @@ pub use class::{
 };
 pub use classifier::{Classifier, Features, MatchedFeatures, NameMatch};
 pub use default_rules::DEFAULT_RULES;
+pub use lint::list_rule_warnings;
 pub use rule_set::{RuleError, RuleSet};
 
 /// The position of a rule in its file, from 0. The lowest matching index wins.

@@ -57,6 +57,13 @@ impl Default for VolumeCondition {
 }
 
 impl VolumeCondition {
+    /// Whether this condition holds wherever `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.min_download_ppm <= other.min_download_ppm
+            && other.max_download_ppm <= self.max_download_ppm
+            && self.min_bytes <= other.min_bytes
+    }
+
     #[inline]
     pub fn is_satisfied(&self, server_volume: u128, total_volume: u128) -> bool {
         let scale = |volume: u128, factor: u32| volume * u128::from(factor);

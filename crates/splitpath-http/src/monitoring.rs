@@ -17,14 +17,18 @@ use splitpath_node::alarms::AlarmInput;
 use splitpath_node::certificates::fetch_certificate_expiries;
 use splitpath_node::status::count_standbys;
 use splitpath_node::zones::fetch_zone_status;
+use splitpath_record::time::HOUR_MS;
 use splitpath_record::{AlarmKind, PartitionSet};
 use splitpath_report::output::format_variant;
+use splitpath_report::range::{Dimension, RangeParameters, TrafficOptions, TrafficQuery};
 use splitpath_runtime::os::list_longest_polls;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// A leader that has lost its quorum still answers a scrape with its own metrics.
 const CLUSTER_METRICS_TIMEOUT: Duration = Duration::from_secs(4);
+/// Rules can have thousands of labels. The series with the most bytes are kept.
+const MAX_RATE_SERIES_COUNT: usize = 20_000;
 
 pub(crate) fn build_routes() -> Router<HttpState> {
     Router::new()
@@ -430,6 +434,30 @@ impl Metrics {
             "That traffic by join outcome",
             ["tap", "outcome"],
             outcomes,
+        );
+
+        let traffic = node.archive.aggregate_range(TrafficQuery {
+            range: RangeParameters::default().with_bounds(time_ms + 1 - HOUR_MS..time_ms + 1),
+            options: TrafficOptions {
+                group_by: vec![Dimension::Link, Dimension::Direction, Dimension::Label],
+                ..TrafficOptions::default()
+            },
+        });
+        let rows = traffic.await?.rows;
+        let directions: Vec<_> = rows
+            .iter()
+            .take(MAX_RATE_SERIES_COUNT)
+            .map(|row| format_variant(&row.direction))
+            .collect();
+        let rates = rows.iter().zip(&directions).map(|(row, direction)| {
+            let [link, label] = [&row.link, &row.label].map(|name| name.as_deref().unwrap_or_default());
+            ([link, direction.as_str(), label], row.bits_per_second as f64)
+        });
+        self.add_family(
+            "report_bits_per_second",
+            "Mean rate in the last published hour",
+            ["link", "direction", "label"],
+            rates,
         );
         Ok(())
     }

@@ -86,7 +86,40 @@ impl Change {
     }
 }
 
+fn rank_changes(sums: BTreeMap<&str, [Counters; 2]>) -> Vec<Change> {
+    let changed = sums.into_iter().filter(|(_, [old, new])| old != new);
+    let mut changes: Vec<_> = changed.map(|(name, counters)| Change::new(name, counters)).collect();
+    changes.sort_by_key(|row| Reverse(row.change.bytes.abs()));
+    changes
+}
+
 impl HourDiff {
+    /// Sums each row over the hours in which it changes. The result has no hour and no versions.
+    pub(crate) fn sum_hours(diffs: &[Self]) -> Self {
+        let sum_rows = |get_rows: fn(&Self) -> &[Change]| {
+            let mut sums = BTreeMap::<_, [Counters; 2]>::new();
+            for row in diffs.iter().flat_map(get_rows) {
+                let [old, new] = sums.entry(row.name.as_str()).or_default();
+                *old += row.old;
+                *new += row.new;
+            }
+            rank_changes(sums)
+        };
+        let totals = [
+            diffs.iter().map(|diff| diff.total.old).sum(),
+            diffs.iter().map(|diff| diff.total.new).sum(),
+        ];
+        Self {
+            hour: String::new(),
+            old_version: 0,
+            new_version: 0,
+            total: Change::new("all traffic", totals),
+            labels: sum_rows(|diff| &diff.labels),
+            applications: sum_rows(|diff| &diff.applications),
+            links: sum_rows(|diff| &diff.links),
+        }
+    }
+
     /// Compares two contents of one hour, each with its version number.
     pub fn new((old_version, old): (u32, &HourContent), (new_version, new): (u32, &HourContent)) -> Self {
         let mut total = [Counters::default(); 2];
@@ -100,12 +133,7 @@ impl HourDiff {
                     .for_each(|(sums, name)| sums.entry(name).or_default()[side] += counters);
             }
         }
-        let [labels, applications, links] = sums.map(|sums| {
-            let changed = sums.into_iter().filter(|(_, [old, new])| old != new);
-            let mut changes: Vec<_> = changed.map(|(name, counters)| Change::new(name, counters)).collect();
-            changes.sort_by_key(|row| Reverse(row.change.bytes.abs()));
-            changes
-        });
+        let [labels, applications, links] = sums.map(rank_changes);
         let (hour, total) = (format_time(new.hour_start_ms), Change::new("all traffic", total));
         Self {
             hour,

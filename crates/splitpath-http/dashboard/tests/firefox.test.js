@@ -41,7 +41,9 @@ before(async () => {
   await cluster.publishHours();
   const password = cluster.runCommand("credential", "token", "--role=reader", "--name=reader").toString().trim();
   cluster.restartWithHttps();
-  page = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username: "any", password } });
+  // Firefox cannot emulate media features.
+  const media = { colorScheme: null, reducedMotion: null, forcedColors: null, contrast: null };
+  page = await browser.newPage({ ...media, ignoreHTTPSErrors: true, httpCredentials: { username: "any", password } });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => scriptErrors.push(error.message));
 });

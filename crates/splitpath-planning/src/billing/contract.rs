@@ -146,7 +146,7 @@ pub struct ContractChange {
     #[arg(long, value_name = "RULE")]
     pub direction_rule: Option<DirectionRule>,
     /// At first 95
-    #[arg(long, value_name = "PERCENT")]
+    #[arg(long, value_name = "PERCENT", value_parser = |text: &str| text.trim_end_matches('%').parse::<Amount>())]
     pub percentile: Option<Amount>,
     /// Bytes to add to each packet: 18 for an Ethernet header and checksum, 38 with preamble and gap. At first 0
     #[arg(long, value_name = "BYTES")]
@@ -155,7 +155,7 @@ pub struct ContractChange {
     #[arg(long, value_name = "RULE")]
     pub missing: Option<MissingRule>,
     /// The peering limit on the ratio of the busier direction's bytes to the other's, such as 2. 0 removes it
-    #[arg(long, value_name = "RATIO")]
+    #[arg(long, value_name = "RATIO", value_parser = |text: &str| text.trim_end_matches(":1").parse::<Amount>())]
     pub max_ratio: Option<Amount>,
 }
 

@@ -7,6 +7,7 @@ use crate::{Change, HourDiff, VersionFeed, VersionInfo};
 const SHORT_DIGEST_LENGTH: usize = 12;
 /// A terminal shows this many changes of each kind.
 const TEXT_CHANGE_COUNT: usize = 20;
+const TEXT_HOUR_COUNT: usize = 5;
 const CHANGE_COLUMNS: [&str; 7] = [
     "kind",
     "name",
@@ -99,7 +100,24 @@ impl Report for [HourDiff] {
     }
 
     fn to_text(&self) -> String {
-        self.iter().map(format_diff).collect::<Vec<_>>().join("\n")
+        if self.len() < 2 {
+            return self.iter().map(format_diff).collect();
+        }
+        let sum = HourDiff::sum_hours(self);
+        let mut hours: Vec<_> = self.iter().collect();
+        hours.sort_by_cached_key(|diff| -diff.labels.iter().map(|row| row.change.bytes.abs()).sum::<i128>());
+        hours.truncate(TEXT_HOUR_COUNT);
+        hours.sort_by_key(|diff| &diff.hour);
+        let totals = format_changes(&format!("Total of {} hours", self.len()), &sum);
+        let remainder = (self.len() > hours.len())
+            .then(|| format!("These {TEXT_HOUR_COUNT} hours change most. The other formats have all hours.\n"));
+        Vec::from_iter(
+            [totals]
+                .into_iter()
+                .chain(hours.into_iter().map(format_diff))
+                .chain(remainder),
+        )
+        .join("\n")
     }
 
     fn list_name_parts(&self) -> Vec<String> {
@@ -112,12 +130,18 @@ impl Report for [HourDiff] {
 }
 
 fn format_diff(diff: &HourDiff) -> String {
+    format_changes(
+        &format!(
+            "Hour {}, version {} to {}",
+            diff.hour, diff.old_version, diff.new_version
+        ),
+        diff,
+    )
+}
+
+fn format_changes(title: &str, diff: &HourDiff) -> String {
     format!(
-        "Hour {}, version {} to {}: {} labels, {} applications and {} links changed (at most {TEXT_CHANGE_COUNT} of each \
-         are shown)\n{}",
-        diff.hour,
-        diff.old_version,
-        diff.new_version,
+        "{title}: {} labels, {} applications and {} links changed (at most {TEXT_CHANGE_COUNT} of each are shown)\n{}",
         diff.labels.len(),
         diff.applications.len(),
         diff.links.len(),

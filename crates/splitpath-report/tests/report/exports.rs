@@ -149,3 +149,21 @@ fn export_has_its_range_filters_completeness_and_numeric_samples() {
     let rates = read_xlsx_column(&statement, "Samples", "in_bits_per_second");
     assert_eq!((rates.len(), &rates[..2]), (24, &[Data::Float(6e14), Data::Empty][..]));
 }
+
+#[test]
+fn text_of_many_diffs_starts_with_their_total_and_stays_short() {
+    use splitpath_report::testing::{START_MS, create_hour};
+
+    let create_diff = |index: u64| {
+        let [old, new] = [1000, 1001 + index].map(|bytes| create_hour(START_MS + index * 3_600_000, bytes));
+        splitpath_report::HourDiff::new((1, &old), (2, &new))
+    };
+    let diffs: Vec<_> = (0..100).map(create_diff).collect();
+    let text = splitpath_report::output::Report::to_text(&diffs[..]);
+    let (totals, hours) = text.split_once("Hour 2027-01-04T23").unwrap();
+    assert!(
+        totals.starts_with("Total of 100 hours") && totals.contains("5,050"),
+        "{text}"
+    );
+    assert_eq!(hours.matches("Hour ").count(), 4);
+}

@@ -78,7 +78,7 @@ struct TargetArguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Check { file } => {
-            let text = read_rules(Some(&file))?;
+            let text = read_rules_with_warnings(&file)?;
             let (rule_count, digest) = (
                 RuleSet::parse(&text)?.rule_count(),
                 Digest::from_content(text.as_bytes()),
@@ -134,6 +134,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn read_rules_with_warnings(path: &std::path::Path) -> Result<String> {
+    let text = read_rules(Some(path))?;
+    splitpath_classify::list_rule_warnings(&text)
+        .iter()
+        .for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(text)
+}
+
 /// Sends the change to the cluster, and returns a sentence that describes it.
 async fn change_rules(
     target: &TargetArguments,
@@ -142,7 +150,7 @@ async fn change_rules(
     until_ms: Option<u64>,
 ) -> Result<String> {
     let request = ChangeRules {
-        text: read_rules(Some(&target.file))?.into(),
+        text: read_rules_with_warnings(&target.file)?.into(),
         mode,
         from_ms,
         until_ms,

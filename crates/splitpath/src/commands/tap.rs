@@ -188,8 +188,17 @@ async fn send_files(
         .filter(|summary| summary.late_record_count == 0)
         .map(|summary| summary.watermark_ms);
     if let (None, Some(watermark_ms @ 1..)) = (arguments.until, open_watermarks_ms.max()) {
-        let closing_time = format_time(align_down(watermark_ms, HOUR_MS) + HOUR_MS + settings[0].join_window_ms);
-        tracing::info!("the last hour stays open for more files; to close it, run again with --until {closing_time}");
+        let closing_ms = align_down(watermark_ms, HOUR_MS) + HOUR_MS + settings[0].join_window_ms;
+        // An hour in progress, such as that of a live tap beside this command, cannot be closed yet.
+        if options
+            .max_plausible_start_ms
+            .is_none_or(|clock_ms| closing_ms <= clock_ms)
+        {
+            let closing_time = format_time(closing_ms);
+            tracing::info!(
+                "the last hour stays open for more files; to close it, run again with --until {closing_time}"
+            );
+        }
     }
     Ok(())
 }

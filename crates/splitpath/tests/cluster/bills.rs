@@ -200,7 +200,7 @@ fn contract_change_affects_only_its_terms_and_is_previewed() {
     // The ratio is 2 in the first half, 18 in the second, and 10 over the month.
     for (options, exceeds_limit) in [
         ("--max-ratio 3 --from 2026-04-03 --to 2026-04-10", false),
-        ("--max-ratio 12 --from 2026-04-16", true),
+        ("--max-ratio 12:1 --from 2026-04-16", true),
     ] {
         cluster.run_command(&format!("contracts set east {options}"));
         let charges = fetch_charges();
@@ -234,7 +234,7 @@ fn contract_change_affects_only_its_terms_and_is_previewed() {
     cluster.run_command(&format!("{change} {option}"));
     assert_eq!(fetch_pending(), "1000.00");
 
-    cluster.run_command("contracts set east --percentile 90 --from 2026-01-01");
+    cluster.run_command("contracts set east --percentile 90% --from 2026-01-01");
     assert!(fetch_notes().contains("its contract has another percentile"));
     cluster.run_command("contracts set east --price 4 --from 2000-01-01 --to 2099-12-31");
     assert_eq!(fetch_pending(), "2000.00");
@@ -330,4 +330,26 @@ fn all_bills_are_issued_at_once_and_an_adjustment_exports_its_own_lines() {
     let outcome = cluster.query_json("bills issue --all --month 2026-04");
     assert_eq!(list_fields(&outcome["effects"], "bill_number"), json!([3]));
     assert_eq!(outcome["warnings"].as_array().unwrap().len(), 2);
+}
+
+/// The example of docs/planning.md.
+#[test]
+fn documented_bill_has_a_commit_two_tiers_and_a_changed_billing_day() {
+    let cluster = PlanningCluster::start();
+    let end_ms = MAY_MS + 14 * DAY_MS;
+    let periods = [
+        (APRIL_MS - DAY_MS..MAY_MS, 60_000.0),
+        (MAY_MS..end_ms - 2 * DAY_MS, 82_500.0),
+        (end_ms - 2 * DAY_MS..end_ms, 99_000.0),
+    ];
+    let records = periods.map(|(time_ms, rate)| format_record(time_ms, "in", 1, rate, 1000));
+    cluster.send_records([records.concat(), String::new()], end_ms);
+    cluster.run_command("contracts set east --currency EUR --commit 50G --price 0.20 --tiers 50G=0.30,70G=0.25 --billing-zone Europe/Berlin");
+    cluster.run_command("contracts set east --billing-day 15 --from 2026-05-01");
+    let bill = cluster.query_json("bills show east --month 2026-04");
+    assert_eq!(bill["range"]["to"], "2026-05-15T00:00:00+02:00");
+    assert_eq!(bill["range"]["measured_sample_count"], 12_672);
+    let amounts = list_fields(&bill["charges"]["segments"][0]["lines"], "amount");
+    assert_eq!(amounts, json!(["10000.00", "6000.00", "3125.00"]));
+    assert_eq!(bill["charges"]["total"], "19125.00");
 }

@@ -179,3 +179,63 @@ fn year_of_growth_gives_the_upgrade_date_and_ranks_a_planted_jump_first() {
     );
     assert_eq!(comparison["links"][0]["change_bits_per_second"], 3_000_000_000u64);
 }
+
+#[test]
+fn metrics_have_the_last_published_rate_by_link_direction_and_label() {
+    let cluster = PlanningCluster::start();
+    let last_hour_ms = APRIL_MS + HOUR_MS..APRIL_MS + 2 * HOUR_MS;
+    let east = format_record(APRIL_MS..last_hour_ms.start, "in", 1, 900.0, 1000)
+        + &format_record(last_hour_ms.clone(), "in", 1, 100.0, 1000);
+    cluster.send_records(
+        [east, format_record(last_hour_ms.clone(), "out", 2, 50.0, 1000)],
+        last_hour_ms.end,
+    );
+    let metrics = ["node-1.toml", "node-2.toml"].map(|name| {
+        let address = read_setting(&cluster.0.directory.path().join(name), "http_address");
+        expect_success(&mut build_curl_command(&format!("http://{address}/metrics"))) + "\n"
+    });
+    let metrics = metrics.concat();
+    assert_eq!(
+        Vec::from_iter(
+            metrics
+                .lines()
+                .filter_map(|line| line.strip_prefix("splitpath_report_bits_per_second"))
+        ),
+        [
+            r#"{direction="in",label="video",link="east"} 100000000"#,
+            r#"{direction="out",label="games",link="west"} 50000000"#
+        ]
+    );
+}
+
+#[test]
+fn file_command_suggests_until_only_for_an_hour_that_has_ended() {
+    let cluster = PlanningCluster::start();
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    // This stands for a live tap: its watermark is in an hour that has not ended when the next command runs.
+    expect_success(
+        &mut cluster
+            .0
+            .build_tap_command("west", &format!("--allow-future --until {}", now_ms + HOUR_MS)),
+    );
+    let path = cluster.0.directory.path().join("old.csv");
+    let header = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n";
+    fs::write(
+        &path,
+        header.to_owned() + &format_record(APRIL_MS..APRIL_MS + 1000, "in", 1, 1.0, 1000),
+    )
+    .unwrap();
+    for (tap, has_advice) in [("east", true), ("west", false), ("west", false)] {
+        let output = cluster
+            .0
+            .build_command(&format!("tap --log info --name {tap}"))
+            .arg(&path)
+            .output()
+            .unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            output.status.success() && log.contains("--until") == has_advice,
+            "{log}"
+        );
+    }
+}

@@ -246,7 +246,12 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
         "--cacert {}/authority/ca.pem https://{address}/api/v1/status",
         directory.path().display()
     );
-    expect_failure(&mut build_curl_command(&request), &["401"]);
+    for curve in ["X25519", "P-256"] {
+        expect_failure(
+            &mut build_curl_command(&format!("--curves {curve} {request}")),
+            &["401"],
+        );
+    }
     let token = expect_success(&mut build_client_command(&admin, "credential token --name planner"));
     expect_failure(
         &mut build_curl_command(&format!("--oauth2-bearer {token} http://{address}/api/v1/status")),

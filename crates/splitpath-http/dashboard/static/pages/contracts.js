@@ -100,8 +100,8 @@ function listTermFields(terms) {
 
 /** @type {(text: string) => ContractTerms["tiers"]} */
 function parseTiers(text) {
-  // A comma separates tiers only before the next rate and its "=". Any other is a decimal comma.
-  return text.split(/;|,\s|,(?=[\d.]+G?=)/).map((tier) => {
+  // A comma separates tiers only before a space, or between a price and the next rate. Any other is a decimal comma.
+  return text.split(/;|,\s|(?<==[\d.]+),(?=[\d.]+G?=)/).map((tier) => {
     const parts = tier.split("=").map((part) => part.trim());
     if (parts.length !== 2) throw new Error(`Tier "${tier.trim()}" is not of the form 100=0.30.`);
     return { above_bits_per_second: parseGigabits(parts[0]), price: parseDecimal(parts[1]) };

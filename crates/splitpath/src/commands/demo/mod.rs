@@ -48,9 +48,22 @@ pub struct Arguments {
     /// Exit after printing the report, instead of serving the dashboard until Ctrl-C
     #[arg(long)]
     no_dashboard: bool,
+    /// The first of 4 ports per node. The dashboard has the next one [default: any free ports]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// A new or empty directory, which keeps the cluster for `splitpath cluster up` [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
+    if let Some(directory) = &arguments.data_dir {
+        ensure!(
+            !directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()),
+            "{} is not empty: the demo adds synthetic traffic and bills, so it needs a new cluster",
+            directory.display()
+        );
+    }
     let trace = Arc::new(Trace::new(TraceSettings {
         tap_count: LINKS.len(),
         start_ms: planning::HISTORY_END_MS,
@@ -64,11 +77,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     })?);
     let plan = ClusterPlan {
         node_count: arguments.nodes,
+        base_port: arguments.base_port,
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
         ..ClusterPlan::default()
     };
-    run_with_cluster(None, &plan, async |cluster| {
+    run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         configure_links(cluster, &trace).await?;
         let truth = send_traffic(cluster, &trace).await?;
         print_summary(cluster, &trace, &truth).await?;
