@@ -1,8 +1,11 @@
 //! Contracts and issued bills. They are opaque documents here, with their own format versions.
 
 use super::Rejection;
+use super::encoding::encode_with_version;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use splitpath_record::Digest;
+use splitpath_runtime::ClusterVersion;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,11 +19,14 @@ pub const BILLING_KEY_PREFIX: &str = "billing/";
 pub struct BillingState {
     /// The number of writes so far.
     pub version: u64,
-    /// Empty in the state that clients see.
+    /// From cluster version 3 on, each write moves from here to the archive. Empty in the state that clients see.
     pub documents: Arc<BTreeMap<String, Bytes>>,
+    /// Identifies a retry of the last write, whose documents have left the state.
+    #[serde(with = "splitpath_record::since_v3")]
+    last_write_digest: Option<Digest>,
 }
 
-/// Replaces one document, if none has changed since `expected_version`.
+/// Replaces documents, if none has changed since `expected_version`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BillingWrite {
     pub expected_version: u64,
@@ -34,13 +40,20 @@ pub struct BillingWrite {
 impl BillingState {
     pub(crate) fn apply_write(
         &mut self,
-        BillingWrite {
+        write: BillingWrite,
+        cluster_version: ClusterVersion,
+    ) -> Result<(), Rejection> {
+        let digest =
+            (cluster_version >= 3).then(|| Digest::from_content(&encode_with_version(cluster_version, &write)));
+        if digest.is_some() && digest == self.last_write_digest {
+            return Ok(());
+        }
+        let BillingWrite {
             expected_version,
             key,
             content,
             more_documents: mut documents,
-        }: BillingWrite,
-    ) -> Result<(), Rejection> {
+        } = write;
         documents.push((key, content));
         if documents
             .iter()
@@ -56,6 +69,7 @@ impl BillingState {
         }
         Arc::make_mut(&mut self.documents).extend(documents);
         self.version += 1;
+        self.last_write_digest = digest;
         match self
             .documents
             .iter()

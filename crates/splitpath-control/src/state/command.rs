@@ -104,7 +104,7 @@ impl ClusterState {
                 "the cluster was upgraded meanwhile; repeat the command".into(),
             )),
             Command::SetLinks(settings) => self.links.set_settings(settings, &self.streams),
-            Command::WriteBilling(write) => self.billing.apply_write(write),
+            Command::WriteBilling(write) => self.billing.apply_write(write, self.cluster_version),
         }?;
         if self.cluster_version >= 3 {
             self.move_content_to_documents();

@@ -1,6 +1,7 @@
 //! Turns the content that would make the state grow with time into documents. It applies from cluster version 3 on.
 
 use super::ClusterState;
+use super::billing::BILLING_KEY_PREFIX;
 use super::encoding::encode_with_version;
 use super::processing::{format_loss_key, format_rules_key};
 use bytes::Bytes;
@@ -21,6 +22,12 @@ impl ClusterState {
         for (digest, text) in mem::take(&mut self.processing.rules.texts) {
             self.documents
                 .insert(format_rules_key(digest), Bytes::copy_from_slice(text.as_bytes()));
+        }
+        if !self.billing.documents.is_empty() {
+            for (key, content) in mem::take(&mut self.billing.documents).iter() {
+                self.documents
+                    .insert(format!("{BILLING_KEY_PREFIX}{key}"), content.clone());
+            }
         }
         let losses = &mut self.processing.losses;
         let moved_count = losses.entries[..losses.published_count.saturating_sub(RECENT_LOSS_COUNT)]

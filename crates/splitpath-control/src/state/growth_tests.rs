@@ -368,6 +368,7 @@ impl Workload {
                 5 | 25 => self.withdraw_records(tap),
                 7 | 22 => self.replace_node(),
                 15 => self.retire_and_restore_tap(tap),
+                29 => (0..LINK_COUNT).for_each(|tap| self.state.apply_command(self.create_bill(tap)).unwrap()),
                 _ => {}
             }
             max_bytes = max_bytes.max(self.state.measure_size_bytes());

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
 use splitpath_control::ClusterState;
+use splitpath_control::state::billing::BILLING_KEY_PREFIX;
 use splitpath_report::{DecodeError, Versioned, decode_body, decode_versioned, encode_versioned};
 
 use super::bill::IssuedBill;
@@ -120,9 +121,18 @@ impl BillingStore<'_> {
 
     /// Returns the bills of `link`, or of all links, by number. The void ones are included.
     pub(super) async fn list_bills(self, link: Option<&str>) -> Result<Vec<IssuedBill>> {
-        let periods = self.read_documents::<PeriodBills>(BILL_KEY_PREFIX).await?;
-        let mut bills: Vec<_> = periods.into_iter().flat_map(|(_, bills)| bills.0).collect();
-        bills.retain(|bill| link.is_none_or(|link| link == bill.link));
+        let mut bills = Vec::new();
+        if let Some(link) = link {
+            let prefix = format!("{BILLING_KEY_PREFIX}{BILL_KEY_PREFIX}");
+            for key in self.archive.list_document_keys(self.state, &prefix).await? {
+                if let Some((month, _)) = key[prefix.len()..].split_once('/').filter(|&(_, name)| name == link) {
+                    bills.extend(self.read_period_bills(link, month).await?.0);
+                }
+            }
+        } else {
+            let periods = self.read_documents::<PeriodBills>(BILL_KEY_PREFIX).await?;
+            bills.extend(periods.into_iter().flat_map(|(_, period)| period.0));
+        }
         bills.sort_by_key(|bill| bill.number);
         Ok(bills)
     }
@@ -148,21 +158,20 @@ impl BillingStore<'_> {
     }
 
     async fn read_document<T: Versioned>(self, key: &str) -> Result<Option<T>> {
-        let content = self.state.billing.documents.get(key).cloned();
+        let content = self
+            .archive
+            .read_document(self.state, &format!("{BILLING_KEY_PREFIX}{key}"))
+            .await?;
         Ok(content.map(|content| decode_versioned(&content)).transpose()?)
     }
 
     /// Returns each document whose key starts with `prefix`, with the rest of its key.
-    async fn read_documents<T: Versioned>(self, prefix: &str) -> Result<Vec<(String, T)>> {
-        let documents = self
-            .state
-            .billing
-            .documents
-            .iter()
-            .filter(|(key, _)| key.starts_with(prefix));
-        documents
-            .map(|(key, content)| Ok((key[prefix.len()..].to_owned(), decode_versioned(content)?)))
-            .collect()
+    async fn read_documents<T: Versioned + Send + 'static>(self, prefix: &str) -> Result<Vec<(String, T)>> {
+        let prefix = format!("{BILLING_KEY_PREFIX}{prefix}");
+        let documents = self.archive.read_documents(self.state, &prefix).await?.into_iter();
+        let documents =
+            documents.map(move |(key, content)| Ok((key[prefix.len()..].to_owned(), decode_versioned(&content)?)));
+        self.archive.run_blocking(|| documents.collect()).await
     }
 }
 
