@@ -8,17 +8,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
-use splitpath_runtime::{Environment, WorkClass};
-use tokio::sync::Semaphore;
+use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use tokio_util::sync::CancellationToken;
 
 use crate::catalog::{ArchivedVersion, VersionCatalog};
 use crate::document_catalog::DocumentCatalog;
 use crate::publication::Manifest;
+use crate::query_budget::QueryBudget;
 use crate::store::{PublicationStore, READ_HEDGE_DELAY};
-
-/// Bounds the threads and the memory that readers take from a node.
-pub(crate) const MAX_CONCURRENT_QUERY_COUNT: usize = 3;
 
 /// Stores, replicates and serves report versions. Clones share one service.
 #[derive(Clone)]
@@ -30,7 +27,9 @@ pub struct Archive {
     pub(crate) documents: Arc<RwLock<DocumentCatalog>>,
     /// Held while documents are being decoded into `documents`.
     pub(crate) document_load_lock: Arc<tokio::sync::Mutex<()>>,
-    pub(crate) query_permits: Arc<Semaphore>,
+    pub query_budget: QueryBudget,
+    /// That of reading and aggregating versions. A query lowers it in its clone, and publishing does not.
+    pub(crate) read_class: WorkClass,
     pub(crate) cancellation: CancellationToken,
     pub(crate) query_caches: Arc<parking_lot::Mutex<BTreeMap<TypeId, Arc<dyn Any + Send + Sync>>>>,
     /// Set while the background repair keeps failing.
@@ -40,19 +39,24 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub(crate) async fn open(environment: Environment, directory: PathBuf, control: Control) -> Result<Self> {
+    pub(crate) async fn open(
+        environment: Environment,
+        directory: PathBuf,
+        control: Control,
+        memory_budget: MemoryBudget,
+    ) -> Result<Self> {
         let disk = environment.disk.clone();
         let store = Arc::new(
             environment
                 .run_blocking(WorkClass::Io, || PublicationStore::open(disk, directory))
                 .await?,
         );
-        let query_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_QUERY_COUNT));
         Ok(Self {
             environment,
             control,
             store,
-            query_permits,
+            query_budget: QueryBudget::new(memory_budget),
+            read_class: WorkClass::Io,
             cancellation: CancellationToken::new(),
             query_caches: Arc::default(),
             catalog: Arc::default(),
@@ -78,7 +82,7 @@ impl Archive {
 
     /// Runs a part of a query on a blocking thread.
     pub async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.environment.run_blocking(WorkClass::Io, work).await
+        self.environment.run_blocking(WorkClass::Query, work).await
     }
 
     /// Runs `operation` on a blocking thread.
@@ -146,7 +150,7 @@ impl Archive {
                 (state, failure)
             };
             let failure;
-            (state, failure) = self.environment.run_blocking(WorkClass::Io, visit_remaining).await;
+            (state, failure) = self.environment.run_blocking(self.read_class, visit_remaining).await;
             let Some((index, error)) = failure else {
                 return Ok(state);
             };

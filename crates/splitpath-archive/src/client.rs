@@ -6,7 +6,7 @@ use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_report::HourReport;
 
-use crate::protocol::{CatchUp, GetRepairAlarm, RunQuery};
+use crate::protocol::{BodyVersion, CatchUp, GetRepairAlarm, RunQuery};
 use crate::{ArchiveQuery, HourQuery};
 
 /// Per node. It is short, so that a paused or cut-off node is skipped quickly.
@@ -25,9 +25,10 @@ pub async fn find_responsive_node(client: &ControlClient) -> Result<()> {
 /// Runs `query` on any node.
 pub async fn fetch_result<Q: ArchiveQuery>(client: &ControlClient, query: Q) -> Result<Q::Output> {
     find_responsive_node(client).await?;
-    let (validity, body) = client.call_any_with_body(&RunQuery(query), Q::TIMEOUT).await?;
-    validity?;
-    Ok(postcard::from_bytes_exact(&body)?)
+    let (version, body) = client
+        .call_any_with_body(&RunQuery(query, BodyVersion::NEWEST), Q::TIMEOUT)
+        .await?;
+    version?.decode_body(&body)
 }
 
 /// Returns one node's repair alarm. Every node verifies the whole archive, so a lost publication raises it on all.

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::{Control, PublicationId};
 use splitpath_report::range::{QueryError, TrafficQuery};
-use splitpath_runtime::{Access, Environment, Peer, Request, Router, Rpc, RpcError, get_limits};
+use splitpath_runtime::{Access, Environment, MemoryBudget, Peer, Request, Router, Rpc, RpcError, get_limits};
 use std::path::PathBuf;
 
 impl Archive {
@@ -16,9 +16,10 @@ impl Archive {
         environment: Environment,
         directory: PathBuf,
         control: Control,
+        memory_budget: MemoryBudget,
         router: &Router,
     ) -> Result<Self> {
-        let archive = Self::open(environment, directory, control).await?;
+        let archive = Self::open(environment, directory, control, memory_budget).await?;
         register_handlers(&archive, router);
         tokio::spawn(archive.clone().run_document_writer());
         if !archive.control.profile().is_vote_only {
@@ -95,13 +96,17 @@ pub fn register_query<Q: ArchiveQuery>(archive: &Archive, router: &Router) {
     router.register_body_handler(move |request: Request<RunQuery<Q>>| {
         let archive = archive.clone();
         async move {
+            let RunQuery(query, version) = request.header;
             let result = match request.peer {
                 // A forwarded query is not forwarded again.
-                Peer::Node(_) => archive.run_local_query(request.header.0).await,
-                _ => archive.run_query(request.header.0).await,
+                Peer::Node(_) => archive.run_local_query(query).await,
+                _ => archive.run_query(query).await,
             };
             match result {
-                Ok(output) => Ok((Ok(()), vec![Bytes::from(postcard::to_vec(&output)?)])),
+                Ok(output) => {
+                    let (version, body) = archive.run_blocking(move || version.encode_body(&output)).await?;
+                    Ok((Ok(version), vec![body.into()]))
+                }
                 Err(error) => Ok((Err(error.downcast::<QueryError>()?), Vec::new())),
             }
         }

@@ -102,7 +102,7 @@ impl Archive {
         let pair = vec![find_version(old_version)?, find_version(new_version)?];
         let contents = self.read_contents(pair).await?;
         let compare_contents = move || HourDiff::new((old_version, &contents[0]), (new_version, &contents[1]));
-        Ok(self.environment.run_blocking(WorkClass::Io, compare_contents).await)
+        Ok(self.run_blocking(compare_contents).await)
     }
 
     /// Checks every byte of every publication against the digest that its successor or Raft holds, and that each

@@ -11,7 +11,10 @@ use std::sync::Arc;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LinksQuery;
 
-crate::define_query!(LinksQuery => Arc<LinkSettings>, read_links, method = 1000, timeout_seconds = 30, access = Read);
+crate::define_query!(
+    LinksQuery => Arc<LinkSettings>, read_links,
+    method = 1000, timeout_seconds = 30, access = Read, size = Small
+);
 
 async fn read_links(archive: &Archive, _: LinksQuery) -> Result<Arc<LinkSettings>> {
     Ok(archive.get_links(&*archive.synchronize_catalog().await?))

@@ -1,10 +1,11 @@
 //! The archive's requests.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
-use splitpath_record::NodeId;
+use splitpath_record::{NodeId, with_schema_version};
 use splitpath_report::range::QueryError;
-use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
+use splitpath_runtime::{Access, ClusterVersion, Lane, Rpc, SUPPORTED_CLUSTER_VERSIONS, define_rpc};
 
 use crate::{ArchiveQuery, Verification, VerifyArchive};
 
@@ -45,14 +46,44 @@ pub struct GetRepairAlarm;
 
 /// Returns the encoded output of a valid query in the response body.
 #[derive(Serialize, Deserialize)]
-pub struct RunQuery<Q>(pub Q);
+pub struct RunQuery<Q>(pub Q, pub BodyVersion);
+
+/// The newest cluster version that a client decodes, or the one of a response's body. The transport adapts only headers
+/// to its peer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BodyVersion {
+    /// `None` from a peer of cluster version 2.
+    #[serde(with = "splitpath_record::since_v3")]
+    version: Option<ClusterVersion>,
+}
+
+impl BodyVersion {
+    pub const NEWEST: Self = Self {
+        version: Some(*SUPPORTED_CLUSTER_VERSIONS.end()),
+    };
+
+    /// Encodes `output` for the client that sent this version.
+    pub fn encode_body(self, output: &impl Serialize) -> anyhow::Result<(Self, Vec<u8>)> {
+        let version = self.version.min(Self::NEWEST.version);
+        Ok((
+            Self { version },
+            with_schema_version(version.unwrap_or(2), || postcard::to_vec(output))?,
+        ))
+    }
+
+    pub fn decode_body<T: DeserializeOwned>(self, body: &[u8]) -> anyhow::Result<T> {
+        Ok(with_schema_version(self.version.unwrap_or(2), || {
+            postcard::from_bytes_exact(body)
+        })?)
+    }
+}
 
 impl<Q: ArchiveQuery> Rpc for RunQuery<Q> {
     const METHOD: u16 = Q::METHOD;
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Q::ACCESS;
     const IS_CANCELLABLE: bool = true;
-    type Response = Result<(), QueryError>;
+    type Response = Result<BodyVersion, QueryError>;
 }
 
 define_rpc!(ReadManifest => (), method = 400, lane = Bulk, access = Confidential);

@@ -21,7 +21,8 @@ impl Archive {
     /// Answers `query`. Call it from an [`ArchiveQuery`](crate::ArchiveQuery), which limits concurrency.
     pub async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
         let state = self.synchronize_catalog().await?;
-        let (context, versions) = self.select_range(&state, query.get_range())?;
+        let (mut context, versions) = self.select_range(&state, query.get_range())?;
+        context.memory_bytes = self.query_budget.large_query_bytes;
         let mut aggregator = query.create_aggregator(context)?;
         let mut current_chunk: &[_] = &[];
         for next_chunk in versions.chunks(READ_AHEAD_VERSION_COUNT).chain([&[][..]]) {
@@ -30,10 +31,7 @@ impl Archive {
             aggregator = join(reads, fold).await.1?;
             current_chunk = next_chunk;
         }
-        Ok(self
-            .environment
-            .run_blocking(WorkClass::Io, || aggregator.finish())
-            .await?)
+        Ok(self.run_blocking(|| aggregator.finish()).await?)
     }
 
     /// From the start of the first hour with records to the end of the last one.

@@ -28,14 +28,17 @@ pub struct HttpState {
 
 /// Returns all routes of a node. Requests with the methods GET and HEAD only read.
 pub fn build_router(state: HttpState) -> Router {
-    api::build_routes(state.node.engine.memory_budget)
-        .layer(middleware::from_fn_with_state(
-            state.clone(),
-            quorum::explain_missing_leader,
-        ))
-        .merge(dashboard::build_routes())
-        .layer(middleware::from_fn(etag::apply_etag))
-        .merge(monitoring::build_routes())
-        .layer(middleware::map_response(dashboard::add_security_headers))
-        .with_state(state)
+    api::build_routes(
+        state.node.engine.memory_budget,
+        state.node.archive.query_budget.large_query_count,
+    )
+    .layer(middleware::from_fn_with_state(
+        state.clone(),
+        quorum::explain_missing_leader,
+    ))
+    .merge(dashboard::build_routes())
+    .layer(middleware::from_fn(etag::apply_etag))
+    .merge(monitoring::build_routes())
+    .layer(middleware::map_response(dashboard::add_security_headers))
+    .with_state(state)
 }

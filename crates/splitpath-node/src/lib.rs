@@ -93,6 +93,7 @@ impl Node {
             environment.clone(),
             directory.join(REPORTS_DIRECTORY),
             control.clone(),
+            engine.get_memory_budget(&*environment.host),
             router,
         )
         .await?;

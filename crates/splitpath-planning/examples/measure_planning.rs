@@ -48,7 +48,14 @@ async fn start_node(
         profile: Default::default(),
     };
     let control = Control::start(environment.clone(), config, router).await?;
-    let archive = Archive::start(environment.clone(), directory.join("archive"), control.clone(), router).await?;
+    let archive = Archive::start(
+        environment.clone(),
+        directory.join("archive"),
+        control.clone(),
+        splitpath_runtime::MemoryBudget { total_bytes: 24 << 30 },
+        router,
+    )
+    .await?;
     splitpath_planning::register_handlers(&archive, router);
     control.wait_until_ready().await;
     Ok(archive)

@@ -15,6 +15,8 @@ pub enum WorkClass {
     Urgent,
     /// Scatter, join and classification. One thread per core, at reduced priority.
     Compute,
+    /// Computing and rendering the results of queries. Below joins in priority.
+    Query,
     /// Repair, scrubbing and corrections. One thread per core, at the lowest priority.
     Background,
 }

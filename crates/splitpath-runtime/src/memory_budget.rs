@@ -33,6 +33,12 @@ impl MemoryBudget {
         self.total_bytes / 16
     }
 
+    /// The results of queries, while they are computed and rendered.
+    pub fn get_query_bytes(self) -> usize {
+        const MIN_QUERY_BYTES: usize = 64 << 20;
+        (self.total_bytes / 8).max(MIN_QUERY_BYTES)
+    }
+
     /// The HTTP responses that clients have not read yet.
     pub fn get_response_bytes(self) -> usize {
         const MAX_RESPONSE_BYTES: usize = 128 << 20;

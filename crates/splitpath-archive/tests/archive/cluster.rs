@@ -62,9 +62,15 @@ impl ArchiveNode {
             disk: disk.clone(),
             ..environment
         };
-        let archive = Archive::start(environment, directory.path().join("archive"), control.clone(), &router)
-            .await
-            .unwrap();
+        let archive = Archive::start(
+            environment,
+            directory.path().join("archive"),
+            control.clone(),
+            splitpath_runtime::MemoryBudget { total_bytes: 24 << 30 },
+            &router,
+        )
+        .await
+        .unwrap();
         control.wait_until_ready().await;
         Self {
             archive,

@@ -64,7 +64,7 @@ pub async fn list_contracts(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     output
-        .build_response("contracts", state.node.archive.run_query(query).await?)
+        .build_response(&state, "contracts", state.node.archive.run_query(query).await?)
         .await
 }
 
@@ -116,7 +116,11 @@ pub async fn list_bills(
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
     output
-        .build_response("bills", state.node.archive.run_query(BillListQuery(query)).await?)
+        .build_response(
+            &state,
+            "bills",
+            state.node.archive.run_query(BillListQuery(query)).await?,
+        )
         .await
 }
 
@@ -132,6 +136,7 @@ pub async fn get_bill(
     options.samples |= output.needs_all_tables();
     output
         .build_response(
+            &state,
             "bill",
             state.node.archive.run_query(BillQuery { link, month, options }).await?,
         )

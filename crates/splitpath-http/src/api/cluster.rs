@@ -31,6 +31,7 @@ pub async fn get_links(
     let settings = archive.get_links(&*archive.synchronize_catalog().await?);
     output
         .build_response(
+            &state,
             "links",
             LinkOverview::new(&settings, state.client.fetch_clock().await?.get_time_ms()),
         )

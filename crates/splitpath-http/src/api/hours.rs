@@ -83,7 +83,7 @@ pub async fn list_hours(
         let page = state.node.archive.run_query(query).await?;
         reports.extend(page.reports);
         let Some(next_from_ms) = page.next_from_ms else {
-            return output.build_response::<[_]>("hours", reports).await;
+            return output.build_response::<[_]>(&state, "hours", reports).await;
         };
         query.from_ms = next_from_ms;
     }
@@ -116,7 +116,7 @@ pub async fn get_hour(
             );
             ApiError::new(StatusCode::NOT_FOUND, cause)
         })?;
-    output.build_response("hour", report).await
+    output.build_response(&state, "hour", report).await
 }
 
 /// The versions of one hour, oldest first
@@ -129,7 +129,7 @@ pub async fn list_hour_versions(
 ) -> Result<Response, ApiError> {
     let query = VersionListQuery(HourQuery::for_hour(parse_utc_time(&hour)?, VersionSelection::All));
     output
-        .build_response::<[_]>("versions", state.node.archive.run_query(query).await?)
+        .build_response::<[_]>(&state, "versions", state.node.archive.run_query(query).await?)
         .await
 }
 
@@ -143,7 +143,7 @@ pub async fn list_versions(
 ) -> Result<Response, ApiError> {
     let query = VersionListQuery(bounds.build_query(VersionSelection::All)?);
     output
-        .build_response::<[_]>("versions", state.node.archive.run_query(query).await?)
+        .build_response::<[_]>(&state, "versions", state.node.archive.run_query(query).await?)
         .await
 }
 
@@ -165,6 +165,7 @@ pub async fn get_feed(
 ) -> Result<Response, ApiError> {
     output
         .build_response(
+            &state,
             &format!("feed_since-{since}"),
             state.node.archive.run_query(FeedQuery { since }).await?,
         )
@@ -189,6 +190,6 @@ pub async fn diff_versions(
         new_version,
     };
     output
-        .build_response("diff", state.node.archive.run_query(query).await?)
+        .build_response(&state, "diff", state.node.archive.run_query(query).await?)
         .await
 }

@@ -25,7 +25,7 @@ use utoipa_axum::routes;
 use crate::HttpState;
 use crate::error::ApiError;
 
-/// For traffic reports, and again for listings and statements. The largest take several hundred megabytes each.
+/// For traffic reports, and again for listings and statements. A result waits in memory until it is rendered.
 const MAX_CONCURRENT_REPORT_COUNT: usize = 2;
 
 #[derive(OpenApi)]
@@ -39,10 +39,10 @@ const MAX_CONCURRENT_REPORT_COUNT: usize = 2;
 )]
 struct ApiDescription;
 
-pub fn build_routes(memory_budget: MemoryBudget) -> Router<HttpState> {
+pub fn build_routes(memory_budget: MemoryBudget, large_query_count: usize) -> Router<HttpState> {
     let create_admission = || {
         middleware::from_fn_with_state(
-            Arc::new(Semaphore::new(MAX_CONCURRENT_REPORT_COUNT)),
+            Arc::new(Semaphore::new(MAX_CONCURRENT_REPORT_COUNT.min(large_query_count))),
             admission::admit_request,
         )
     };

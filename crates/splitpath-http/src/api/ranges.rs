@@ -33,6 +33,7 @@ pub async fn get_traffic(
 ) -> Result<Response, ApiError> {
     output
         .build_response(
+            &state,
             "traffic",
             state.node.archive.run_query(TrafficQuery { range, options }).await?,
         )
@@ -51,6 +52,7 @@ pub async fn get_statement(
     options.samples |= output.needs_all_tables();
     output
         .build_response(
+            &state,
             "statement",
             state
                 .node
@@ -72,6 +74,7 @@ pub async fn get_capacity(
 ) -> Result<Response, ApiError> {
     output
         .build_response(
+            &state,
             "capacity",
             state.node.archive.run_query(CapacityQuery { range, options }).await?,
         )
@@ -89,6 +92,7 @@ pub async fn get_comparison(
 ) -> Result<Response, ApiError> {
     output
         .build_response(
+            &state,
             "comparison",
             state.node.archive.run_query(ComparisonQuery { range, options }).await?,
         )
@@ -122,7 +126,7 @@ pub async fn post_dispute(
         .run_until_cancelled(dispute)
         .await
         .context("the request was cancelled")??;
-    output.build_response("dispute", dispute).await
+    output.build_response(&state, "dispute", dispute).await
 }
 
 /// A label's top server domains, prefixes and ports, in at most an hour. The default range is the last hour
@@ -136,6 +140,7 @@ pub async fn get_breakdown(
 ) -> Result<Response, ApiError> {
     output
         .build_response(
+            &state,
             "breakdown",
             BreakdownQuery { range, options }.send_to(&state.client).await?,
         )

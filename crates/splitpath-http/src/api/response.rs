@@ -2,22 +2,25 @@
 
 use std::borrow::Borrow;
 
-use anyhow::Context;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use splitpath_report::output::{Format, Report, write_selection};
+use splitpath_archive::QuerySize;
+use splitpath_report::output::{Format, Report, estimate_rendering_bytes, write_selection};
 use splitpath_report::range::QueryError;
 use utoipa::IntoParams;
 use utoipa::openapi::{self, Content, OpenApi, RefOr};
 
 use super::download::Download;
 use super::parameters::list_query_parameters;
+use crate::HttpState;
 use crate::error::ApiError;
 
 /// File systems allow 255 bytes, and a browser may append a number.
 const MAX_FILE_STEM_BYTES: usize = 230;
+/// A larger rendering counts as a large query.
+const SMALL_RENDERING_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -38,6 +41,7 @@ impl OutputParameters {
     /// Renders `report` on a blocking thread. The name of a download starts with `file_stem`.
     pub async fn build_response<R: Report + ?Sized>(
         self,
+        state: &HttpState,
         file_stem: &str,
         report: impl Borrow<R> + Send + 'static,
     ) -> Result<Response, ApiError> {
@@ -48,17 +52,31 @@ impl OutputParameters {
             self.table.iter().cloned().collect(),
         ]
         .concat();
-        let body = tokio::task::spawn_blocking(move || {
-            let mut download = Download::default();
-            write_selection(report.borrow(), format, self.table.as_deref(), &mut download).map(|()| download)
-        })
-        .await;
-        let body = body
-            .context("rendering was cancelled")?
-            .map_err(|error| match error.downcast::<QueryError>() {
-                Ok(invalid) => anyhow::Error::from(invalid),
-                Err(error) => anyhow::Error::from(error).context("cannot render the report"),
-            })?;
+        let archive = &state.node.archive;
+        let required_bytes = estimate_rendering_bytes(report.borrow(), format, self.table.as_deref());
+        if required_bytes > archive.query_budget.large_query_bytes {
+            return Err(QueryError(format!(
+                "this format needs {} MiB, but the node's memory budget leaves a query {} MiB: use a shorter range, the \
+                 format csv or json, or the command line",
+                required_bytes >> 20,
+                archive.query_budget.large_query_bytes >> 20
+            )).into());
+        }
+        let permit = match required_bytes {
+            ..=SMALL_RENDERING_BYTES => None,
+            _ => Some(archive.query_budget.acquire_permit(QuerySize::Large).await?),
+        };
+        let body = archive
+            .run_blocking(move || {
+                let _permit = permit;
+                let mut download = Download::default();
+                write_selection(report.borrow(), format, self.table.as_deref(), &mut download).map(|()| download)
+            })
+            .await;
+        let body = body.map_err(|error| match error.downcast::<QueryError>() {
+            Ok(invalid) => anyhow::Error::from(invalid),
+            Err(error) => anyhow::Error::from(error).context("cannot render the report"),
+        })?;
         let disposition = match format {
             Format::Json | Format::Table => "inline".to_owned(),
             Format::Csv => format_attachment(&name_parts, "csv"),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_archive::Archive;
+use splitpath_archive::{Archive, QuerySize};
 use splitpath_control::state::billing::BillingWrite;
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError};
 use splitpath_report::DateParameters;
@@ -111,7 +111,7 @@ impl BillingRequest {
 
     /// Runs this request on the node of `archive`. An invalid one fails with a [`QueryError`].
     pub async fn run_on(&self, archive: &Archive) -> Result<BillingOutcome> {
-        let _permit = archive.acquire_query_permit().await?;
+        let _permit = archive.query_budget.acquire_permit(QuerySize::Large).await?;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;

@@ -54,7 +54,10 @@ pub struct BillQuery {
     pub options: BillOptions,
 }
 
-define_query!(ContractListQuery => ContractList, list_contracts, method = 430, timeout_seconds = 15);
+define_query!(
+    ContractListQuery => ContractList, list_contracts,
+    method = 430, timeout_seconds = 15, size = Small
+);
 define_query!(BillListQuery => BillList, list_bills, method = 431, timeout_seconds = 120);
 define_query!(BillQuery => Bill, compute_bill, method = 432, timeout_seconds = 60);
 

@@ -19,6 +19,18 @@ pub(super) const OUTCOME_COLUMNS: [&str; 5] = [
 ];
 
 impl Report for [HourReport] {
+    fn iter_main_sheet_parts(&self) -> impl Iterator<Item = Sheet> {
+        self.chunks(24)
+            .chain([&[][..]])
+            .map(|hours| hours.to_sheets().remove(0))
+    }
+
+    fn estimate_cell_count(&self) -> usize {
+        self.iter()
+            .map(|hour| 10 * hour.rows.len() + 16 * hour.taps.len())
+            .sum()
+    }
+
     fn to_sheets(&self) -> Vec<Sheet> {
         let (mut label_rows, mut tap_rows, mut note_rows) = (Vec::new(), Vec::new(), Vec::new());
         for report in self {

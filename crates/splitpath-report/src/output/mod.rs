@@ -9,6 +9,7 @@ mod statement;
 mod traffic;
 mod xlsx;
 
+use std::borrow::Borrow;
 use std::io::Write;
 
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,16 @@ pub enum Format {
 pub trait Report: Serialize {
     /// The tables of this report. The first one is the main table.
     fn to_sheets(&self) -> Vec<Sheet>;
+
+    /// The main table in consecutive parts, so that a large one is never in memory as a whole. There is at least one.
+    fn iter_main_sheet_parts(&self) -> impl Iterator<Item = Sheet> {
+        self.to_sheets().into_iter().take(1)
+    }
+
+    /// The approximate number of cells in the tables, for a report that can have millions.
+    fn estimate_cell_count(&self) -> usize {
+        0
+    }
 
     /// Text for a terminal.
     fn to_text(&self) -> String;
@@ -108,7 +119,7 @@ pub fn write_selection(
                 serde_json::to_writer_pretty(&mut *output, report)?;
                 output.write_all(b"\n")
             }
-            Format::Csv => write_csv(report, &report.to_sheets()[0], output),
+            Format::Csv => write_csv(report, report.iter_main_sheet_parts(), output),
             Format::Xlsx => {
                 output.write_all(&xlsx::write_workbook(&report.to_sheets()).map_err(std::io::Error::other)?)
             }
@@ -127,18 +138,32 @@ pub fn write_selection(
         })?;
     match format {
         Format::Table => output.write_all(sheet.to_text().as_bytes()),
-        Format::Csv => write_csv(report, sheet, output),
+        Format::Csv => write_csv(report, [sheet], output),
         Format::Json | Format::Xlsx => Err(create_error(
             "only the formats csv and table can select a table".to_owned(),
         )),
     }
 }
 
-fn write_csv(report: &(impl Report + ?Sized), sheet: &Sheet, output: &mut dyn Write) -> std::io::Result<()> {
-    sheet.write_csv(
-        &report.get_coverage().map(Coverage::list_provenance).unwrap_or_default(),
-        output,
-    )
+fn write_csv(
+    report: &(impl Report + ?Sized),
+    parts: impl IntoIterator<Item: Borrow<Sheet>>,
+    output: &mut dyn Write,
+) -> std::io::Result<()> {
+    let provenance = report.get_coverage().map(Coverage::list_provenance).unwrap_or_default();
+    let mut parts = parts.into_iter().enumerate();
+    parts.try_for_each(|(index, part)| part.borrow().write_csv(&provenance, index == 0, output))
+}
+
+/// Returns the approximate memory that [`write_selection`] needs.
+pub fn estimate_rendering_bytes(report: &(impl Report + ?Sized), format: Format, table_name: Option<&str>) -> usize {
+    let cell_bytes = match (format, table_name) {
+        (Format::Json | Format::Csv, None) => 0,
+        (Format::Json | Format::Csv, Some(_)) => 50,
+        (Format::Xlsx, _) => 200,
+        (Format::Table, _) => 400,
+    };
+    report.estimate_cell_count() * cell_bytes
 }
 
 /// Escapes `text` for a terminal, and adds a newline.

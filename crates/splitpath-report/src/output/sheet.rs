@@ -117,6 +117,7 @@ impl Sheet {
     pub(crate) fn write_csv(
         &self,
         provenance: &[(&str, Value)],
+        has_header: bool,
         output: &mut dyn std::io::Write,
     ) -> std::io::Result<()> {
         let constants = self.csv_constants.iter().map(|(name, value)| (name.as_str(), value));
@@ -126,7 +127,9 @@ impl Sheet {
             .filter(|(name, _)| !self.columns.contains(name))
             .unzip();
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(self.columns.iter().chain(&names))?;
+        if has_header {
+            writer.write_record(self.columns.iter().chain(&names))?;
+        }
         for row in &self.rows {
             row.iter()
                 .try_for_each(|value| writer.write_field(value.to_csv_field()))?;

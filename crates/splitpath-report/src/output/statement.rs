@@ -136,6 +136,10 @@ impl SampleRow {
 }
 
 impl Report for Statement {
+    fn estimate_cell_count(&self) -> usize {
+        self.samples.as_ref().map_or(0, Vec::len) * SampleRow::build_sheet(&[]).columns.len()
+    }
+
     fn to_sheets(&self) -> Vec<Sheet> {
         let direction_rule = ("direction_rule", Value::from(self.format_direction_rule()));
         let byte_definition = ("byte_definition", Value::from(&self.byte_definition));

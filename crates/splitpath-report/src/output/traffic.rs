@@ -5,7 +5,18 @@ use std::sync::Arc;
 use super::{Report, Sheet, Value, compute_percent, format_line, format_total, format_variant};
 use crate::range::{Coverage, Dimension, TrafficReport, TrafficRow};
 
+const SHEET_PART_ROW_COUNT: usize = 4096;
+
 impl Report for TrafficReport {
+    fn iter_main_sheet_parts(&self) -> impl Iterator<Item = Sheet> {
+        let parts = self.rows.chunks(SHEET_PART_ROW_COUNT).chain([&[][..]]);
+        parts.map(|rows| self.build_main_sheet(rows))
+    }
+
+    fn estimate_cell_count(&self) -> usize {
+        self.rows.len() * self.build_main_sheet(&[]).columns.len()
+    }
+
     fn to_sheets(&self) -> Vec<Sheet> {
         let totals = [
             ("total_bytes", Value::Bytes(self.total_bytes)),
@@ -17,7 +28,7 @@ impl Report for TrafficReport {
             .iter()
             .map(|(name, value)| (name.as_str(), Value::from(value)));
         let coverage_sheets = self.range.build_sheets(totals.into_iter().chain(filters).collect());
-        std::iter::once(self.build_main_sheet())
+        std::iter::once(self.build_main_sheet(&self.rows))
             .chain(coverage_sheets)
             .collect()
     }
@@ -30,7 +41,7 @@ impl Report for TrafficReport {
             .collect();
         let table = match self.rows.is_empty() && !self.filters.is_empty() {
             true => format_line("No published traffic matches these filters. Names must be complete."),
-            false => self.build_main_sheet().to_text(),
+            false => self.build_main_sheet(&self.rows).to_text(),
         };
         [
             format_line(&format!("Traffic from {}{filters}", self.range.format_period())),
@@ -61,14 +72,14 @@ impl Report for TrafficReport {
 }
 
 impl TrafficReport {
-    fn build_main_sheet(&self) -> Sheet {
+    fn build_main_sheet(&self, rows: &[TrafficRow]) -> Sheet {
         Sheet {
             csv_constants: self
                 .filters
                 .iter()
                 .map(|(name, value)| (format!("{name}_filter"), value.into()))
                 .collect(),
-            ..build_traffic_sheet(&self.rows, self.step.is_some(), &self.group_by, self.total_bytes)
+            ..build_traffic_sheet(rows, self.step.is_some(), &self.group_by, self.total_bytes)
         }
     }
 }

@@ -27,6 +27,8 @@ pub struct RangeContext {
     pub as_of: u64,
     pub links: Arc<LinkSettings>,
     pub taps: BTreeMap<TapId, RegisteredTap>,
+    /// The memory that the query may use. A small value lowers its limits on rows and samples.
+    pub memory_bytes: usize,
 }
 
 impl RangeContext {
@@ -44,6 +46,7 @@ impl RangeContext {
             as_of,
             links,
             taps,
+            memory_bytes: usize::MAX,
         }
     }
 

@@ -12,8 +12,10 @@ use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangePar
 use crate::plausibility::ImplausibleTraffic;
 use crate::{SectionKind, SectionReader, VersionHeader};
 
-/// Intervals times links. In two directions that is 256 MiB of byte counts: three years of 24 links.
+/// Intervals times links: three years of 24 links.
 const MAX_SAMPLE_COUNT: usize = 1 << 23;
+/// The byte counts of two directions.
+const SAMPLE_BYTES: usize = 32;
 /// A link has no billable rate if more than one in this many of its bytes has no direction.
 const UNDIRECTED_TOLERANCE_DIVISOR: i128 = 1000;
 
@@ -171,7 +173,11 @@ impl SampleAggregator {
 
     fn is_over_limit(&self) -> bool {
         self.links.len() * self.collector.context.count_intervals() * (1 + usize::from(self.has_packets))
-            > MAX_SAMPLE_COUNT
+            > self.get_max_sample_count()
+    }
+
+    fn get_max_sample_count(&self) -> usize {
+        MAX_SAMPLE_COUNT.min(self.collector.context.memory_bytes / SAMPLE_BYTES)
     }
 }
 
@@ -193,7 +199,8 @@ impl Aggregator for SampleAggregator {
     fn finish(mut self) -> Result<SampleSet, QueryError> {
         if self.is_over_limit() {
             return Err(QueryError(format!(
-                "the range exceeds the limit of {MAX_SAMPLE_COUNT} samples of all links: use a shorter range or fewer links"
+                "the range exceeds the limit of {} samples of all links: use a shorter range or fewer links",
+                self.get_max_sample_count()
             )));
         }
         let (mut coverage, context) = (self.collector.to_coverage(), &self.collector.context);

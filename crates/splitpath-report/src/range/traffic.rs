@@ -23,6 +23,8 @@ use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, SectionKind, 
 
 /// Enough for a month of 5-minute rates of 24 links in both directions.
 const MAX_ROW_COUNT: usize = 500_000;
+/// A row and its entry in the hash table, with the table's free capacity.
+const ROW_BYTES: usize = 300;
 
 /// A column that traffic can be grouped by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
@@ -206,6 +208,7 @@ pub(super) struct TrafficGroups {
     options: TrafficOptions,
     time_ms: Range<u64>,
     period_starts_ms: Vec<u64>,
+    max_row_count: usize,
     classes: IndexSet<GroupClass, FxBuildHasher>,
     groups: FxHashMap<GroupKey, Counters>,
 }
@@ -250,6 +253,7 @@ impl TrafficGroups {
         Self {
             time_ms: context.range.time_ms.clone(),
             period_starts_ms: context.range.list_period_starts(options.step),
+            max_row_count: MAX_ROW_COUNT.min(context.memory_bytes / ROW_BYTES),
             options,
             classes: IndexSet::default(),
             groups: FxHashMap::default(),
@@ -386,7 +390,7 @@ impl TrafficGroups {
     }
 
     pub fn add_cells(&mut self, hour_start_ms: u64, table: CellTable) {
-        if self.groups.len() > MAX_ROW_COUNT {
+        if self.groups.len() > self.max_row_count {
             return;
         }
         let period_indices = self.list_period_indices(hour_start_ms);
@@ -419,9 +423,10 @@ impl TrafficGroups {
         coverage: Coverage,
         get_fill_share: impl Fn(usize, Option<TapId>) -> f64,
     ) -> Result<TrafficReport, QueryError> {
-        if self.groups.len() > MAX_ROW_COUNT {
+        if self.groups.len() > self.max_row_count {
             return Err(QueryError(format!(
-                "the result exceeds the limit of {MAX_ROW_COUNT} rows: use a shorter range, a longer step or a filter"
+                "the result exceeds the limit of {} rows: use a shorter range, a longer step or a filter",
+                self.max_row_count
             )));
         }
         self.groups.retain(|_, counters| *counters != Counters::default());
@@ -451,7 +456,7 @@ impl Aggregator for TrafficAggregator {
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
-        if self.groups.groups.len() <= MAX_ROW_COUNT {
+        if self.groups.groups.len() <= self.groups.max_row_count {
             let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
             let counters = read_tap_counters(version)?;
             self.collector.add_version(header, &counters);

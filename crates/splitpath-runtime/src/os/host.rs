@@ -8,7 +8,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 const COMPUTE_NICENESS: i32 = 5;
+const QUERY_NICENESS: i32 = 10;
 const BACKGROUND_NICENESS: i32 = 15;
+/// More than the queries that run at once, so that results are rendered even while those wait for a hung disk.
+const QUERY_THREAD_COUNT: usize = 10;
 
 #[derive(Default)]
 pub struct OsHost {
@@ -16,6 +19,7 @@ pub struct OsHost {
     core_count: Option<usize>,
     urgent_pool: OnceLock<ThreadPool>,
     compute_pool: OnceLock<ThreadPool>,
+    query_pool: OnceLock<ThreadPool>,
     background_pool: OnceLock<ThreadPool>,
 }
 
@@ -28,9 +32,9 @@ impl OsHost {
         }
     }
 
-    fn build_pool(&self, name: &'static str, niceness: i32) -> ThreadPool {
+    fn build_pool(name: &'static str, niceness: i32, thread_count: usize) -> ThreadPool {
         ThreadPoolBuilder::new()
-            .num_threads(self.get_compute_thread_count())
+            .num_threads(thread_count)
             .thread_name(move |_| name.to_owned())
             .start_handler(move |_| {
                 // On Linux, niceness is an attribute of the calling thread.
@@ -61,9 +65,15 @@ impl Host for OsHost {
             WorkClass::Io => return drop(tokio::task::spawn_blocking(work)),
             WorkClass::Urgent => (&self.urgent_pool, "urgent", 0),
             WorkClass::Compute => (&self.compute_pool, "compute", COMPUTE_NICENESS),
+            WorkClass::Query => (&self.query_pool, "query", QUERY_NICENESS),
             WorkClass::Background => (&self.background_pool, "background", BACKGROUND_NICENESS),
         };
-        pool.get_or_init(|| self.build_pool(name, niceness)).spawn(work);
+        let get_thread_count = || match class {
+            WorkClass::Query => QUERY_THREAD_COUNT,
+            _ => self.get_compute_thread_count(),
+        };
+        pool.get_or_init(|| Self::build_pool(name, niceness, get_thread_count()))
+            .spawn(work);
     }
 
     fn get_compute_thread_count(&self) -> usize {
