@@ -19,19 +19,38 @@ The version number of the link settings was not enough, because only 512 version
 to its links and period. It also stores how far its period was published: an hour that later closes without records has no
 publication, and would turn from unpublished into unmeasured.
 
-Raft holds contracts and bills as opaque documents, which keeps decimal arithmetic out of the control crate. They are left out
-of the state that taps fetch.
+Contracts and bills are opaque documents of the archive, which keeps decimal arithmetic out of the control crate. In 0.2.0 they
+were in the Raft state, with a limit of 8 MiB.
 
 ## A change within a month
 
 One percentile for the whole month would charge the days before an upgrade for the traffic after it, at burst prices. Each set
-of terms gets its own percentile.
+of priced terms gets its own percentile. Dividing at every change was wrong: a ratio limit has no price, but changed the total.
+
+## A history for each term
+
+In 0.2.0 a change replaced all later terms, so backdating a ratio limit erased later prices.
+
+| option | verdict |
+|---|---|
+| apply the named terms to all later periods | today's price would erase the one scheduled for July |
+| apply each until its value next differs | needs no new format, but setting today's price to July's by mistake, and correcting that, erases July's |
+| store the changes themselves, and fold them | chosen |
+
+## Naming what was seen
+
+A compare-and-swap on the billing version would refuse a draft whenever any other bill is issued, and would miss a correction.
+The digest covers the charges and the samples' digest instead. It leaves out the publication number, which another link's
+correction raises. A repeated request computes the same digest from its own result, so a retry succeeds.
 
 ## Adjustments
 
 Issuing one automatically for each correction would turn a trickle of late records into dozens of credit notes. The pending
-adjustment is computed on request and has its number, and a planner issues it. A list of bills reads samples only for those
-whose versions or settings differ from the frozen ones.
+adjustment is computed on request and has its number, and a planner issues it.
+
+A list of bills used to read a whole month for each bill whose publication number differed. One late record made that 240
+passes over 240 links. The node now compares the two versions of each corrected hour by link, reads a month once for up to 64
+changed links, and caches both results.
 
 ## Speed
 

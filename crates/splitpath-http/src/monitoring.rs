@@ -451,10 +451,10 @@ impl Metrics {
             .collect();
         let rates = rows.iter().zip(&directions).map(|(row, direction)| {
             let [link, label] = [&row.link, &row.label].map(|name| name.as_deref().unwrap_or_default());
-            ([link, direction.as_str(), label], row.bits_per_second as f64)
+            ([link, direction.as_str(), label], row.bits_per_second as f64 / 8.0)
         });
         self.add_family(
-            "report_bits_per_second",
+            "report_bytes_per_second",
             "Mean rate in the last published hour",
             ["link", "direction", "label"],
             rates,

@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Direction, LinkSettings};
-use splitpath_report::range::{Dimension, QueryError, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time};
+use splitpath_report::output::{Format, Report, render_selection};
+use splitpath_report::range::{
+    Aggregator, Dimension, QueryError, RangeContext, RangeParameters, RangeQuery, TrafficOptions, TrafficQuery,
+    TrafficReport, parse_utc_time,
+};
 use splitpath_report::testing::{START_MS, add_flow, create_dense_hour, create_hour, run_query};
 use splitpath_report::{Counters, ReportVersion};
 
@@ -291,4 +295,32 @@ fn oversized_result_is_refused() {
     let versions = build_versions([create_dense_hour(START_MS, 24, 900)]);
     let error = query_traffic(&versions, "", "--step 5m --group-by application,link,direction").unwrap_err();
     assert!(error.0.contains("limit of 500000 rows"), "{error}");
+}
+
+#[test]
+fn small_memory_budget_lowers_the_row_limit() {
+    let versions = build_versions([create_dense_hour(START_MS, 2, 30)]);
+    let range = RangeParameters::default()
+        .resolve_range(START_MS..START_MS + HOUR_MS)
+        .unwrap();
+    let context = RangeContext {
+        memory_bytes: 30_000,
+        ..RangeContext::new(range, u64::MAX, 1, Default::default(), [].into())
+    };
+    let query = TrafficQuery {
+        options: parse_options("--step 5m --group-by application"),
+        ..TrafficQuery::default()
+    };
+    let mut aggregator = query.create_aggregator(context).unwrap();
+    aggregator.add_version(&versions[0]).unwrap();
+    assert!(aggregator.finish().unwrap_err().0.contains("limit of 100 rows"));
+}
+
+#[test]
+fn csv_in_parts_equals_the_whole_table() {
+    let versions = build_versions([create_dense_hour(START_MS, 4, 100)]);
+    let report = query_traffic(&versions, "", "--step 5m --group-by application,link,direction").unwrap();
+    assert!(report.iter_main_sheet_parts().count() > 2);
+    let [parts, whole] = [None, Some("traffic")].map(|table| render_selection(&report, Format::Csv, table).unwrap());
+    assert!(parts == whole);
 }

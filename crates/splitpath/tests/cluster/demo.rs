@@ -1,10 +1,20 @@
 //! `splitpath demo`.
 
-use crate::support::{Process, build_command, count_processes};
+use crate::support::{Process, build_command, count_processes, expect_failure};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Write, read_to_string};
 use std::net::TcpStream;
 use std::process::Stdio;
+
+#[test]
+fn demo_refuses_a_data_directory_that_is_in_use() {
+    let directory = tempfile::TempDir::new().unwrap();
+    std::fs::write(directory.path().join("client.toml"), "").unwrap();
+    expect_failure(
+        build_command("demo --data-dir").arg(directory.path()),
+        &["is not empty"],
+    );
+}
 
 #[test]
 fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {

@@ -199,11 +199,11 @@ fn metrics_have_the_last_published_rate_by_link_direction_and_label() {
         Vec::from_iter(
             metrics
                 .lines()
-                .filter_map(|line| line.strip_prefix("splitpath_report_bits_per_second"))
+                .filter_map(|line| line.strip_prefix("splitpath_report_bytes_per_second"))
         ),
         [
-            r#"{direction="in",label="video",link="east"} 100000000"#,
-            r#"{direction="out",label="games",link="west"} 50000000"#
+            r#"{direction="in",label="video",link="east"} 12500000"#,
+            r#"{direction="out",label="games",link="west"} 6250000"#
         ]
     );
 }
@@ -216,7 +216,7 @@ fn file_command_suggests_until_only_for_an_hour_that_has_ended() {
     expect_success(
         &mut cluster
             .0
-            .build_tap_command("west", &format!("--allow-future --until {}", now_ms + HOUR_MS)),
+            .build_tap_command("west", &format!("--until {}", now_ms + HOUR_MS)),
     );
     let path = cluster.0.directory.path().join("old.csv");
     let header = "start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,packets,direction\n";
