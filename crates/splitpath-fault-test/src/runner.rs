@@ -10,7 +10,7 @@ use crate::workload::FaultWorkload;
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use splitpath_deployment::config::read_config;
-use splitpath_deployment::local::{ClusterPlan, Layout, find_base_port};
+use splitpath_deployment::local::{ClusterPlan, Layout, PortReservation};
 use splitpath_deployment::signals::run_interruptible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -54,11 +54,12 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
     );
     let workload = &options.workload;
     let (trace, workload_path) = (workload.create_trace()?, workload.write_files(&layout.directory)?);
+    let ports = PortReservation::for_nodes(2 * options.node_count)?;
     let plan = ClusterPlan {
         node_count: options.node_count,
         taps: trace.tap_names().to_vec(),
         rules_text: Some(trace.format_rules()),
-        base_port: Some(find_base_port(2 * options.node_count)?),
+        base_port: Some(ports.base_port),
         settings: options
             .node_settings
             .as_deref()

@@ -1,7 +1,8 @@
 //! Configures, starts and stops the node processes of a local cluster.
 
 use super::directory_lock::find_lock_holder;
-use super::layout::{Layout, PORTS_PER_NODE, find_base_port, format_node_name};
+use super::layout::{Layout, format_node_name};
+use super::ports::{PORTS_PER_NODE, PortReservation};
 use super::process::{Lifetime, build_command};
 use crate::client::connect_client;
 use crate::config::{self, BootstrapSection, ClientFile, NodeFile, RULES_FILE_NAME};
@@ -56,7 +57,7 @@ pub async fn start_nodes(
     lifetime: Lifetime,
     children: &mut Vec<(u16, Child)>,
 ) -> Result<ControlClient> {
-    write_configuration(layout, plan)?;
+    let _ports = write_configuration(layout, plan)?;
     for number in (1..=plan.node_count).filter(|&number| find_lock_holder(&layout.get_node_path(number, "")).is_none())
     {
         let log = File::options()
@@ -140,7 +141,9 @@ pub async fn stop_nodes(layout: &Layout, numbers: &[u16]) -> Result<()> {
 }
 
 /// Writes the configuration files that do not exist yet. Existing ones keep the operator's changes.
-fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
+///
+/// Returns the ports, if it has chosen them.
+fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<PortReservation>> {
     let node_count = plan.node_count;
     ensure!(
         node_count >= 2,
@@ -163,8 +166,12 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
     let rules_path = layout.directory.join(RULES_FILE_NAME);
     // Until a node has created its data directory, the files describe no cluster and can be replaced.
     let is_new = !(1..=node_count).any(|number| layout.get_node_path(number, "").exists());
+    let mut ports = None;
     let base_port = if is_new {
-        plan.base_port.map_or_else(|| find_base_port(node_count), Ok)?
+        match plan.base_port {
+            Some(port) => port,
+            None => ports.insert(PortReservation::for_nodes(node_count)?).base_port,
+        }
     } else {
         let client: ClientFile = config::read_config(&client_path)?;
         client
@@ -226,5 +233,6 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<()> {
         };
         authority.write_node_files(&layout.get_node_path(number, "toml"), node, "127.0.0.1")?;
     }
-    authority.write_admin_files(&client_path, addresses)
+    authority.write_admin_files(&client_path, addresses)?;
+    Ok(ports)
 }

@@ -1,6 +1,7 @@
 //! Runs the binary, generates traces and controls local clusters.
 
 use rustix::process::{Pid, Signal, kill_process};
+use splitpath_deployment::local::PortReservation;
 use splitpath_generator::compare_reports;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use tempfile::TempDir;
 pub const FINAL_WATERMARK: &str = "2028-01-01T00:00:00Z";
 /// Detects a hang. No test measures speed.
 const TIMEOUT: Duration = Duration::from_secs(240);
+const MAX_NODE_COUNT: u16 = 16;
 
 /// Returns a command that runs the binary with the space-separated `arguments`.
 pub fn build_command(arguments: &str) -> Command {
@@ -160,6 +162,7 @@ impl TestTrace {
 pub struct TestCluster {
     pub directory: TempDir,
     taps: String,
+    ports: PortReservation,
 }
 
 impl TestCluster {
@@ -167,6 +170,7 @@ impl TestCluster {
         Self {
             directory: TempDir::new().unwrap(),
             taps: taps.join(","),
+            ports: PortReservation::for_nodes(MAX_NODE_COUNT).unwrap(),
         }
     }
 
@@ -190,8 +194,8 @@ impl TestCluster {
     /// Returns the command that starts those of the first `node_count` nodes that are not running.
     pub fn build_up_command(&self, node_count: usize) -> Command {
         let mut command = build_command(&format!(
-            "cluster up --nodes {node_count} --taps {} --data-dir",
-            self.taps
+            "cluster up --nodes {node_count} --taps {} --base-port {} --data-dir",
+            self.taps, self.ports.base_port
         ));
         command.arg(self.directory.path());
         command
