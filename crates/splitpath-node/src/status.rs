@@ -75,6 +75,8 @@ pub struct TapStatus {
     /// By how much the tap's clock is ahead of the median tap's, estimated from split flows.
     pub clock_offset_ms: Option<i64>,
     pub standby_count: usize,
+    /// How much the tap delays its watermark beyond `--max-delay`, because its records are steadily late.
+    pub extra_delay_seconds: u64,
     /// What the tap's running or recently finished processes have received.
     pub exporters: Vec<ExporterActivity>,
 }
@@ -130,6 +132,11 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
     let taps = engine.taps.into_iter().map(|tap| TapStatus {
         standby_count: count_standbys(&diagnostics, &tap.name),
+        extra_delay_seconds: (diagnostics.iter())
+            .filter(|report| report.tap == tap.name)
+            .fold(0, |seconds, report| {
+                report.diagnostics.extra_delay_ms.div_ceil(1000).max(seconds)
+            }),
         exporters: (diagnostics.iter())
             .filter(|report| report.tap == tap.name && matches!(report.role, ProcessRole::Writer(_)))
             .flat_map(|report| report.diagnostics.exporters.clone())

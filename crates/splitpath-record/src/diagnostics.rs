@@ -9,6 +9,9 @@ pub struct TapDiagnostics {
     pub exporters: Vec<ExporterActivity>,
     /// The conditions that hold now, each with a sentence that gives the cause and the remedy.
     pub alarms: Vec<(AlarmKind, String)>,
+    /// How much later than `--max-delay` the watermark is, to cover records that are steadily late.
+    #[serde(with = "crate::since_v3")]
+    pub extra_delay_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,6 +31,11 @@ pub trait Host: Send + Sync {
     fn generate_random(&self) -> u64;
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
 
+    /// Starts a thread that runs the work sent to it. Returns `None` if this host has no real threads.
+    fn start_thread(&self, _name: &str) -> Option<WorkSender> {
+        None
+    }
+
     /// The number of threads that run [`WorkClass::Compute`].
     fn get_compute_thread_count(&self) -> usize {
         1
@@ -87,3 +92,6 @@ impl Environment {
             .decode_value(negotiated_version)
     }
 }
+
+/// The queue of a thread, which ends when all its senders are dropped.
+pub type WorkSender = std::sync::mpsc::Sender<Box<dyn FnOnce() + Send>>;

@@ -12,9 +12,10 @@ mod retry;
 mod router;
 mod rpc;
 mod version;
+mod worker;
 
 pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode, is_disk_full};
-pub use environment::{Environment, Host, WorkClass};
+pub use environment::{Environment, Host, WorkClass, WorkSender};
 pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
@@ -22,3 +23,4 @@ pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, ClusterVersion, Message, Network, Peer, RequestEncoder, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
 pub use version::{NEWEST_CLUSTER_VERSION, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};
+pub use worker::Worker;

@@ -16,7 +16,7 @@ use splitpath_history::Expectation;
 use splitpath_limits::Limits;
 use splitpath_record::{JoinSettings, Source};
 use splitpath_storage::StorageConfig;
-use splitpath_tap::TapConfig;
+use splitpath_tap::{TapConfig, WatermarkOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -236,6 +236,11 @@ impl Scenario {
             max_batch_records: choose_value(random, &[20, 200]),
             batch_interval: Duration::from_millis(choose_value(random, &[100, 250, 500])),
             startup_timeout: None,
+            watermark: WatermarkOptions {
+                until_ms: is_live.then(|| self.trace.get_final_watermark_ms()),
+                ..WatermarkOptions::default()
+            },
+            max_extra_delay_ms: 300_000,
             ..TapConfig::new(&self.trace.tap_names()[tap_index])
         });
         let is_withdrawn = self.features.has_withdrawals && (tap_index == 0 || random.bool());

@@ -17,6 +17,8 @@ pub struct TapConfig {
     /// Set by a standby that takes over. The run fences no stream from this epoch on, and fails as fenced instead.
     pub takeover_epoch: Option<u32>,
     pub watermark: WatermarkOptions,
+    /// The most that a live or scheduled tap adds to its watermark's delay, if its records are steadily late.
+    pub max_extra_delay_ms: u64,
     /// The name of the node on the tap's own machine, which gets the first copy.
     pub home_node: Option<String>,
     /// Paces the source. `None` sends as fast as the nodes save.
@@ -41,6 +43,7 @@ impl TapConfig {
             is_live: false,
             takeover_epoch: None,
             watermark: WatermarkOptions::default(),
+            max_extra_delay_ms: 0,
             home_node: None,
             records_per_second: None,
             event_time_schedule: None,

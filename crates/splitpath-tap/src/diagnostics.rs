@@ -73,7 +73,7 @@ impl<'a> DiagnosticsReporter<'a> {
     }
 }
 
-fn limit_size(TapDiagnostics { exporters, alarms }: &mut TapDiagnostics) {
+fn limit_size(TapDiagnostics { exporters, alarms, .. }: &mut TapDiagnostics) {
     exporters.sort_by_key(|exporter| Reverse(exporter.bytes));
     exporters.truncate(MAX_EXPORTER_COUNT);
     let max_interface_count = MAX_INTERFACE_COUNT / exporters.len().max(1);

@@ -7,6 +7,7 @@ mod activity;
 mod config;
 mod diagnostics;
 mod eligible;
+mod extra_delay;
 mod ledger;
 mod loss_report;
 mod observer;

@@ -1,6 +1,7 @@
 //! Reads the source into batches, and releases each at its scheduled time.
 
 use crate::TapConfig;
+use crate::extra_delay::{ExtraDelay, split_position};
 use crate::ledger::RequestSlot;
 use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
@@ -10,7 +11,7 @@ use futures::future::BoxFuture;
 use splitpath_control::state::streams::StreamKind;
 use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::{Batch, BatchBuilder, Source, SourceProgress, TapDiagnostics};
-use splitpath_runtime::{Environment, NEWEST_CLUSTER_VERSION, WorkClass};
+use splitpath_runtime::{Environment, NEWEST_CLUSTER_VERSION, Worker};
 use splitpath_storage::protocol::SavedPrefix;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ struct SourceState {
     builder: BatchBuilder,
     /// The batch has all its records, and waits for the source's check.
     is_batch_complete: bool,
+    extra_delay: ExtraDelay,
 }
 
 /// When the batch under construction is complete.
@@ -38,6 +40,8 @@ struct BatchLimits {
     /// The same for an empty batch.
     idle_due_at: Instant,
     watermark_bound: WatermarkBound,
+    /// A live source also finishes at a shutdown, which its late records still follow.
+    is_live: bool,
 }
 
 impl SourceState {
@@ -66,19 +70,37 @@ impl SourceState {
             self.source.check_batch(&mut self.builder);
         }
         let is_complete = !self.requests.has_request() && std::mem::take(&mut self.is_batch_complete);
-        let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
-        let batch = is_complete.then(|| {
-            self.builder.finish(&SourceProgress {
-                watermark_ms,
-                ..progress.clone()
-            })
-        });
+        let batch = is_complete.then(|| self.finish_batch(&progress, limits));
         Ok((progress, batch))
+    }
+
+    fn get_diagnostics(&self) -> TapDiagnostics {
+        TapDiagnostics {
+            extra_delay_ms: self.extra_delay.get_delay_ms(),
+            ..self.source.get_diagnostics()
+        }
+    }
+
+    fn finish_batch(&mut self, progress: &SourceProgress, limits: BatchLimits) -> Batch {
+        let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
+        let is_final =
+            Some(watermark_ms) == limits.watermark_bound.options.until_ms || progress.is_finished && !limits.is_live;
+        let delay_ms = if is_final { 0 } else { self.extra_delay.get_delay_ms() };
+        let batch = self.builder.finish(&SourceProgress {
+            watermark_ms: watermark_ms.saturating_sub(delay_ms),
+            position: self.extra_delay.extend_position(&progress.position),
+            ..*progress
+        });
+        if !is_final {
+            self.extra_delay
+                .add_batch(&batch.header.blocks, watermark_ms, batch.header.watermark_ms);
+        }
+        batch
     }
 }
 
 pub(crate) struct SourceReader {
-    environment: Environment,
+    worker: Worker,
     input: Arc<parking_lot::Mutex<SourceState>>,
     requests: RequestSlot,
     /// The watermark and source position after the last batch.
@@ -107,12 +129,13 @@ impl SourceReader {
                 requests: requests.clone(),
                 is_batch_complete: false,
                 builder: BatchBuilder::resume_after(&resume_point),
+                extra_delay: ExtraDelay::default(),
             }
             .into(),
         );
         let end = (resume_point.watermark_ms, resume_point.source_position);
         Self {
-            environment,
+            worker: Worker::start_thread(environment, "source"),
             input,
             requests,
             end,
@@ -129,7 +152,7 @@ impl SourceReader {
         client: &'a ControlClient,
         mut cluster_version: u8,
     ) -> impl Future<Output = ()> + use<'a> {
-        let environment = self.environment.clone();
+        let worker = self.worker.clone();
         let input = self.input.clone();
         input.lock().set_cluster_version(cluster_version);
         async move {
@@ -140,8 +163,8 @@ impl SourceReader {
                     .await
                     .map_or(cluster_version, |state| state.cluster_version);
                 let input = input.clone();
-                environment
-                    .run_blocking(WorkClass::Io, move || input.lock().set_cluster_version(cluster_version))
+                worker
+                    .run_blocking(move || input.lock().set_cluster_version(cluster_version))
                     .await;
             }
         }
@@ -149,16 +172,22 @@ impl SourceReader {
 
     /// Returns a function that reads the source's diagnostics between two reads of its records.
     pub fn create_diagnostics_reader(&self) -> impl Fn() -> BoxFuture<'static, TapDiagnostics> + use<> {
-        let (environment, input) = (self.environment.clone(), self.input.clone());
+        let worker = self.worker.clone();
+        let input = self.input.clone();
         move || {
             let input = input.clone();
-            Box::pin(environment.run_blocking(WorkClass::Io, move || input.lock().source.get_diagnostics()))
+            let worker = worker.clone();
+            Box::pin(async move { worker.run_blocking(move || input.lock().get_diagnostics()).await })
         }
     }
 
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
     pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
         let (watermark_ms, position) = self.end.clone();
+        let follows_clock = config.is_live || config.event_time_schedule.is_some();
+        let max_delay_ms = if follows_clock { config.max_extra_delay_ms } else { 0 };
+        self.input.lock().extra_delay = ExtraDelay::resume_from(&position, max_delay_ms);
+        let position = split_position(&position).0;
         self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
             .await?;
         self.read_until_end(config, &output).await?;
@@ -192,7 +221,7 @@ impl SourceReader {
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
             if let Some(schedule) = &config.event_time_schedule {
-                scheduled_at = schedule.get_send_time(batch.header.watermark_ms);
+                scheduled_at = schedule.get_send_time(progress.watermark_ms);
                 sleep_until(scheduled_at).await;
             } else if let Some(rate) = rate {
                 let offset = Duration::from_secs_f64(total_record_count as f64 / rate);
@@ -239,7 +268,7 @@ impl SourceReader {
         Ok(self
             .saved_prefix
             .has_changed()?
-            .then(|| self.saved_prefix.borrow_and_update().source_position.clone()))
+            .then(|| split_position(&self.saved_prefix.borrow_and_update().source_position).0))
     }
 
     /// Tells the source how far it is saved, if that has changed.
@@ -267,6 +296,7 @@ impl SourceReader {
                     clock_ms: self.get_clock_ms(),
                     is_supplement: self.kind == StreamKind::Supplement,
                 },
+                is_live: config.is_live,
             };
             let read_once = move |input: &mut SourceState| {
                 saved_position
@@ -283,8 +313,6 @@ impl SourceReader {
 
     async fn access_input<T: Send + 'static>(&self, work: impl FnOnce(&mut SourceState) -> T + Send + 'static) -> T {
         let input = self.input.clone();
-        self.environment
-            .run_blocking(WorkClass::Io, move || work(&mut input.lock()))
-            .await
+        self.worker.run_blocking(move || work(&mut input.lock())).await
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::diagnostics::DiagnosticsReporter;
+use crate::extra_delay::split_position;
 use crate::loss_report::save_losses;
 use crate::retry::retry_operation;
 use crate::run::find_tap;
@@ -104,7 +105,7 @@ async fn follow_active_tap(
                 if unsaved_losses.is_empty() {
                     let follow_position = move || {
                         source
-                            .follow_position(&saved_prefix.source_position)
+                            .follow_position(&split_position(&saved_prefix.source_position).0)
                             .map(|losses| (source, losses))
                     };
                     (source, unsaved_losses) = environment.run_blocking(WorkClass::Io, follow_position).await?;

@@ -4,6 +4,7 @@ use super::ClusterArguments;
 use crate::progress::Progress;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use splitpath_record::time::parse_duration_ms;
 use splitpath_tap::{DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver};
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -24,6 +25,9 @@ pub struct SenderArguments {
     #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
     batch_interval_ms: u64,
+    /// If live records steadily arrive after --max-delay, delay the watermark and the reports by up to this much more
+    #[arg(long = "max-extra-delay", value_name = "DURATION", default_value = "5m", value_parser = parse_duration_ms)]
+    max_extra_delay_ms: u64,
     /// Print the completed fraction on standard output, for a parent process
     #[arg(long, hide = true)]
     report_progress: bool,
@@ -63,6 +67,7 @@ impl SenderArguments {
         Ok(TapConfig {
             home_node,
             batch_interval,
+            max_extra_delay_ms: self.max_extra_delay_ms,
             ..TapConfig::new(&self.name)
         })
     }
@@ -72,6 +77,7 @@ impl SenderArguments {
         let options = [
             format!("--name={}", self.name),
             format!("--batch-interval-ms={}", self.batch_interval_ms),
+            format!("--max-extra-delay={}ms", self.max_extra_delay_ms),
         ];
         let options = options
             .into_iter()

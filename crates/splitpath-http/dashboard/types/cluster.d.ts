@@ -8,6 +8,7 @@ interface TapStatus {
   last_change: string | null;
   clock_offset_ms: number | null;
   standby_count: number;
+  extra_delay_seconds: number;
   exporters: {
     exporter: string;
     bytes: bigint;

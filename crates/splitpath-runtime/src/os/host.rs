@@ -1,6 +1,6 @@
 //! Real clocks, randomness and prioritized thread pools.
 
-use crate::{Host, WorkClass};
+use crate::{Host, WorkClass, WorkSender};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::OnceLock;
@@ -74,6 +74,15 @@ impl Host for OsHost {
         };
         pool.get_or_init(|| Self::build_pool(name, niceness, get_thread_count()))
             .spawn(work);
+    }
+
+    fn start_thread(&self, name: &str) -> Option<WorkSender> {
+        let (sender, receiver): (WorkSender, _) = std::sync::mpsc::channel();
+        let thread = std::thread::Builder::new().name(name.to_owned());
+        thread
+            .spawn(move || receiver.into_iter().for_each(|work| work()))
+            .ok()?;
+        Some(sender)
     }
 
     fn get_compute_thread_count(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use super::receiver::ReceiverSet;
 use super::spool_writer::SpoolWriter;
-use super::{POLL_TIMEOUT, stream_receiver, udp_receiver};
+use super::{POLL_TIMEOUT, spawn_thread, stream_receiver, udp_receiver};
 use ipnet::IpNet;
 use std::fs::File;
 use std::net::{TcpListener, UdpSocket};
@@ -60,7 +60,9 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
         receivers.spawn_receiver(stream, stream_receiver::receive_local_stream);
     }
     let sync_interval = sync_interval.clamp(MIN_SYNC_INTERVAL, WATERMARK_INTERVAL);
-    std::thread::spawn(move || write_groups(writer, &receivers, follows_clock, sync_interval));
+    spawn_thread("spool-writer", move || {
+        write_groups(writer, &receivers, follows_clock, sync_interval)
+    });
 }
 
 fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool, sync_interval: Duration) {

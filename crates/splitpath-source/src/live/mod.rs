@@ -42,6 +42,11 @@ use std::time::Duration;
 /// How long a read waits for input, and how long a receiver takes to notice a stop.
 const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 
+fn spawn_thread(name: &str, work: impl FnOnce() + Send + 'static) {
+    let thread = std::thread::Builder::new().name(name.to_owned());
+    thread.spawn(work).expect("cannot start a thread");
+}
+
 /// The settings that all live sources share.
 #[derive(Clone, Debug)]
 pub struct LiveOptions {

@@ -1,6 +1,7 @@
 //! What the threads that read sockets and standard input share.
 
 use super::intake::{Intake, MAX_SEGMENT_BYTES};
+use super::spawn_thread;
 use anyhow::Result;
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -47,7 +48,7 @@ impl ReceiverSet {
             drained_ms: Arc::default(),
         };
         self.drained_times_ms.lock().push(Arc::downgrade(&receiver.drained_ms));
-        std::thread::spawn(move || {
+        spawn_thread("receiver", move || {
             if let Err(error) = receive_input(&receiver, input) {
                 receiver.intake.record_failure(&error);
             }

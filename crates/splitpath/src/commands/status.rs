@@ -116,6 +116,11 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
             (&tap.name).into(),
             format_time(&tap.watermark).into(),
             unchanged.into(),
+            match tap.extra_delay_seconds {
+                0 => String::new(),
+                seconds => format!("{seconds} s"),
+            }
+            .into(),
             tap.clock_offset_ms
                 .map(|offset_ms| format!("{offset_ms:+} ms"))
                 .unwrap_or_default()
@@ -133,6 +138,7 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
                 "tap",
                 "watermark",
                 "unchanged_for",
+                "extra_delay",
                 "clock_offset",
                 "standbys",
                 "last_change"

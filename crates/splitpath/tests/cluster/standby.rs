@@ -18,6 +18,8 @@ struct ExportSender {
     socket: UdpSocket,
     destinations: Vec<String>,
     flow_count: u16,
+    /// The age of the records when they are sent.
+    age_ms: u64,
 }
 
 impl ExportSender {
@@ -28,6 +30,7 @@ impl ExportSender {
             socket,
             destinations,
             flow_count: 0,
+            age_ms: 0,
         }
     }
 
@@ -43,8 +46,8 @@ impl ExportSender {
                 port: self.flow_count,
             };
             let record = Record {
-                start_ms: now_ms,
-                end_ms: now_ms,
+                start_ms: now_ms - self.age_ms,
+                end_ms: now_ms - self.age_ms,
                 protocol: 17,
                 source,
                 destination: source,
@@ -84,24 +87,73 @@ impl ExportSender {
     }
 }
 
+fn start_standby(cluster: &TestCluster, index: usize, address: &str) -> (Process, String) {
+    let mut command = cluster.build_command(&format!("tap --name a --listen-udp {address} --standby --max-delay 1h"));
+    command
+        .arg("--spool-dir")
+        .arg(cluster.directory.path().join(format!("spool-{index}")));
+    spawn_listener(command)
+}
+
+#[test]
+fn extra_delay_is_shown_and_survives_a_takeover() {
+    let cluster = start_cluster("a");
+    let (mut first, first_address) = start_standby(&cluster, 0, "127.0.0.1:0");
+    wait_until_saved(&cluster, "a", HOUR_MS);
+    let (_second, second_address) = start_standby(&cluster, 1, "127.0.0.1:0");
+    let mut sender = ExportSender::new(vec![first_address, second_address]);
+    sender.age_ms = HOUR_MS + 100_000;
+    let check_delay = |standby_count: u64| {
+        let tap = &cluster.fetch_status()["taps"][0];
+        let has_delay = matches!(tap["extra_delay_seconds"].as_u64(), Some(90..=150));
+        (has_delay && tap["standby_count"] == standby_count)
+            .then_some(())
+            .ok_or(tap.to_string())
+    };
+    wait_until(|| {
+        sender.send_flows();
+        check_delay(1)
+    });
+    first.send_signal(Signal::TERM);
+    first.wait_for_success();
+    // Only the second process has two exporters.
+    let mut other_sender = ExportSender::new(sender.destinations.split_off(1));
+    other_sender.socket = UdpSocket::bind("127.0.0.2:0").unwrap();
+    other_sender.send_flows();
+    wait_until(|| {
+        let exporters = &cluster.fetch_status()["taps"][0]["exporters"];
+        exporters.get(1).ok_or(exporters.to_string())?;
+        check_delay(0)
+    });
+}
+
+#[test]
+fn standby_marks_an_exporter_that_reaches_only_itself() {
+    let cluster = start_cluster("a");
+    let (_first, _) = start_standby(&cluster, 0, "127.0.0.1:0");
+    wait_until_saved(&cluster, "a", HOUR_MS);
+    let (_second, second_address) = start_standby(&cluster, 1, "127.0.0.1:0");
+    ExportSender::new(vec![second_address]).send_flows();
+    wait_until(|| {
+        let tap = &cluster.fetch_status()["taps"][0];
+        (tap["source_quality"]["listening_gaps"] == 1 && tap["standby_count"] == 1)
+            .then_some(())
+            .ok_or(tap.to_string())
+    });
+    wait_until_saved(&cluster, "a", HOUR_MS);
+}
+
 #[test]
 fn standby_takes_over_from_a_paused_tap_and_from_a_killed_one() {
     let cluster = start_cluster("a");
-    let start_standby = |index| {
-        let mut command = cluster.build_command("tap --name a --listen-udp 127.0.0.1:0 --standby --max-delay 1h");
-        command
-            .arg("--spool-dir")
-            .arg(cluster.directory.path().join(format!("spool-{index}")));
-        spawn_listener(command)
-    };
-    let (first, first_address) = start_standby(0);
+    let (first, first_address) = start_standby(&cluster, 0, "127.0.0.1:0");
     wait_until(|| {
         cluster.fetch_status()["taps"][0]["watermark"]
             .as_str()
             .map(drop)
             .ok_or("no watermark".into())
     });
-    let (second, second_address) = start_standby(1);
+    let (second, second_address) = start_standby(&cluster, 1, "127.0.0.1:0");
     let mut sender = ExportSender::new(vec![first_address, second_address]);
     sender.send_and_wait_until_saved(&cluster);
     wait_until(|| {
@@ -124,17 +176,9 @@ fn standby_takes_over_from_a_paused_tap_and_from_a_killed_one() {
 #[test]
 fn standby_saves_the_datagrams_that_a_restarted_tap_missed() {
     let cluster = start_cluster("a");
-    let start_standby = |index, address: &str| {
-        let mut command =
-            cluster.build_command(&format!("tap --name a --listen-udp {address} --standby --max-delay 1h"));
-        command
-            .arg("--spool-dir")
-            .arg(cluster.directory.path().join(format!("spool-{index}")));
-        spawn_listener(command)
-    };
-    let (mut first, first_address) = start_standby(0, "127.0.0.1:0");
+    let (mut first, first_address) = start_standby(&cluster, 0, "127.0.0.1:0");
     wait_until_saved(&cluster, "a", HOUR_MS);
-    let (second, second_address) = start_standby(1, "127.0.0.1:0");
+    let (second, second_address) = start_standby(&cluster, 1, "127.0.0.1:0");
     let mut sender = ExportSender::new(vec![first_address.clone(), second_address]);
     sender.send_and_wait_until_saved(&cluster);
     wait_until(|| {
@@ -145,7 +189,7 @@ fn standby_saves_the_datagrams_that_a_restarted_tap_missed() {
     first.send_signal(Signal::TERM);
     first.wait_for_success();
     sender.send_flows();
-    let (restarted, _) = start_standby(0, &first_address);
+    let (restarted, _) = start_standby(&cluster, 0, &first_address);
     sender.send_and_wait_until_saved(&cluster);
     drop((restarted, second));
     sender.assert_all_counted_once(&cluster);

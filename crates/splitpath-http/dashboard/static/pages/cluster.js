@@ -38,6 +38,7 @@ function createTapTable(taps) {
     { title: "Tap", isText: true, render: (tap) => tap.name },
     { title: "Watermark", isText: true, render: (tap) => formatTime(tap.watermark, WITH_SECONDS) },
     { title: "Unchanged for", render: (tap) => formatSeconds(tap.unchanged_seconds) },
+    { title: "Extra delay", render: (tap) => formatSeconds(tap.extra_delay_seconds || null) },
     { title: "Standbys", render: (tap) => formatCount(tap.standby_count) },
     { title: "Source defects", isText: true, render: (tap) => formatSourceQuality(tap.source_quality) || "none" },
     { title: "Last operator change", isText: true, render: (tap) => localizeTimes(tap.last_change ?? "–") },
