@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Plays a trace faster than real time on local nodes, and prints what it cost as one line of JSON.
 
+The CPU time by node is that of the last --window-s of event time before the trace's last minute.
 The nodes' timers are shortened by the same factor. Options after `--` go to `splitpath bench prepare`. The exit status
 is that of the comparison with the ground truth.
 """
@@ -15,7 +16,7 @@ import time
 from pathlib import Path
 
 ENGINE_INTERVALS_MS = {"commit_interval_ms": 60_000, "checkpoint_interval_ms": 600_000}
-SUMMARY_KEYS = ["flows", "node_cpu_seconds", "max_node_memory_mib", "report_delay_ms", "max_version", "differences"]
+SUMMARY_KEYS = ["flows", "node_cpu_seconds", "report_delay_ms", "max_version", "differences"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,6 +26,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, required=True, help="a new directory for the cluster")
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--speed", type=int, default=1)
+    parser.add_argument("--compute-threads", type=int, default=2, help="of each node")
+    parser.add_argument("--duration-s", type=int, default=5940, help="of the trace, in event time")
+    parser.add_argument("--window-s", type=int, default=3600)
     parser.add_argument("--engine", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--tap-option", action="append", default=[])
     parser.add_argument("workload_options", nargs="*")
@@ -40,19 +44,27 @@ def read_cpu_seconds(pid_path: Path) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def read_peak_memory_mib(pid_path: Path) -> int:
+    status = Path(f"/proc/{int(pid_path.read_text())}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
 def write_engine_settings(arguments: argparse.Namespace) -> None:
     settings = {key: interval_ms // arguments.speed for key, interval_ms in ENGINE_INTERVALS_MS.items()}
     settings.update(setting.split("=") for setting in arguments.engine)
     table = "[engine]\n" + "".join(f"{key} = {value}\n" for key, value in settings.items())
     for path in arguments.directory.glob("node-*.toml"):
-        path.write_text(re.sub(r"(?ms)^\[engine\]\n.*?(?=^\[|\Z)", "", path.read_text()) + "\n" + table)
+        text = re.sub(r"(?ms)^\[engine\]\n.*?(?=^\[|\Z)", "", path.read_text())
+        text = re.sub(r"(?m)^compute_threads = .*$", "", text)
+        path.write_text(f"compute_threads = {arguments.compute_threads}\n{text}\n{table}")
 
 
 def send_trace(arguments: argparse.Namespace, taps: list[str]) -> int:
     directory = arguments.directory
+    start_s = int(time.time() + 2)
     cluster_options = ["--cluster", directory / "client.toml"]
     command = [arguments.binary, "bench", "tap", *cluster_options, "--log=error", *arguments.tap_option]
-    command += ["--workload", directory / "load/workload.toml", f"--real-time-from={int(time.time() + 2) * 1000}"]
+    command += ["--workload", directory / "load/workload.toml", f"--real-time-from={start_s * 1000}"]
     result_paths = [directory / f"{tap}.json" for tap in taps]
     senders = [
         subprocess.Popen(
@@ -61,13 +73,20 @@ def send_trace(arguments: argparse.Namespace, taps: list[str]) -> int:
         )
         for index, path in enumerate(result_paths)
     ]
+    pid_paths = sorted(directory.glob("node-*.pid"))
+    samples = []
+    for offset_s in (arguments.duration_s - 60 - arguments.window_s, arguments.duration_s - 60):
+        time.sleep(max(0, start_s + offset_s / arguments.speed - time.time()))
+        samples.append([read_cpu_seconds(path) for path in pid_paths])
+    peak_memory_mib = [read_peak_memory_mib(path) for path in pid_paths]
     for sender in senders:
         sender.wait()
     command = [arguments.binary, "bench", "summarize", *cluster_options, "--format=json", *result_paths]
     comparison = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     summary = json.loads(comparison.stdout)
     output = {key: value for key, value in summary.items() if key in SUMMARY_KEYS or key.startswith("save")}
-    output["cpu_seconds_by_node"] = [read_cpu_seconds(path) for path in sorted(directory.glob("node-*.pid"))]
+    output["cpu_seconds_by_node"] = [round(end - start, 2) for start, end in zip(*samples, strict=True)]
+    output["memory_mib_by_node"] = peak_memory_mib
     print(json.dumps(output))
     return comparison.returncode
 
@@ -76,7 +95,7 @@ def main() -> int:
     arguments = parse_arguments()
     directory = arguments.directory
     directory.mkdir(parents=True)
-    options = [f"--speed={arguments.speed}", *arguments.workload_options]
+    options = [f"--speed={arguments.speed}", f"--duration={arguments.duration_s}s", *arguments.workload_options]
     taps = run_command(arguments.binary, "bench", "prepare", "--output-dir", directory / "load", *options).strip()
     node_binary = arguments.node_binary or arguments.binary
     start_command = [node_binary, "cluster", "up", "--taps", taps, "--data-dir", directory]

@@ -4,10 +4,11 @@
 
 use crate::difference::KEY_LIST_VERSION;
 use crate::key::{FlowKey, KeyHash};
+use crate::prefetch::prefetch_element;
 use crate::{JoinError, check_version, decode_keys};
 use bytes::Bytes;
 use splitpath_limits::get_limits;
-use splitpath_record::Endpoint;
+use splitpath_record::{EntryKey, KeySelector};
 
 /// The first byte of a page. A page of the previous version is a list of keys.
 const FORMAT_VERSION: u8 = KEY_LIST_VERSION + 1;
@@ -47,22 +48,13 @@ impl KeyFilter {
         self.words[index] & bits == bits
     }
 
-    /// Returns whether the key of the sorted `endpoints` passes.
-    #[inline(always)]
-    pub(crate) fn contains_key(&self, hash_seed: u64, protocol: u8, endpoints: &[Endpoint; 2]) -> bool {
-        let [first, second] = endpoints;
-        if !(first.address.is_ipv4() && second.address.is_ipv4()) {
-            return self.contains(FlowKey::encode(protocol, endpoints, &mut [0; _]).compute_hash(hash_seed));
+    pub(crate) fn create_selector(&self, hash_seed: u64) -> impl KeySelector {
+        FilterSelector {
+            filter: self,
+            hash_seed,
+            encoded_keys: Vec::new(),
+            probes: Vec::new(),
         }
-        // As one integer, the key stays in registers. The hash's overlapping loads would stall on stores to a buffer.
-        let ports = u128::from(first.port) | u128::from(second.port) << 16;
-        let addresses = u128::from_le_bytes(first.address.0) >> 96 | u128::from_le_bytes(second.address.0) >> 96 << 32;
-        let bytes = (u128::from(protocol) | ports << 8 | addresses << 40).to_le_bytes();
-        self.contains(
-            FlowKey::take_from(&mut &bytes[..], false)
-                .expect("a key has 13 bytes")
-                .compute_hash(hash_seed),
-        )
     }
 
     /// Returns pages that each have a version byte and little-endian words.
@@ -90,6 +82,47 @@ impl KeyFilter {
             words.extend(encoded_words.iter().copied().map(u64::from_le_bytes));
         }
         Ok(Self { words })
+    }
+}
+
+struct FilterSelector<'a> {
+    filter: &'a KeyFilter,
+    hash_seed: u64,
+    encoded_keys: Vec<u8>,
+    /// The results of `locate_key`.
+    probes: Vec<(usize, u64)>,
+}
+
+impl KeySelector for FilterSelector<'_> {
+    /// In one loop, the hash's overlapping loads would stall on the stores of its key, and few probes would overlap.
+    #[inline(always)]
+    fn select_keys<const ADDRESS_WORDS: usize>(
+        &mut self,
+        get_key: impl Fn(usize) -> EntryKey<ADDRESS_WORDS>,
+        is_selected: &mut [bool],
+    ) {
+        let key_length = FlowKey::get_length(ADDRESS_WORDS > 1);
+        let size_bytes = is_selected.len() * key_length;
+        self.encoded_keys.resize(self.encoded_keys.len().max(size_bytes), 0);
+        let encoded_keys = &mut self.encoded_keys[..size_bytes];
+        for (index, encoded) in encoded_keys.chunks_exact_mut(key_length).enumerate() {
+            let key = get_key(index);
+            FlowKey::encode_words(key.protocol, key.ports, &key.addresses, encoded);
+        }
+        let Self { filter, hash_seed, .. } = *self;
+        self.probes.clear();
+        self.probes.extend(encoded_keys.chunks_exact(key_length).map(
+            #[inline(always)]
+            |mut encoded| {
+                let key = FlowKey::take_from(&mut encoded, ADDRESS_WORDS > 1).expect("the chunk is one key");
+                let (index, bits) = filter.locate_key(key.compute_hash(hash_seed));
+                prefetch_element(&filter.words, index);
+                (index, bits)
+            },
+        ));
+        for (is_selected, &(index, bits)) in is_selected.iter_mut().zip(&self.probes) {
+            *is_selected = filter.words[index] & bits == bits;
+        }
     }
 }
 
