@@ -36,3 +36,10 @@ node held a whole stream. The three-node test had missed that. A page now ends w
 
 One interval then took 23 s on idle nodes, and 28 s with five minutes of log before it. The estimates were within 3% of the
 reports. The full 30 minutes, and a breakdown beside live input, are not measured.
+
+## Why 30 minutes of log miss 30 s
+
+Those two runs give about 1 s for each further minute of log, and so an estimate of 53 s for 30 minutes. At 30.7 bytes per flow,
+each of the 24 nodes then reads 4 GB. The fixed cost is small: with 24 taps and almost no records, the answering node used 1.0 to
+1.4 CPU-seconds. Reading less of the past would meet the target, but would leave the long flows, which have most of the bytes,
+unexamined, so it was rejected. What remains is to read only the key columns of a block. That is not built.

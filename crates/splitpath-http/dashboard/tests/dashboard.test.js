@@ -197,6 +197,22 @@ test("a refused request is sent once", async () => {
   assert.deepEqual(paths.slice(3), ["/api/v1/status", "/api/v1/status"]);
 });
 
+test("a long reason wraps, and leaves the other columns in view", async () => {
+  const range = [`--from=${FIRST_HOUR}`, "--to=2027-01-04T10:05"];
+  cluster.runCommand(
+    "records",
+    "withdraw",
+    "--tap=clients",
+    ...range,
+    `--reason=${"wrong file ".repeat(10)}`,
+    "--confirm",
+  );
+  await cluster.waitForVersionCount(4);
+  await openPage("hours");
+  const table = getRegion("Published hours").locator(".table", { hasText: "wrong file" });
+  assert.equal(await table.evaluate((element) => element.scrollWidth - element.clientWidth), 0);
+});
+
 test("no page is wider than the window", async () => {
   await checkPageWidths(["traffic", "links", "hours", `hour?hour=${FIRST_HOUR}`, "cluster", "settings"]);
 });

@@ -3,7 +3,7 @@
 use splitpath_report::output::{Report, Sheet, Value, format_line, format_rate, format_variant};
 use splitpath_report::range::SampleRow;
 
-use super::{build_sheet, convert_rate, convert_text};
+use super::{build_sheet, convert_rate, convert_text, format_excerpt};
 use crate::Amount;
 use crate::billing::{Adjustment, Bill, BillList, BillingOutcome, ChargeSegment, Charges, ContractList, ContractTerms};
 
@@ -439,7 +439,17 @@ impl Report for Bill {
         };
         text += &format!("Total: {total} {currency}{completeness}. Prices are per Mbit/s and month.\n");
         if !self.adjustments.is_empty() {
-            text += &self.build_adjustment_sheet().to_text();
+            // The last two columns, the reason and the digest, are too wide for a terminal.
+            let sheet = self.build_adjustment_sheet();
+            let column_count = sheet.columns.len() - 2;
+            text += &format_excerpt(sheet, usize::MAX, column_count);
+            for adjustment in &self.adjustments {
+                text += &format_line(&format!(
+                    "Adjustment {}: {}.",
+                    adjustment.number,
+                    adjustment.describe_causes()
+                ));
+            }
             text += &format!(
                 "Total with the issued adjustments: {} {currency}.\n",
                 self.adjusted_total

@@ -75,6 +75,13 @@ impl CapacityPlan {
     }
 }
 
+/// Sorts the rows by their `dates`, with the undated ones last.
+fn sort_by_date<'a>(sheet: &mut Sheet, dates: impl Iterator<Item = &'a Option<String>>) {
+    let mut rows: Vec<_> = dates.zip(sheet.rows.drain(..)).collect();
+    rows.sort_by_key(|&(date, _)| (date.is_none(), date));
+    sheet.rows.extend(rows.into_iter().map(|(_, row)| row));
+}
+
 impl Report for CapacityPlan {
     fn to_sheets(&self) -> Vec<Sheet> {
         let weeks = build_sheet(
@@ -116,7 +123,17 @@ impl Report for CapacityPlan {
     }
 
     fn to_text(&self) -> String {
-        let (outlooks, failures) = (self.build_outlook_sheet(), self.build_failure_sheet());
+        let mut outlooks = self.build_outlook_sheet();
+        let mut failures = self.build_failure_sheet();
+        sort_by_date(
+            &mut outlooks,
+            self.outlooks.iter().map(|outlook| &outlook.upgrade.expected),
+        );
+        sort_by_date(
+            &mut failures,
+            self.iter_named(|outlook| &outlook.failures)
+                .map(|(_, failure)| &failure.overload.expected),
+        );
         let column_count = outlooks.columns.len() - 1;
         let mut text = format!(
             "Capacity trend from {}\n{}The upgrade date is when the trend of the weekly 95th percentile reaches {}% of the capacity.\n\

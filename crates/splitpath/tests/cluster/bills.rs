@@ -353,3 +353,20 @@ fn documented_bill_has_a_commit_two_tiers_and_a_changed_billing_day() {
     assert_eq!(amounts, json!(["10000.00", "6000.00", "3125.00"]));
     assert_eq!(bill["charges"]["total"], "19125.00");
 }
+
+#[test]
+fn restore_keeps_the_saved_bills_and_reuses_no_number() {
+    let cluster = start_with_contracts();
+    let saved = cluster.query_json("bills issue east --month 2026-04");
+    cluster.run_command("backup backup.tar.gz");
+    let lost = cluster.query_json("bills issue west --month 2026-04");
+    cluster.0.stop_nodes();
+    for name in ["node-1", "node-2"] {
+        std::fs::remove_dir_all(cluster.0.directory.path().join(name)).unwrap();
+    }
+    expect_success(build_command("restore --config node-1.toml backup.tar.gz").current_dir(&cluster.0.directory));
+    expect_success(&mut cluster.0.build_up_command(2));
+    assert_eq!(cluster.query_json("bills show east --month 2026-04"), saved);
+    let issued = cluster.query_json("bills issue west --month 2026-04");
+    assert!(issued["number"].as_u64().unwrap() > lost["number"].as_u64().unwrap());
+}
