@@ -6,7 +6,8 @@ use crate::follower::PollResult;
 use crate::identity::Identity;
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::paging::PageServer;
-use crate::protocol::{Propose, ReadVersion};
+use crate::protocol::{Propose, ReadVersion, RelayProposal};
+use crate::raft::ApplyOutcome;
 use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::store::RaftStore;
@@ -14,6 +15,7 @@ use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
+use crate::state::processing::{ProcessingCommand, TrackChange};
 use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, standby, upgrade};
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
@@ -169,11 +171,7 @@ impl Control {
 
     /// Commits `command`, retrying for 10 s. Returns, also on a rejection, once the local state reflects it.
     pub async fn propose(&self, command: Command) -> Result<(), ControlError> {
-        let outcome = self
-            .service
-            .locator
-            .call_leader(&Propose(command), REQUEST_TIMEOUT)
-            .await?;
+        let outcome = self.send_proposal(command).await?;
         self.wait_for_version(outcome.version).await?;
         Ok(outcome.result?)
     }
@@ -197,6 +195,20 @@ impl Control {
         _ = timeout(SHUTDOWN_TIMEOUT, raft.shutdown()).await;
         self.tasks.iter().for_each(AbortHandle::abort);
         self.service.leader.send_replace(None);
+    }
+
+    async fn send_proposal(&self, command: Command) -> Result<ApplyOutcome, ControlError> {
+        let ControlService { locator, node, .. } = &*self.service;
+        // All owners commit at about the same time.
+        if let Command::Processing(ProcessingCommand::Track {
+            change: TrackChange::Commit { .. },
+            ..
+        }) = command
+            && let Some(outcome) = locator.call_standby(&node.name, &RelayProposal(command.clone())).await
+        {
+            return Ok(outcome);
+        }
+        locator.call_leader(&Propose(command), REQUEST_TIMEOUT).await
     }
 
     async fn wait_for_version(&self, version: u64) -> Result<(), ControlError> {
@@ -226,13 +238,18 @@ fn check_config(config: &ControlConfig, node: &NodeDescriptor) -> anyhow::Result
     Ok(ClusterState::default().apply_command(Command::Initialize(initialization))?)
 }
 
-async fn run_consensus_tasks(service: Arc<ControlService>, polls: mpsc::Sender<PollResult>) -> anyhow::Result<()> {
+async fn run_consensus_tasks(
+    service: Arc<ControlService>,
+    router: Router,
+    polls: mpsc::Sender<PollResult>,
+) -> anyhow::Result<()> {
     futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
         recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
+        standby::start_proposal_relay(&service, &router),
         standby::forward_heartbeats(&service),
         follower::follow_leader(&service, &polls),
     )
@@ -246,7 +263,7 @@ async fn run_tasks(service: Arc<ControlService>, router: Router) {
     consensus_task.spawn_on(
         SeededRuntime::scope(
             service.environment.host.generate_random(),
-            run_consensus_tasks(service.clone(), poll_sender),
+            run_consensus_tasks(service.clone(), router.clone(), poll_sender),
         ),
         &router.get_lane_runtime(Lane::Consensus),
     );

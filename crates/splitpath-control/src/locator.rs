@@ -201,7 +201,7 @@ impl Locator {
             }
             Err(error) => {
                 candidates.skip_address(&address);
-                // A node that cannot reach the leader cannot commit, so a standby must not keep it up.
+                // A node that cannot reach the leader cannot propose, so a standby must not keep it up.
                 self.relay_client.bypass_standbys();
                 candidates.last_failure = Some((address, Instant::now()));
                 error.to_string()

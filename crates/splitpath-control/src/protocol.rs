@@ -23,6 +23,8 @@ define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
 define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);
 define_rpc!(ForwardHeartbeats => LeaderResult<(NodeId, u64)>, method = 1702, lane = Consensus, access = Node);
+define_rpc!(RelayProposal => LeaderResult<ApplyOutcome>, method = 1705, lane = Consensus, access = Node);
+define_rpc!(ForwardProposals => LeaderResult<Vec<ApplyOutcome>>, method = 1706, lane = Consensus, access = Node);
 define_rpc!(ReadWallClock => u64, method = 130, lane = Control, access = Read);
 
 /// The node is not the leader, or cannot confirm that it is.
@@ -86,6 +88,13 @@ pub enum Update {
 
 #[derive(Serialize, Deserialize)]
 pub struct Propose(pub Command);
+
+/// Asks a standby leader to propose an owner's commit, together with those of the other nodes of its group.
+#[derive(Serialize, Deserialize)]
+pub struct RelayProposal(pub Command);
+
+#[derive(Serialize, Deserialize)]
+pub struct ForwardProposals(pub Vec<Command>);
 
 /// A linearizable read of the state's version.
 #[derive(Serialize, Deserialize)]

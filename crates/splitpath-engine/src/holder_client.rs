@@ -1,5 +1,6 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
+use crate::holder_history::HolderCondition;
 use crate::node_client::call_node;
 use crate::protocol::{GetReadDelay, HolderPage, ListCopies, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
@@ -18,6 +19,9 @@ use tokio::time::Instant;
 
 /// A holder may be waiting for cache space or for a core. A dead one is noticed sooner, by the failure detector.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A call that times out goes to the same holder this often, if that one is only overloaded. It is already hashing the
+/// chunk, and another holder would repeat that work.
+const MAX_REPEAT_COUNT: usize = 8;
 /// While a call is unanswered, the holder is asked this often whether its disk is the cause.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// All calls of a node to one holder share a probe. Each owner adds this to the time for which they reuse its result.
@@ -149,21 +153,26 @@ impl Services {
     async fn wait_for_stalled_disk(&self, node: NodeId) {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let probe_disk = async {
-                let response = self.call_holder(node, &GetReadDelay, QUERY_TIMEOUT).await;
-                response.is_ok_and(|(delay_ms, _)| delay_ms >= STALLED_READ_DELAY_MS)
-            };
-            let owner_count = self.control.get_state().membership.assignment.len();
-            let max_age = (PROBE_INTERVAL_PER_OWNER * owner_count as u32).max(PROBE_INTERVAL / 2);
-            if self
-                .holder_history
-                .disk_probes
-                .get_or_fetch(node, max_age, probe_disk)
-                .await
-            {
+            if self.probe_holder(node).await == HolderCondition::StalledDisk {
                 return;
             }
         }
+    }
+
+    async fn probe_holder(&self, node: NodeId) -> HolderCondition {
+        let send_probe = async {
+            match self.call_holder(node, &GetReadDelay, QUERY_TIMEOUT).await {
+                Ok((..STALLED_READ_DELAY_MS, _)) => HolderCondition::Working,
+                Ok(_) => HolderCondition::StalledDisk,
+                Err(_) => HolderCondition::Unreachable,
+            }
+        };
+        let owner_count = self.control.get_state().membership.assignment.len();
+        let max_age = (PROBE_INTERVAL_PER_OWNER * owner_count as u32).max(PROBE_INTERVAL / 2);
+        self.holder_history
+            .conditions
+            .get_or_fetch(node, max_age, send_probe)
+            .await
     }
 
     async fn call_any_holder<R: Rpc>(
@@ -174,16 +183,20 @@ impl Services {
         create_request: impl Fn(NodeId) -> R,
     ) -> Result<(R::Response, Bytes)> {
         let mut tried_nodes = BTreeSet::new();
-        let (mut causes, mut permanent_errors) = (Vec::new(), Vec::new());
+        let mut repeat_count = 0;
+        let mut causes = Vec::new();
+        let mut permanent_errors = Vec::new();
         // A hedged call keeps running, since its holder may have the only copy.
-        let (mut calls, mut unhedged_node) = (FuturesUnordered::new(), None);
+        let mut calls = FuturesUnordered::new();
+        let mut unhedged_node = None;
         loop {
             if unhedged_node.is_none()
                 && let Some(node) = self
                     .choose_candidate(stream, first_sequence, preferred_holder, &tried_nodes)
                     .await
             {
-                let (request, started_at) = (create_request(node), Instant::now());
+                let request = create_request(node);
+                let started_at = Instant::now();
                 calls.push(async move { (node, started_at, self.call_holder(node, &request, HOLDER_TIMEOUT).await) });
                 tried_nodes.insert(node);
                 unhedged_node = Some(node);
@@ -213,6 +226,14 @@ impl Services {
                 }
                 Err(error) => error,
             };
+            if started_at.elapsed() >= HOLDER_TIMEOUT
+                && repeat_count < MAX_REPEAT_COUNT
+                && self.probe_holder(node).await == HolderCondition::Working
+            {
+                repeat_count += 1;
+                tried_nodes.remove(&node);
+                continue;
+            }
             if matches!(error, RpcError::Unreachable(_)) {
                 self.holder_history.penalties.record_failed_call(node, started_at);
             }

@@ -10,13 +10,20 @@ use tokio::time::Instant;
 /// An unreachable node is avoided for this multiple of the time that the failed call took.
 const PENALTY_FACTOR: u32 = 4;
 
+/// The result of a probe.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HolderCondition {
+    Working,
+    StalledDisk,
+    Unreachable,
+}
+
 /// The outcomes of earlier calls, which order the candidates of later ones.
 #[derive(Default)]
 pub(crate) struct HolderHistory {
     pub last_holders: Mutex<BTreeMap<TapId, NodeId>>,
     pub penalties: Penalties,
-    /// Whether the disk of each holder is stalled.
-    pub disk_probes: SharedResults<NodeId, bool>,
+    pub conditions: SharedResults<NodeId, HolderCondition>,
     /// The batches of each stream that the nodes have reported to the coordinator.
     pub reported_copies: SharedResults<StreamId, Vec<(NodeId, SequenceSet)>>,
 }

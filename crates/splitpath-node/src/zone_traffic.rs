@@ -8,9 +8,6 @@ use splitpath_runtime::{Lane, Message, Network, RequestEncoder, RpcError};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
-
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct ZoneTrafficMeter {
     network: Arc<dyn Network>,
@@ -34,12 +31,13 @@ impl ZoneTrafficMeter {
 
     pub(crate) async fn follow_membership(self: Arc<Self>, control: Control) {
         control.wait_until_ready().await;
-        loop {
+        let mut states = control.subscribe();
+        states.mark_changed();
+        while states.changed().await.is_ok() {
             *self.remote_addresses.write() = (control.get_state().membership.members.values())
                 .filter(|member| member.profile.zone != control.profile().zone)
                 .map(|member| member.address.clone())
                 .collect();
-            tokio::time::sleep(REFRESH_INTERVAL).await;
         }
     }
 

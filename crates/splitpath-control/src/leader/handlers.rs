@@ -1,13 +1,14 @@
 //! Serves proposals, reads and the nodes' long polls.
 
 use crate::protocol::{
-    Follow, FollowResponse, ForwardHeartbeats, LeaderResult, ListVoters, NotLeader, POLL_DURATION, Propose,
-    ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
+    Follow, FollowResponse, ForwardHeartbeats, ForwardProposals, LeaderResult, ListVoters, NotLeader, POLL_DURATION,
+    Propose, ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
 };
 use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
 use crate::service::ControlService;
 use crate::{ClusterState, Command, MembershipCommand, Rejection};
+use futures::future::try_join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
 use splitpath_runtime::{Access, NEWEST_CLUSTER_VERSION, Peer, Request, Router, RpcError};
@@ -36,6 +37,9 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
                 .for_each(|node| service.heartbeats.record_heartbeat(node));
             (service.node.id, state.version)
         }))
+    });
+    service.register_handler(router, async |service, request: Request<ForwardProposals>| {
+        Ok(try_join_all(request.header.0.iter().map(|command| write_command(&service, command))).await)
     });
     service.register_handler(router, async |service, request: Request<Propose>| {
         let Propose(command) = request.header;

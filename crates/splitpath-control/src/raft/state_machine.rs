@@ -59,23 +59,43 @@ impl AppliedState {
             .checked_sub(self.state.version.checked_sub(version)? as usize)
     }
 
-    fn apply_command(&mut self, command: EncodedCommand) -> io::Result<Result<(), Rejection>> {
+    /// Changes the state in place, so that a batch of commands copies it once. A rejected command may have changed it
+    /// in part, so it is then rebuilt from `undo_log`.
+    fn apply_command(&mut self, command: EncodedCommand, undo_log: &mut UndoLog) -> io::Result<Result<(), Rejection>> {
         if command.0.starts_with(&[LEGACY_CLUSTER_VERSION]) {
             self.legacy_log.commands.push(command.0.slice(1..));
             return Ok(Ok(()));
         }
-        let mut state = ClusterState::clone(&self.state);
-        if let Err(rejection) = command.apply_to(&mut state)? {
+        let history_checksum = self.state.history_checksum;
+        if let Err(rejection) = command.apply_to(Arc::make_mut(&mut self.state))? {
+            self.state = undo_log.rebuild_state()?;
             return Ok(Err(rejection));
         }
         self.legacy_log = LegacyLog::default();
         self.recent_bytes += command.0.len();
-        self.recent_commands.push_back((self.state.history_checksum, command));
-        self.state = Arc::new(state);
+        undo_log.accepted_commands.push(command.clone());
+        self.recent_commands.push_back((history_checksum, command));
         while self.recent_commands.len() > MAX_RECENT_COMMAND_COUNT || self.recent_bytes > MAX_COMMAND_BYTES {
             self.recent_bytes -= self.recent_commands.pop_front().map_or(0, |(_, oldest)| oldest.0.len());
         }
         Ok(Ok(()))
+    }
+}
+
+/// An earlier state, and the commands that were accepted since.
+struct UndoLog {
+    state: Arc<ClusterState>,
+    accepted_commands: Vec<EncodedCommand>,
+}
+
+impl UndoLog {
+    fn rebuild_state(&mut self) -> io::Result<Arc<ClusterState>> {
+        for command in self.accepted_commands.drain(..) {
+            command
+                .apply_to(Arc::make_mut(&mut self.state))?
+                .map_err(io::Error::other)?;
+        }
+        Ok(self.state.clone())
     }
 }
 
@@ -112,6 +132,10 @@ impl RaftStateMachine<Types> for StateMachine {
         &mut self,
         mut entries: S,
     ) -> io::Result<()> {
+        let mut undo_log = UndoLog {
+            state: self.applied.borrow().state.clone(),
+            accepted_commands: Vec::new(),
+        };
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
             let mut result = Ok(Ok(()));
@@ -119,7 +143,7 @@ impl RaftStateMachine<Types> for StateMachine {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => {
                     self.applied.send_if_modified(|applied| {
-                        result = applied.apply_command(command);
+                        result = applied.apply_command(command, &mut undo_log);
                         matches!(result, Ok(Ok(())))
                     });
                 }
@@ -192,5 +216,46 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
             meta: self.meta.clone(),
             snapshot,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::processing::testing::StateFixture;
+    use crate::{Command, MembershipCommand};
+
+    #[test]
+    fn batch_copies_the_state_once_and_undoes_only_a_rejected_command() {
+        let state = Arc::new(ClusterState {
+            cluster_version: 2,
+            ..StateFixture::default().state
+        });
+        let mut applied = AppliedState {
+            state: state.clone(),
+            ..AppliedState::default()
+        };
+        let mut undo_log = UndoLog {
+            state,
+            accepted_commands: Vec::new(),
+        };
+        let mut drain_nodes = |nodes| {
+            let command = Command::Membership(MembershipCommand::SetDraining {
+                nodes,
+                is_draining: true,
+            });
+            let result = applied.apply_command(EncodedCommand::from_command(&command, 2).unwrap(), &mut undo_log);
+            result.unwrap().map(|()| Arc::as_ptr(&applied.state))
+        };
+        assert_eq!(drain_nodes(vec![1]).unwrap(), drain_nodes(vec![]).unwrap());
+        // This marks node 2 before it finds that too few nodes would be left.
+        drain_nodes(vec![2]).unwrap_err();
+        assert!(
+            applied
+                .state
+                .membership
+                .select_nodes(|member| member.is_draining)
+                .eq([1])
+        );
     }
 }

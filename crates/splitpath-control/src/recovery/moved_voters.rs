@@ -18,6 +18,9 @@ const SEARCH_CHECK_COUNT: u64 = 3;
 pub async fn follow_moved_voters(service: &ControlService) -> Result<()> {
     let mut leaderless_count = 0;
     loop {
+        if service.moved_addresses.lock().is_empty() {
+            service.leader.subscribe().wait_for(Option::is_none).await?;
+        }
         tokio::time::sleep(CHECK_INTERVAL).await;
         let metrics = service.raft.server_metrics().borrow_watched().clone();
         let group = &metrics.membership_config;

@@ -67,7 +67,7 @@ impl ClusterState {
         }))
     }
 
-    /// Applies `command`. Raft calls this on a copy that it discards after a rejection, so commands are atomic.
+    /// Applies `command`. Raft restores the earlier state after a rejection, so commands are atomic.
     pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
         match command {
             Command::Initialize(initialization) => initialization::initialize_cluster(self, initialization),

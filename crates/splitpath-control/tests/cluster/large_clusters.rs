@@ -1,8 +1,9 @@
 //! Dedicated voters and standby leaders.
 
 use crate::support::*;
+use splitpath_control::state::processing::{OutputKind, OwnerOutput, ProcessingCommand, TrackChange};
 use splitpath_control::state::streams::StreamKind;
-use splitpath_control::{DiagnosticsReport, ProcessRole};
+use splitpath_control::{Command, Control, ControlError, DiagnosticsReport, ProcessRole};
 use splitpath_runtime::{Peer, get_limits};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -47,6 +48,32 @@ async fn request_rate_of_the_leader_does_not_grow_with_the_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_of_all_owners_reach_the_leader_in_few_requests() {
+    let cluster = start_large_cluster(2).await;
+    let propose_commit = async |node: &Control| {
+        let change = TrackChange::Commit {
+            owner: node.node_id(),
+            output: OwnerOutput {
+                time_ms: 1,
+                kind: OutputKind::Totals,
+            },
+            parts: Vec::new(),
+        };
+        let result = node
+            .propose(Command::Processing(ProcessingCommand::Track { revision: 0, change }))
+            .await;
+        // No step is planned, so each commit passes Raft and is then rejected by the state machine.
+        assert!(matches!(result, Err(ControlError::Rejected(_))), "{result:?}");
+    };
+    let commits = futures::future::join_all(cluster.nodes.values().map(propose_commit));
+    let (counts, _) = tokio::join!(cluster.count_requests(Duration::from_secs(1)), commits);
+    assert!(
+        counts[&get_name(cluster.find_leader().unwrap())] <= cluster.nodes.len() / 4,
+        "{counts:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn standby_replaces_a_killed_leader_and_no_partition_moves() {
     let mut cluster = start_large_cluster(1).await;
     let assignment = cluster.get_state().membership.assignment.clone();
@@ -86,7 +113,7 @@ async fn group_of_a_partitioned_standby_stays_up_and_current() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_that_cannot_commit_is_marked_as_down_although_it_reaches_a_standby() {
+async fn node_that_cannot_propose_is_marked_as_down_although_it_reaches_a_standby() {
     const CUT_NODE: usize = 40;
 
     let cluster = start_large_cluster(1).await;
