@@ -27,6 +27,8 @@ mod status;
 
 pub use breakdown::BreakdownQuery;
 pub use config::EngineConfig;
+#[doc(hidden)]
+pub use coordinator::benchmark::plan_reads;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_status};

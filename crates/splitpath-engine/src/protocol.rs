@@ -22,7 +22,7 @@ pub(crate) struct PollNode {
     pub known_version: Option<u64>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub version: u64,
     pub inventory: Inventory,

@@ -22,6 +22,8 @@ mod stream_service;
 pub use budget::DiskUsage;
 pub use config::StorageConfig;
 pub use ledger_service::copy_ledger_blobs;
+#[doc(hidden)]
+pub use repair::benchmark::prepare_repair_round;
 pub use repair::loss::BlockingLoss;
 pub use saved_prefixes::fetch_saved_prefix;
 pub use splitpath_log::{StoredBlock, StreamInventory};

@@ -1,5 +1,6 @@
 //! The coordinator role, which runs on the Raft leader. It keeps nothing that a new leader cannot rebuild.
 
+pub(crate) mod benchmark;
 mod capacity;
 mod corrections;
 mod inventories;

@@ -154,6 +154,8 @@ fn subtract_prefetch(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::protocol::NodeReport;
+    use splitpath_control::MembershipState;
     use splitpath_control::state::processing::PrefetchChange;
     use std::ops::Range;
 
@@ -188,6 +190,29 @@ mod tests {
                 assert_eq!(PrefetchChange::new(previous, next.clone()).apply_to(previous), *next);
             }
         }
+    }
+
+    #[test]
+    fn each_read_of_hedged_batches_names_a_node_that_has_them_all() {
+        let state = ClusterState {
+            membership: MembershipState::from_zone_letters("aaa"),
+            ..ClusterState::default()
+        };
+        let mut inventories = Inventories::default();
+        for (node, held) in [(0, 0..6), (1, 0..4), (2, 4..9)] {
+            let mut report = NodeReport::default();
+            report.inventory.streams.entry(STREAM).or_default().held = held.into();
+            inventories.insert_report(&state, node, report);
+        }
+        let context = PlanContext {
+            state: &state,
+            config: &EngineConfig::default(),
+            inventories: &inventories,
+            now: Instant::now(),
+        };
+        let reads = ReadPlanner::default().create_reads(&context, SLICE_MS, vec![(STREAM, (0..9).into(), 900)]);
+        let holders = Vec::from_iter(reads.iter().map(|read| (read.holder, read.sequences.get_bounds())));
+        assert_eq!(holders, [(0, 0..6), (2, 6..9)]);
     }
 
     #[test]

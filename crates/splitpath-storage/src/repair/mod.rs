@@ -3,6 +3,7 @@
 //!
 //! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
 
+pub(crate) mod benchmark;
 pub(crate) mod deficits;
 pub(crate) mod inventories;
 pub(crate) mod loss;
