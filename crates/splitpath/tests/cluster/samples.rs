@@ -191,6 +191,10 @@ impl SampleSite {
                 .unwrap()
                 .retain(|key, _| !["digest", "published_at", "batches"].contains(&key.as_str()));
         }
+        // The gap before link03's next start lasts from the recording until now. So the sample's age decides how many
+        // intervals it marks, and which hour counts it.
+        let quality = hours[2]["taps"][2]["source_quality"].as_object_mut().unwrap();
+        let [min_gap_count, min_mark_count] = ["listening_gaps", "loss_marks"].map(|key| quality.remove(key)?.as_u64());
         for options in [
             "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0",
             "--name link01 input/link01-unsent.csv",
@@ -207,6 +211,9 @@ impl SampleSite {
         });
         self.check_output("report --hour 2027-01-04T02:00", &Value::from(vec![hours[2].clone()]))
             .unwrap();
+        let reports: Value = serde_json::from_str(&self.cluster.fetch_report()).unwrap();
+        assert!(reports[2]["taps"][2]["source_quality"]["loss_marks"].as_u64() >= min_mark_count);
+        assert!(self.cluster.fetch_status()["taps"][2]["source_quality"]["listening_gaps"].as_u64() >= min_gap_count);
 
         expect_success(
             &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
