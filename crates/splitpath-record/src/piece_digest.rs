@@ -120,10 +120,10 @@ impl SavedPieces {
 /// Ledgers store digests that include this hash, so its definition is part of their format.
 #[inline(always)]
 pub fn hash_directed_key(protocol: u8, source: &Endpoint, destination: &Endpoint) -> u64 {
-    let [source_hash, destination_hash] = [source.address, destination.address].map(|address| {
-        let bits = u128::from_le_bytes(address.0);
-        mix_words(bits as u64, (bits >> 64) as u64)
-    });
+    let source_bits = u128::from_le_bytes(source.address.0);
+    let source_hash = mix_words(source_bits as u64, (source_bits >> 64) as u64);
+    let destination_bits = u128::from_le_bytes(destination.address.0);
+    let destination_hash = mix_words(destination_bits as u64, (destination_bits >> 64) as u64);
     let ports = u64::from(source.port) << 24 | u64::from(destination.port) << 8 | u64::from(protocol);
     mix_words(source_hash ^ ports, destination_hash)
 }

@@ -11,7 +11,7 @@ use std::path::Path;
 
 /// The number of bytes from which the format is detected.
 pub(crate) const LEADING_BYTES: usize = 512;
-/// Vector parsers leave the end of a window to the portable ones, so a shorter window is extended first.
+/// Vector parsers leave the end of a window to the scalar ones, so a shorter window is extended first.
 const MIN_RUN_BYTES: usize = 1024;
 
 pub(crate) struct RecordFile {

@@ -111,6 +111,33 @@ impl RecordTally {
     #[inline(always)]
     pub fn add_record(&mut self, record: &Record) {
         self.add_times(record.start_ms, record.end_ms);
+        self.add_digest(record);
+    }
+
+    /// Like `add_record` for each index of `times_ms`, which has the starts and the ends.
+    #[inline(always)]
+    pub fn add_records<'a>(&mut self, [starts_ms, ends_ms]: [&[u64]; 2], get_record: impl Fn(usize) -> Record<'a>) {
+        let group = StartGroup {
+            min_start_ms: starts_ms.iter().copied().fold(u64::MAX, u64::min),
+            max_start_ms: starts_ms.iter().copied().fold(0, u64::max),
+            max_end_ms: ends_ms.iter().copied().fold(0, u64::max),
+            record_count: starts_ms.len() as u64,
+        };
+        if group.max_start_ms.saturating_sub(group.min_start_ms) <= HOUR_MS && self.current_group.is_near(&group) {
+            self.current_group.add_group(group);
+            self.record_count += group.record_count;
+        } else {
+            (starts_ms.iter().zip(ends_ms)).for_each(|(&start_ms, &end_ms)| self.add_times(start_ms, end_ms));
+        }
+        if group.max_end_ms >= self.digests_from_ms {
+            for index in 0..starts_ms.len() {
+                self.add_digest(&get_record(index));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_digest(&mut self, record: &Record) {
         if record.end_ms < self.digests_from_ms {
             return;
         }

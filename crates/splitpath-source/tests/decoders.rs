@@ -621,9 +621,9 @@ proptest! {
         cases: 200, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default()
     })]
 
-    /// A row takes the vector path only if much input follows it, so small parts take the portable path.
+    /// A row takes the vector path only if much input follows it, so small parts take the scalar path.
     #[test]
-    fn vector_and_portable_paths_give_the_same_records_and_errors(
+    fn vector_and_scalar_paths_give_the_same_records_and_errors(
         rows in generate_rows(),
         field_order in Just(Vec::from_iter(0..16)).prop_shuffle(),
         absent_index in 8..24usize,
@@ -641,9 +641,9 @@ proptest! {
         prop_assert_eq!(decode_input(&input), decode_in_parts(input.as_bytes(), 40));
     }
 
-    /// An object that arrives byte by byte is decoded before its line ends, and so by the portable path.
+    /// An object that arrives byte by byte is decoded before its line ends, and so by the scalar path.
     #[test]
-    fn vector_and_portable_paths_agree_on_json_lines(
+    fn vector_and_scalar_paths_agree_on_json_lines(
         rows in generate_rows(),
         empty_value in select(&[Some("null"), Some("\"\""), None][..]),
         (comma, colon, end) in select(&[(",", ":", "\n"), (", ", ": ", "\r\n")][..]),

@@ -33,7 +33,7 @@ impl OpenFile {
         let mut skipped_count = 0;
         let mut has_more = Ok(true);
         let has_repeats = plan.repeats.has_effect();
-        let mut filter_record = |record: &Record, _: &RecordTally, builder: &mut BatchBuilder| {
+        let mut filter_record = |record: &Record, builder: &mut BatchBuilder| {
             skipped_count += u64::from(!plan.repeats.push_unsaved_pieces(record, builder));
         };
         let filter = has_repeats.then_some::<&mut RecordFilter>(&mut filter_record);

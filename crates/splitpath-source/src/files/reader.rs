@@ -118,7 +118,7 @@ impl FileReader {
     ) -> Result<()> {
         let mut unused_builder = BatchBuilder::new(0);
         let mut tally = RecordTally::default();
-        let mut filter = |record: &Record, _: &RecordTally, _: &mut BatchBuilder| visit_record(record);
+        let mut filter = |record: &Record, _: &mut BatchBuilder| visit_record(record);
         let mut sink = RecordSink::new(&mut unused_builder, usize::MAX, &mut tally, Some(&mut filter));
         while is_needed(self.records.input.consumed_length()) {
             match self.read_units(&mut sink) {

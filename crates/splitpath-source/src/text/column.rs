@@ -1,7 +1,6 @@
 //! The columns of a text record.
 
 use super::field::TextField;
-use splitpath_record::{Address, Attributes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Column {
@@ -168,26 +167,6 @@ pub(super) trait Fields<'a> {
 
     /// Returns whether a required column is absent. A CSV header is checked once instead.
     fn is_missing(&self, _column: Column) -> bool {
-        false
-    }
-
-    /// Returns the column's value if the splitter has already parsed it as digits. An empty field gives 0.
-    fn get_parsed_integer(&self, _column: Column) -> Option<u64> {
-        None
-    }
-
-    /// Returns the column's value if the splitter has already parsed it as an address.
-    fn get_parsed_address(&self, _column: Column) -> Option<&Address> {
-        None
-    }
-
-    /// Returns the attributes if an earlier row had the same text in their columns.
-    fn get_parsed_attributes(&self) -> Option<Attributes<'a>> {
-        None
-    }
-
-    /// Returns true if the server name is known to have no upper case, whitespace, port or trailing dot.
-    fn is_name_normalized(&self) -> bool {
         false
     }
 }

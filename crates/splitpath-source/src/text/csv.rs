@@ -1,7 +1,6 @@
 //! CSV with a header. The header decides the delimiter; title, blank and comment rows are skipped.
 
 use super::address::parse_address;
-use super::avx512::{CsvSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::csv_header::{Header, join_names};
 use super::csv_row::{CsvRow, RowError, RowSplitter};
@@ -9,11 +8,12 @@ use super::field::TextField;
 use super::nfdump::{NO_RECORDS_LINE, NfdumpReader, SUMMARY_LINE, SUMMARY_ROW_COUNT};
 use super::record_parser::{FieldError, RecordParser, describe_row};
 use super::row_limit::TextDecoder;
+use super::vector::{CsvSplitter, VectorReader};
 use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, RecordOutput};
-use splitpath_record::{AttributesKey, Record};
+use splitpath_record::Record;
 use std::ops::Range;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -40,7 +40,7 @@ pub(crate) struct CsvDecoder {
     parser: RecordParser,
     nfdump: NfdumpReader,
     header: Option<Header>,
-    /// Set if the rows of `header` have a vector path on this processor.
+    /// Set if `header` has the standard dialect.
     vector_reader: Option<Box<VectorReader<CsvSplitter>>>,
     /// The number of the next line, from 1.
     line_number: usize,
@@ -69,45 +69,20 @@ impl CsvDecoder {
         let RowSplitter {
             delimiter, terminator, ..
         } = self.splitter;
-        self.vector_reader = VectorReader::for_csv(delimiter, terminator, header.field_count, &header.field_indexes)
-            .filter(|_| header.dialect == Dialect::Standard);
+        self.vector_reader = CsvSplitter::new(delimiter, terminator, header.field_count, &header.field_indexes)
+            .filter(|_| header.dialect == Dialect::Standard)
+            .map(VectorReader::new);
         self.splitter.evidence_indexes =
             [Column::AppProtocol, Column::ServerName, Column::ContentType].map(|column| header.get_field_index(column));
         self.header = Some(header);
     }
 
     #[inline(never)]
-    fn decode_portably(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
+    fn decode_scalar_row(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
         self.read_row(input, is_last, |parser, nfdump, fields| match fields.header.dialect {
             Dialect::Standard => parser.parse_standard_record(fields, |record| output.emit_record(record)),
             Dialect::Nfdump => nfdump.decode_row(parser, fields, output),
         })
-    }
-
-    /// Decodes leading valid rows straight into `sink`, which avoids the dynamic calls that `decode_unit` costs per row.
-    #[inline(never)]
-    fn decode_portable_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
-        let Some(header) = self
-            .header
-            .as_ref()
-            .filter(|header| header.dialect == Dialect::Standard)
-        else {
-            return 0;
-        };
-        let mut length = 0;
-        while !sink.is_full()
-            && let Ok(Some(row)) = self.splitter.split_row(&input[length..], false)
-            && row.field_count() == header.field_count
-            && let Ok(()) = self.parser.parse_standard_record(
-                &RowFields { row, header },
-                #[inline(always)]
-                |record| sink.push_record(record, AttributesKey::pack_record(record)),
-            )
-        {
-            self.line_number += row.line_count;
-            length += row.length;
-        }
-        length
     }
 
     /// Passes the next row to `parse_row` if it has the header's fields.
@@ -287,12 +262,12 @@ impl Decoder for CsvDecoder {
             self.line_number += 1;
             return Ok(length);
         }
-        self.decode_portably(input, is_last, output)
+        self.decode_scalar_row(input, is_last, output)
     }
 
     fn decode_run(&mut self, input: &[u8], sink: &mut RecordSink) -> usize {
         let Some(reader) = &mut self.vector_reader else {
-            return self.decode_portable_run(input, sink);
+            return 0;
         };
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;

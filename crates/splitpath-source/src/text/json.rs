@@ -1,11 +1,11 @@
 //! JSON Lines, or one JSON array of objects.
 
-use super::avx512::{JsonSplitter, VectorReader};
 use super::column::{Column, Dialect, Fields};
 use super::json_object::{Object, ObjectError, ObjectSplitter};
 use super::nfdump::{NO_RECORDS_LINE, NfdumpReader};
 use super::record_parser::{FieldError, RecordParser, describe_row};
 use super::row_limit::TextDecoder;
+use super::vector::{JsonSplitter, VectorReader};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
 use splitpath_netflow::{Collector, RecordOutput};
@@ -14,7 +14,7 @@ use std::ops::Range;
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
-    /// Set once the dialect is known to be the standard one, if this processor has the vector path.
+    /// Set once the dialect is known to be the standard one.
     vector_reader: Option<Box<VectorReader<JsonSplitter>>>,
     parser: RecordParser,
     nfdump: NfdumpReader,
@@ -91,7 +91,7 @@ impl JsonDecoder {
                 .is_ok_and(|object| object.get_field(Column::SourceAddress).length > 0)
             {
                 (self.splitter, self.is_dialect_known) = (splitter, true);
-                self.vector_reader = VectorReader::for_json().filter(|_| dialect == Dialect::Standard);
+                self.vector_reader = (dialect == Dialect::Standard).then(|| VectorReader::new(JsonSplitter::new()));
                 return;
             }
         }

@@ -3,8 +3,6 @@
 //! Every value parser has a branch-free path for the usual spelling and a general path for all others.
 
 mod address;
-#[cfg_attr(not(target_arch = "x86_64"), path = "avx512/unsupported.rs")]
-mod avx512;
 mod column;
 mod csv;
 mod csv_header;
@@ -17,6 +15,7 @@ mod nfdump;
 mod record_parser;
 mod row_limit;
 mod time;
+mod vector;
 
 pub(crate) use csv::CsvDecoder;
 pub(crate) use json::JsonDecoder;

@@ -4,7 +4,7 @@ use super::address::parse_address;
 use super::column::{Column, Fields};
 use super::field::{TextField, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
-use super::time::{TimeParser, convert_unix_time};
+use super::time::TimeParser;
 use crate::InvalidRecord;
 use jiff::tz::TimeZone;
 use splitpath_record::{
@@ -129,10 +129,7 @@ impl RecordParser {
             is_bypassed,
             app_protocol,
             content_type,
-        } = match fields.get_parsed_attributes() {
-            Some(attributes) => attributes,
-            None => parse_attributes(fields, app_protocol_buffer, content_type_buffer)?,
-        };
+        } = parse_attributes(fields, app_protocol_buffer, content_type_buffer)?;
         let has_ports = protocol::has_ports(protocol);
         let mut record = Record {
             start_ms,
@@ -163,13 +160,9 @@ impl RecordParser {
         record.byte_count = parse_byte_count(fields)?;
         record.packet_count = parse_counter(fields, Column::Packets)?;
         let server_name = fields.get_field(Column::ServerName);
-        record.server_name = if fields.is_name_normalized() {
-            server_name.as_bytes()
-        } else {
-            match normalize_evidence(server_name, server_name_buffer) {
-                name if name.len() > MAX_SERVER_NAME_BYTES => &[],
-                name => trim_server_name(name),
-            }
+        record.server_name = match normalize_evidence(server_name, server_name_buffer) {
+            name if name.len() > MAX_SERVER_NAME_BYTES => &[],
+            name => trim_server_name(name),
         };
         emit_record(&record);
         Ok(())
@@ -177,11 +170,9 @@ impl RecordParser {
 
     #[inline(always)]
     pub fn parse_time<'a>(&mut self, fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
-        match fields.get_parsed_integer(column) {
-            Some(value) => convert_unix_time(value, 0),
-            None => self.times.parse_field(fields.get_field(column)),
-        }
-        .map_err(|expected| FieldError { column, expected })
+        self.times
+            .parse_field(fields.get_field(column))
+            .map_err(|expected| FieldError { column, expected })
     }
 
     /// Returns the event times that an invalid record can belong to.
@@ -215,14 +206,6 @@ fn parse_attributes<'a: 'b, 'b>(
 }
 
 #[inline(always)]
-fn read_integer<'a>(fields: &impl Fields<'a>, column: Column, max_value: u64) -> Option<u64> {
-    match fields.get_parsed_integer(column) {
-        Some(value) => (value <= max_value).then_some(value),
-        None => parse_integer(fields.get_field(column), max_value),
-    }
-}
-
-#[inline(always)]
 fn parse_protocol(field: TextField) -> Option<u8> {
     match field.trim_whitespace() {
         [b'0'..=b'9', ..] => parse_integer(field, u8::MAX.into()).map(|number| number as u8),
@@ -239,16 +222,10 @@ fn parse_endpoint<'a>(
     has_ports: bool,
     endpoint: &mut Endpoint,
 ) -> Result<(), FieldError> {
-    match fields.get_parsed_address(column) {
-        Some(address) => endpoint.address = *address,
-        None => {
-            let error = FieldError {
-                column,
-                expected: "an IPv4 or IPv6 address",
-            };
-            endpoint.address = parse_address(fields.get_field(column)).ok_or(error)?;
-        }
-    }
+    endpoint.address = parse_address(fields.get_field(column)).ok_or(FieldError {
+        column,
+        expected: "an IPv4 or IPv6 address",
+    })?;
     if fields.is_missing(port_column) && has_ports {
         return Err(FieldError {
             column: port_column,
@@ -262,7 +239,7 @@ fn parse_endpoint<'a>(
 /// Returns the column's value if `is_used`, and otherwise 0, whatever the field holds.
 #[inline(always)]
 fn parse_u16_if<'a>(is_used: bool, fields: &impl Fields<'a>, column: Column) -> Result<u16, FieldError> {
-    let value = read_integer(fields, column, u64::MAX).unwrap_or(u64::MAX);
+    let value = parse_integer(fields.get_field(column), u64::MAX).unwrap_or(u64::MAX);
     u16::try_from(select_unpredictable(is_used, value, 0)).map_err(|_| FieldError {
         column,
         expected: "an integer from 0 to 65535",
@@ -273,7 +250,7 @@ const EXPECTED_COUNTER: &str = "an integer from 0 to 2^63 - 1, in digits only";
 
 #[inline(always)]
 pub(super) fn parse_counter<'a>(fields: &impl Fields<'a>, column: Column) -> Result<u64, FieldError> {
-    read_integer(fields, column, MAX_COUNTER).ok_or(FieldError {
+    parse_integer(fields.get_field(column), MAX_COUNTER).ok_or(FieldError {
         column,
         expected: EXPECTED_COUNTER,
     })
