@@ -198,7 +198,7 @@ test("a refused request is sent once", async () => {
 });
 
 test("a long reason wraps, and leaves the other columns in view", async () => {
-  const range = [`--from=${FIRST_HOUR}`, "--to=2027-01-04T10:05"];
+  const range = [`--from=${FIRST_HOUR}`, "--to=2027-01-04T10:05:00Z"];
   cluster.runCommand(
     "records",
     "withdraw",
