@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use splitpath_control::ControlClient;
+use splitpath_record::time::format_time;
 use splitpath_report::HourReport;
 
 use crate::protocol::{BodyVersion, CatchUp, GetRepairAlarm, RunQuery};
@@ -39,6 +40,7 @@ pub async fn fetch_repair_alarm(client: &ControlClient) -> Result<Option<String>
 /// Fetches all pages of `query` from any node.
 pub async fn fetch_reports(client: &ControlClient, mut query: HourQuery) -> Result<Vec<HourReport>> {
     let mut reports = Vec::new();
+    query.from_version = Some(0);
     loop {
         let page = fetch_result(client, query).await?;
         reports.extend(page.reports);
@@ -46,5 +48,7 @@ pub async fn fetch_reports(client: &ControlClient, mut query: HourQuery) -> Resu
             return Ok(reports);
         };
         query.from_ms = next_from_ms;
+        let previous = reports.last().filter(|report| report.hour == format_time(next_from_ms));
+        query.from_version = Some(previous.map_or(0, |report| report.version + 1));
     }
 }

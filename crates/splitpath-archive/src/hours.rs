@@ -55,6 +55,9 @@ pub struct HourQuery {
     pub from_ms: u64,
     pub to_ms: u64,
     pub versions: VersionSelection,
+    /// Skips the lower versions of the hour at `from_ms`. Only with a value can a page end inside an hour.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub from_version: Option<u32>,
 }
 
 impl Default for HourQuery {
@@ -70,6 +73,7 @@ impl HourQuery {
             from_ms: from_ms.unwrap_or(0),
             to_ms: to_ms.unwrap_or(u64::MAX),
             versions,
+            from_version: None,
         }
     }
 
@@ -80,6 +84,7 @@ impl HourQuery {
             from_ms,
             to_ms: from_ms + HOUR_MS,
             versions,
+            from_version: None,
         }
     }
 }
@@ -96,7 +101,11 @@ impl Archive {
     /// Returns the first page of `query`. It includes everything that was published before the call.
     pub async fn query_hours(&self, query: HourQuery) -> Result<ReportPage> {
         let mut versions = self.select_versions(query).await?;
-        let rest = versions.split_off(count_page_versions(&versions));
+        versions.retain(|version| {
+            let header = version.get_header();
+            (header.hour_start_ms, Some(header.version)) >= (query.from_ms, query.from_version)
+        });
+        let rest = versions.split_off(count_page_versions(&versions, query.from_version.is_some()));
         let append_report =
             |reports: &mut Vec<_>, version: &ArchivedVersion| version.read_report().map(|report| reports.push(report));
         let reports = self.fold_versions(versions, Vec::new(), append_report).await?;
@@ -177,12 +186,14 @@ impl Archive {
     }
 }
 
-/// The length of the prefix of `versions` that forms one page. It never ends inside an hour.
-/// A page ends with the hour that takes its stored summaries past half of `target_page_bytes`.
-fn count_page_versions(versions: &[Arc<ArchivedVersion>]) -> usize {
+/// Returns the length of the prefix of `versions` that takes its stored summaries past half of `target_page_bytes`.
+/// Unless `may_divide_hour` is set, the prefix extends to the end of its last hour.
+fn count_page_versions(versions: &[Arc<ArchivedVersion>], may_divide_hour: bool) -> usize {
     let (mut page_bytes, mut previous_hour_ms) = (0, 0);
     for (index, header) in versions.iter().map(|version| version.get_header()).enumerate() {
-        if page_bytes >= get_limits().target_page_bytes as u64 / 2 && header.hour_start_ms != previous_hour_ms {
+        if page_bytes >= get_limits().target_page_bytes as u64 / 2
+            && (may_divide_hour || header.hour_start_ms != previous_hour_ms)
+        {
             return index;
         }
         page_bytes += HEADER_BYTES

@@ -5,6 +5,7 @@ use splitpath_control::Command;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::CheckError;
 use splitpath_report::testing::{START_MS, create_hour};
+use splitpath_runtime::{Limits, set_thread_limits};
 
 use crate::cluster::{start_cluster, wait_until};
 
@@ -114,4 +115,25 @@ async fn sparse_hours_share_one_file_and_are_listed_in_pages() {
     );
     let reports = fetch_reports(&nodes[1].client, HourQuery::default()).await.unwrap();
     assert!(reports.iter().map(|report| report.total_bytes).eq(0..5000));
+}
+
+#[tokio::test]
+async fn versions_of_one_hour_are_fetched_in_pages() {
+    let node = &start_cluster(2).await[0];
+    for byte_count in 1..=12 {
+        node.publish_hours(vec![create_hour(START_MS, byte_count)]).await;
+    }
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    let query = HourQuery::for_range(None, None, splitpath_archive::VersionSelection::All);
+    assert!(
+        node.query_reports(HourQuery {
+            from_version: Some(0),
+            ..query
+        })
+        .await
+        .len()
+            < 6
+    );
+    let reports = splitpath_archive::fetch_reports(&node.client, query).await.unwrap();
+    assert!(reports.iter().map(|report| report.version).eq(1..=12));
 }

@@ -4,4 +4,5 @@ mod large_clusters;
 mod membership;
 mod operations;
 mod recovery;
+mod state_size;
 mod support;
