@@ -118,5 +118,5 @@ fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     world.packets.clear();
     world.responses.clear();
     world.state_hashes.clear();
-    world.processing = Default::default();
+    world.processing.forget_states();
 }

@@ -44,6 +44,14 @@ impl ProcessingLog {
             .insert(Digest::from_content(text.as_bytes()), text.into());
     }
 
+    /// Starts again after a restore, whose state may use any earlier rules.
+    pub fn forget_states(&mut self) {
+        *self = Self {
+            rule_texts: std::mem::take(&mut self.rule_texts),
+            ..Self::default()
+        };
+    }
+
     /// Ignores `state` unless it is the newest.
     pub fn record_state(&mut self, state: Arc<ClusterState>) {
         if state.version <= self.state.version {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 const LINK_COUNT: TapId = 240;
 /// The first links have a live tap, and the others send files.
 const LIVE_LINK_COUNT: TapId = 120;
-const NODE_COUNT: u64 = 240;
+const MEMBER_COUNT: u64 = 240;
 const RETENTION_MS: u64 = 3 * DAY_MS;
 const START_MS: u64 = 20_000 * DAY_MS;
 const SOURCE_POSITION: Bytes = Bytes::from_static(&[1; 1024]);
@@ -56,7 +56,7 @@ impl Workload {
                 taps: (0..LINK_COUNT).map(format_link_name).collect(),
                 ..Default::default()
             },
-            nodes: (0..NODE_COUNT).map(|_| describe_node(random.u64(..))).collect(),
+            nodes: (0..MEMBER_COUNT).map(|_| describe_node(random.u64(..))).collect(),
             ..Default::default()
         };
         let mut state = ClusterState {

@@ -4,7 +4,7 @@ use crate::support::ControlCluster;
 use splitpath_control::Command;
 use splitpath_control::state::credentials::CredentialsCommand;
 use splitpath_control::state::streams::{SavedPrefix, StreamKind, StreamsCommand};
-use splitpath_record::{Digest, StreamId};
+use splitpath_record::StreamId;
 use splitpath_runtime::{Limits, Peer, set_thread_limits};
 
 const POSITION_BYTES: usize = 40 << 10;
