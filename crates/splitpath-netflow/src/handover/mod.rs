@@ -6,6 +6,7 @@
 mod message_status;
 mod overlap;
 mod progress;
+mod resumption;
 mod running_totals;
 mod session_progress;
 mod session_state;

@@ -6,6 +6,7 @@
 
 use super::message_status::{MessageStatus, find_message_status, report_unseen_message};
 use super::progress::ExportProgress;
+use super::resumption::MessageNumber;
 use super::running_totals::{discard_flows, has_totals, mark_flows_unknown};
 use super::session_progress::{
     MAX_ARRIVAL_DIFFERENCE_MS, MessageDigest, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
@@ -28,6 +29,7 @@ const RETAINED_OVERLAP_MS: u64 = 20_000;
 struct DiscardingOutput<'a> {
     /// Gets the records of a message that was saved only in part.
     records: Option<&'a mut dyn RecordOutput>,
+    has_gap: bool,
     has_loss: bool,
 }
 
@@ -44,7 +46,8 @@ impl RecordOutput for DiscardingOutput<'_> {
 impl Output for DiscardingOutput<'_> {
     fn report_defect(&mut self, defect: &Defect) {
         let quality = defect.to_quality();
-        self.has_loss |= quality.sequence_gaps > 0;
+        self.has_gap |= quality.sequence_gaps > 0;
+        self.has_loss |= quality.has_loss();
     }
 }
 
@@ -404,13 +407,21 @@ impl Handover {
             .is_some_and(|session| session.anchor.is_some() && session.saved.has_missed(&message));
         let has_successor = inherited.is_some_and(|session| session.successor.is_some());
         let records = (is_split || is_missed).then_some(&mut *output as &mut dyn RecordOutput);
-        self.follow_message(
+        let expected = self.follow_message(
             collector,
             (exporter, bytes, received_ms),
             &message,
             has_successor,
             records,
         );
+        if let Some(session) = index
+            .map(|index| &mut self.sessions[index])
+            .filter(|session| session.anchor.is_some())
+        {
+            for resumption in &mut session.saved.resumptions {
+                resumption.follow_message(&message, expected, output);
+            }
+        }
         let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
         if self.bounds.is_standby
             && self.reported_export_ms != message.time.unix_ms
@@ -424,6 +435,7 @@ impl Handover {
     }
 
     /// Decodes a message that precedes the new ones. Its gaps are no loss, and its records go only to `records`.
+    /// Returns the number after the previous message, unless input between the two is lost or invalid.
     fn follow_message(
         &mut self,
         collector: &mut Collector,
@@ -431,7 +443,7 @@ impl Handover {
         message: &ExportMessage,
         has_successor: bool,
         records: Option<&mut dyn RecordOutput>,
-    ) {
+    ) -> Option<MessageNumber> {
         let discarded = &mut DiscardingOutput::default();
         let session_key = collector.select_session(exporter, message, discarded);
         let session = collector.open_session(session_key, discarded).0;
@@ -439,25 +451,29 @@ impl Handover {
             self.following_keys.insert(session_key);
         } else if session.pending_bytes > 0 {
             // The message could release new data, which would be discarded with its own.
-            return;
+            return None;
         }
         let continued_sequence = has_successor.then(|| session.sequence.clone());
         let is_first_message = session.sequence.get_newest().is_none();
+        let is_consecutive =
+            session.sequence.measure_distance(message) == Some(0) && session.sequence.get_oldest_gap_ms().is_none();
+        let expected = MessageNumber::after_settled(&session.sequence).filter(|_| is_consecutive);
         discarded.records = records;
         collector.decode_message(exporter, bytes, received_ms, discarded);
         collector.interim_table.uncounted_end_times_ms.clear();
-        let has_loss = discarded.has_loss;
+        let has_gap = discarded.has_gap;
         let (session, context) = collector.open_session(session_key, discarded);
         let lacks_records = is_first_message && message.sequence > 0 || session.pending_bytes > 0;
         session.discard_pending_sets(context.destination.output);
         if let Some(sequence) = continued_sequence {
             session.sequence = sequence;
         }
-        if has_loss {
+        if has_gap {
             discard_flows(collector, session_key, message.time.unix_ms);
         } else if lacks_records {
             mark_flows_unknown(collector, session_key, message.time.unix_ms);
         }
+        expected.filter(|_| !discarded.has_loss)
     }
 
     /// Gives the collector the saved state of the inherited session at `index`, whose first new message is `message`.
@@ -488,7 +504,7 @@ impl Handover {
             [&own_sequence, &saved.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
         let had_totals = has_totals(collector, session_key);
         let has_state = restore_session_state(collector, session_key, &saved.state, is_process_continued);
-        if discarded.has_loss
+        if discarded.has_gap
             || had_totals != has_totals(collector, session_key)
             || inherited.anchor.is_none()
             || own_number != saved_number && inherited.phase != OverlapPhase::BeforeAnchor
@@ -526,7 +542,7 @@ impl Handover {
             let (session, mut context) = collector.open_session(key, discarded);
             session.report_gaps(now_ms, 0, &mut context);
             let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
-            if std::mem::take(&mut discarded.has_loss) {
+            if std::mem::take(&mut discarded.has_gap) {
                 discard_flows(collector, key, export_ms);
             }
         }

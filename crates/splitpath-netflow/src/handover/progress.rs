@@ -1,6 +1,7 @@
 //! How far each exporter's messages are read, in terms that do not depend on one spool.
 
 use super::message_status::{MessageStatus, find_message_status};
+use super::resumption::{MarkingOutput, MessageNumber};
 use super::session_progress::{
     CLOSED_SESSION_LIFETIME_MS, MAX_SESSION_COUNT, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
@@ -80,11 +81,7 @@ impl ExportProgress {
         let mut state_bytes: usize = inherited.map(|session| session.state.len()).sum();
         for (key, entry) in &collector.sessions.entries {
             let process = &collector.sessions.processes[&key.process_id];
-            let key = entry.transport.map(|exporter| SenderKey {
-                version: key.version,
-                domain: key.domain,
-                exporter,
-            });
+            let key = entry.transport.map(|exporter| SenderKey::from_session(key, exporter));
             let progress = key
                 .and_then(|key| self.sessions.get_mut(&key))
                 .filter(|progress| !progress.is_inherited);
@@ -116,11 +113,7 @@ impl ExportProgress {
         for (key, entry) in &collector.sessions.entries {
             // The collector reports interrupted connections.
             if let Some(exporter @ Exporter::Udp(_)) = entry.transport
-                && let key = (SenderKey {
-                    version: key.version,
-                    domain: key.domain,
-                    exporter,
-                })
+                && let key = SenderKey::from_session(key, exporter)
                 && self.sessions.get(&key).is_some_and(|session| !session.is_inherited)
             {
                 self.require_proof(&key, started_ms);
@@ -132,6 +125,32 @@ impl ExportProgress {
             .filter(|(_, session)| session.is_inherited && started_ms > self.drained_ms);
         for key in Vec::from_iter(inherited.map(|(key, _)| *key)) {
             self.require_proof(&key, started_ms);
+        }
+    }
+
+    /// Reports the gaps before resumptions that are overdue at `now_ms`, so that another spool can retract them. Must
+    /// precede `Collector::expire_pending_sets`, which reports the other gaps.
+    pub fn report_missed_messages(&mut self, collector: &mut Collector, now_ms: u64, output: &mut dyn Output) {
+        for key in collector
+            .sessions
+            .list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some())
+        {
+            let entry = &collector.sessions.entries[&key];
+            let first_missed = MessageNumber::after_settled(&entry.session.sequence);
+            if let Some(exporter) = entry.transport
+                && let Some(progress) = self.sessions.get_mut(&SenderKey::from_session(&key, exporter))
+                && let Some(resumption) = progress
+                    .resumptions
+                    .last_mut()
+                    .filter(|last| last.first_missed == first_missed)
+            {
+                let output = &mut MarkingOutput {
+                    mark: &mut resumption.mark,
+                    output,
+                };
+                let (session, mut context) = collector.open_session(key, output);
+                session.report_gaps(now_ms, 0, &mut context);
+            }
         }
     }
 
@@ -240,6 +259,35 @@ impl ExportProgress {
                 session.report_loss(gap.quality, &gap.cause, since_ms..session.received_ms, output);
             }
         }
+    }
+
+    /// Makes this the progress of a second link too. Returns false, without a change, if `other` is at other messages.
+    ///
+    /// Two links can have begun or taken over at different messages. A range is then no longer listed as missed,
+    /// because one of them may have saved a part of it.
+    pub fn merge_with(&mut self, other: &Self) -> bool {
+        let encode_without_history = |mut progress: Self| {
+            for session in progress.sessions.values_mut() {
+                session.first_export_ms = 0;
+                session.interrupted_until_ms = None;
+                session.resumptions.clear();
+            }
+            postcard::to_vec(&progress).ok()
+        };
+        if encode_without_history(self.clone()) != encode_without_history(other.clone()) {
+            return false;
+        }
+        for (session, other) in self.sessions.values_mut().zip(other.sessions.values()) {
+            session.first_export_ms = session.first_export_ms.min(other.first_export_ms);
+            for resumption in session
+                .resumptions
+                .iter_mut()
+                .filter(|own| !other.resumptions.contains(own))
+            {
+                resumption.first_missed = None;
+            }
+        }
+        true
     }
 
     /// Returns whether the process that wrote this had not yet continued every session of its predecessor.

@@ -1,7 +1,9 @@
 //! How far the messages of one session are read, and which of them the reader never had.
 
+use super::resumption::{MessageNumber, Resumption};
 use crate::message::ExportMessage;
 use crate::sequence::SequenceTracker;
+use crate::session_table::SessionKey;
 use crate::{Defect, DefectKind, Exporter, Output};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,47 +52,18 @@ impl SenderKey {
         }
     }
 
+    pub fn from_session(key: &SessionKey, exporter: Exporter) -> Self {
+        Self {
+            version: key.version,
+            domain: key.domain,
+            exporter,
+        }
+    }
+
     /// Ignores the source port, which differs between two destinations and after an exporter's restart.
     pub fn has_same_origin(&self, other: &Self) -> bool {
         let get_origin = |key: &Self| (key.version, key.domain, key.exporter.get_address());
         get_origin(self) == get_origin(other)
-    }
-}
-
-/// Orders the messages of a session. The time guards against numbers that wrap or restart.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct MessageNumber {
-    sequence: u32,
-    export_ms: u64,
-}
-
-impl MessageNumber {
-    fn from_message(message: &ExportMessage) -> Self {
-        Self {
-            sequence: message.sequence,
-            export_ms: message.time.unix_ms,
-        }
-    }
-
-    fn is_up_to(self, later: Self) -> bool {
-        later.sequence.wrapping_sub(self.sequence).cast_signed() >= 0 && self.export_ms <= later.export_ms
-    }
-}
-
-/// The point at which a session was first read, or read again after a restart or a takeover.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Resumption {
-    /// Another spool may still save the messages from this one to the one before `first_read`.
-    pub first_missed: Option<MessageNumber>,
-    first_read: MessageNumber,
-    received_ms: u64,
-}
-
-impl Resumption {
-    fn has_missed(&self, number: MessageNumber) -> bool {
-        self.first_missed.is_some_and(|first| first.is_up_to(number))
-            && number.is_up_to(self.first_read)
-            && number.sequence != self.first_read.sequence
     }
 }
 
@@ -164,12 +137,7 @@ impl SessionProgress {
             .sequence
             .get_newest()
             .filter(|_| has_gap)
-            .map(|newest| MessageNumber {
-                sequence: newest
-                    .sequence
-                    .wrapping_add(self.sequence.contains_number(newest.sequence).into()),
-                export_ms: newest.time.unix_ms,
-            });
+            .map(|newest| MessageNumber::after_message(&self.sequence, newest));
         if has_gap || self.resumptions.is_empty() {
             if self.resumptions.len() == MAX_RESUMPTION_COUNT {
                 self.resumptions.remove(1);
@@ -178,6 +146,8 @@ impl SessionProgress {
             self.resumptions.push(Resumption {
                 first_missed,
                 first_read,
+                mark: None,
+                is_being_saved: false,
                 received_ms,
             });
         }

@@ -11,6 +11,8 @@ use std::ops::Range;
 
 /// Beyond this, the pairs that have been idle longest are forgotten.
 const MAX_PAIR_COUNT: usize = 1 << 16;
+/// Bounds the size of a position.
+const MAX_COUNTED_POINT_COUNT: usize = 1024;
 /// Two meters can stamp the same packet with times that differ by this much.
 const MAX_TIME_DIFFERENCE_MS: u64 = 2000;
 /// The counted meter was removed if only the other one reports for this long. It exceeds a usable active timeout.
@@ -42,7 +44,14 @@ struct PairState {
     /// The longest counted record, which is how far the counted meter can lag.
     max_duration_ms: u64,
     unmatched: Option<UnmatchedCopies>,
+    /// Both points have reported.
+    #[serde(with = "splitpath_record::since_v3")]
+    has_copies: bool,
 }
+
+/// The counted point of the pairs that have copies. A tap that chose the other one would count some packets twice.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CountedPoints(Vec<(PairKey, MeteringPoint)>);
 
 /// One metering point of one pair of interfaces.
 #[derive(Clone, Copy)]
@@ -78,12 +87,7 @@ impl CopyFilter {
             observation.exporter.map(|address| u128::from_be_bytes(address.0)),
         ));
         let pair_index = entry.index() as u32;
-        entry.or_insert(PairState {
-            counted_point: point,
-            latest_end_ms: 0,
-            max_duration_ms: 0,
-            unmatched: None,
-        });
+        entry.or_insert(PairState::new(point));
         Some(Meter { pair_index, point })
     }
 
@@ -104,6 +108,25 @@ impl CopyFilter {
         status
     }
 
+    pub fn list_counted_points(&self) -> CountedPoints {
+        let pairs = self
+            .0
+            .iter()
+            .filter(|(_, state)| state.has_copies)
+            .take(MAX_COUNTED_POINT_COUNT);
+        CountedPoints(pairs.map(|(key, state)| (*key, state.counted_point)).collect())
+    }
+
+    pub fn set_counted_points(&mut self, points: &CountedPoints) {
+        for &(key, point) in &points.0 {
+            let state = self.0.entry(key).or_insert(PairState::new(point));
+            if state.counted_point != point {
+                *state = PairState::new(point);
+            }
+            state.has_copies = true;
+        }
+    }
+
     /// Returns whether it has evicted any.
     pub fn evict_idle_pairs(&mut self) -> bool {
         let is_full = self.0.len() >= MAX_PAIR_COUNT;
@@ -116,6 +139,16 @@ impl CopyFilter {
 }
 
 impl PairState {
+    fn new(counted_point: MeteringPoint) -> Self {
+        Self {
+            counted_point,
+            latest_end_ms: 0,
+            max_duration_ms: 0,
+            unmatched: None,
+            has_copies: false,
+        }
+    }
+
     #[inline(always)]
     fn add_copy(&mut self, record: &Record) -> CopyStatus {
         let Record {
@@ -124,6 +157,7 @@ impl PairState {
             byte_count,
             ..
         } = *record;
+        self.has_copies = true;
         if end_ms <= self.latest_end_ms + MAX_TIME_DIFFERENCE_MS {
             return CopyStatus::Copy;
         }

@@ -8,6 +8,7 @@ mod routes;
 mod selector;
 mod subscriber_prefixes;
 
+pub use copy_filter::CountedPoints;
 pub use findings::LinkFindings;
 pub use mapping::{InterfaceMapping, LinkOptions};
 pub use selector::LinkSelector;

@@ -53,8 +53,6 @@ pub(super) struct IntakeBuffer {
     /// The time of the latest overrun, or 0.
     overrun_ms: u64,
     staging_file: StagingFile,
-    /// Reused for each frame.
-    encoded_entry: Vec<u8>,
     /// The arrival time of each exporter's latest message.
     arrival_times_ms: BTreeMap<IpAddr, u64>,
 }
@@ -70,20 +68,20 @@ impl IntakeBuffer {
     }
 
     #[inline]
-    fn append_entry(&mut self, run_id: u64, entry: &SpoolEntry, payload: &[u8]) {
-        self.encoded_entry.clear();
-        postcard::to_extend(entry, &mut self.encoded_entry).expect("an entry is serializable");
-        let content_bytes = self.encoded_entry.len() + payload.len();
+    fn append_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload: &[u8]) {
+        let content_bytes = encoded_entry.len() + payload.len();
         if self.groups.back().is_none_or(|group| !group.has_space(content_bytes)) {
             self.commit_frames();
             self.groups
                 .push_back(FrameGroup::new(&mut self.staging_file, self.frame_count, content_bytes));
         }
         let group = self.groups.back_mut().expect("a group was just added");
-        group.append_frame(run_id, &self.encoded_entry, payload);
+        group.append_frame(run_id, encoded_entry, payload);
         self.frame_count = group.frame_count;
-        if let SpoolEntry::Message { exporter, received_ms } = *entry
-            && let Some(address) = exporter.get_address()
+    }
+
+    fn record_arrival(&mut self, exporter: Exporter, received_ms: u64) {
+        if let Some(address) = exporter.get_address()
             && (self.arrival_times_ms.len() < MAX_LISTED_EXPORTER_COUNT || self.arrival_times_ms.contains_key(&address))
         {
             self.arrival_times_ms.insert(address, received_ms);
@@ -169,7 +167,6 @@ impl Intake {
                 frame_count: 0,
                 overrun_ms: 0,
                 staging_file,
-                encoded_entry: Vec::new(),
                 arrival_times_ms: BTreeMap::new(),
             }),
             buffer_changed: Condvar::new(),
@@ -253,15 +250,21 @@ impl Intake {
 
     pub fn append_entry(&self, entry: &SpoolEntry, payload: &[u8]) {
         let buffer = &mut *self.buffer.lock();
-        buffer.append_entry(self.run_id, entry, payload);
+        buffer.append_frame(self.run_id, &entry.encode(), payload);
         self.commit_frames(buffer);
     }
 
     /// Appends IPFIX or NetFlow `messages`, each with its sender.
     pub fn append_messages<'a>(&self, received_ms: u64, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
         let buffer = &mut *self.buffer.lock();
+        let mut previous_exporter = None;
+        let mut encoded_entry = Vec::new();
         for (exporter, message) in messages {
-            buffer.append_entry(self.run_id, &SpoolEntry::Message { exporter, received_ms }, message);
+            if previous_exporter.replace(exporter) != Some(exporter) {
+                encoded_entry = SpoolEntry::Message { exporter, received_ms }.encode();
+                buffer.record_arrival(exporter, received_ms);
+            }
+            buffer.append_frame(self.run_id, &encoded_entry, message);
         }
         self.commit_frames(buffer);
     }

@@ -94,8 +94,8 @@ impl LinkGroup {
         while !self.output.members.values().any(GroupMember::is_queue_full) && self.decode_step(Some(end))? {}
         if self
             .cursor
-            .as_ref()
-            .is_some_and(|shared| shared.get_offset() != end || !cursor.compare_state(shared))
+            .as_mut()
+            .is_some_and(|shared| shared.get_offset() != end || !cursor.merge_into(shared))
         {
             return Ok(None);
         }
@@ -258,6 +258,9 @@ impl GroupMembership {
                     break;
                 }
             }
+        }
+        if let Some((_, filter)) = group.lock().get_member_state(self.member_id) {
+            cursor.position.counted_points = filter.selector.list_counted_points();
         }
         cursor.finish_read(builder, record_count, defects).map(Some)
     }

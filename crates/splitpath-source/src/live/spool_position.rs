@@ -7,7 +7,7 @@ use crate::position_encoding::{INVALID_POSITION, decode_position, encode_positio
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{CoverageMonitor, ExportProgress, Handover};
+use splitpath_netflow::{CountedPoints, CoverageMonitor, ExportProgress, Handover};
 use splitpath_record::{Record, with_schema_version};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -60,6 +60,11 @@ pub(super) struct SpoolPosition {
     pub successor_starts_ms: BTreeMap<u64, u64>,
     #[serde(with = "splitpath_record::since_v3")]
     pub coverage_monitor: CoverageMonitor,
+    #[serde(with = "splitpath_record::since_v3")]
+    pub counted_points: CountedPoints,
+    /// Those that the other spool had at `handover`.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub inherited_points: CountedPoints,
 }
 
 impl SpoolPosition {

@@ -175,6 +175,42 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn links_that_take_over_at_different_messages_share_one_decoder_again() {
+    let mut fixtures = [(); 2].map(|()| LiveFixture::new());
+    let mut options = fixtures[0].options.clone();
+    options.is_standby = true;
+    options.decode.link = LinkOptions::new("link", &["0", "1=b"].map(|text| text.parse().unwrap())).unwrap();
+    let links = options.decode.link.split_by_link();
+    let mut exporter = TestExporter::new(10, START_MS);
+    let mut messages = vec![exporter.encode_interface_template()];
+    messages.extend((0..40).map(|byte_count| exporter.encode_interface_record(&create_record(byte_count), [0, 1])));
+    let hosts = [0, 1].map(ManualClockHost::new);
+    let [(active, _), (standby, mut writer)] = hosts.each_ref().map(|host| {
+        let (source, mut writer) = host.open_spool(&options);
+        messages
+            .iter()
+            .for_each(|message| writer.append_message(SENDER, message));
+        assert!(host.sync_input(&mut writer));
+        (source, writer)
+    });
+    let mut sources = [0, 1].map(|index| {
+        let fixture = &mut fixtures[index];
+        fixture.save_batch(
+            &mut fixture.resume_source(active.create_link_source(links[index].clone())),
+            10 + 10 * index,
+        );
+        fixture.resume_source(standby.create_link_source(links[index].clone()))
+    });
+    tokio::time::advance(std::time::Duration::from_secs(10)).await;
+    assert!(hosts[1].sync_input(&mut writer));
+    for (fixture, source) in fixtures.iter_mut().zip(&mut sources) {
+        fixture.save_batch(source, usize::MAX);
+        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..40));
+        assert!(source.is_decoder_shared());
+    }
+}
+
 #[test]
 fn small_spool_continues_on_a_disk_that_another_spool_has_filled() {
     let (mut fixture, host) = (LiveFixture::new(), ManualClockHost::new(0));

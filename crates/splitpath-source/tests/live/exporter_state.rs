@@ -3,7 +3,8 @@
 use crate::fixture::{LiveFixture, START_MS, create_record};
 use crate::simulated_host::ManualClockHost;
 use crate::tap_host::TapHost;
-use splitpath_netflow::testing::TestExporter;
+use splitpath_netflow::LinkOptions;
+use splitpath_netflow::testing::{TestExporter, encode_set};
 use splitpath_record::{Record, Source};
 
 /// Returns a cluster in which the first of two standbys has saved `messages`.
@@ -131,4 +132,48 @@ async fn position_of_a_router_with_16_line_cards_is_small() {
     }
     let (fixture, _) = save_on_first_host(&messages, 3).await;
     assert!(fixture.position.len() < 2048, "{} bytes", fixture.position.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_standby_counts_the_same_copy_of_packets_that_are_metered_twice() {
+    let mut exporter = TestExporter::new(10, START_MS);
+    let fields = [
+        (8, 4),
+        (12, 4),
+        (10, 4),
+        (14, 4),
+        (1, 4),
+        (150, 4),
+        (151, 4),
+        (4, 1),
+        (61, 1),
+    ];
+    let template = exporter.encode_template(256, 0, &fields.map(|(id, length)| (0, id, length)));
+    let mut messages = Vec::new();
+    for byte_count in 1..=10 {
+        let words = [
+            byte_count,
+            1,
+            11,
+            12,
+            byte_count,
+            exporter.export_seconds,
+            exporter.export_seconds,
+        ];
+        for metering_point in [0, 1] {
+            let content = [words.map(u32::to_be_bytes).as_flattened(), &[47, metering_point]].concat();
+            messages.push(exporter.encode_message(&[template.clone(), encode_set(256, &content)].concat(), 1));
+        }
+    }
+    let mut fixture = LiveFixture::new();
+    fixture.options.is_standby = true;
+    fixture.options.decode.link = LinkOptions::new("link", &["11".parse().unwrap()]).unwrap();
+    // The standby's first message is an egress copy, and the last saved one an ingress copy.
+    for (host_index, indexes) in [(0, 0..9), (1, 5..20)] {
+        let mut tap = TapHost::start(&ManualClockHost::new(host_index), &fixture);
+        tap.receive_messages(0, &messages[indexes]);
+        tap.take_over(&fixture);
+        tap.save_after(&mut fixture, 1).await;
+    }
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(1..=10));
 }

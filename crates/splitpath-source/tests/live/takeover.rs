@@ -308,6 +308,7 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
             SourceQuality {
                 sequence_gaps: 1,
                 lost_records: 3,
+                loss_marks: 1,
                 ..none
             }
         );

@@ -5,7 +5,7 @@ use crate::simulated_host::ManualClockHost;
 use crate::tap_host::{TapHost, create_sender};
 use splitpath_netflow::LinkOptions;
 use splitpath_netflow::testing::TestExporter;
-use splitpath_record::{AlarmKind, Source};
+use splitpath_record::{AlarmKind, Source, SourceQuality};
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::path::PathBuf;
@@ -63,13 +63,24 @@ async fn standby_reports_messages_that_never_reached_the_active_tap() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn returning_tap_keeps_and_sends_what_its_successor_missed() {
+async fn returning_tap_sends_what_its_successor_missed_and_lifts_the_mark_if_it_has_all() {
+    assert_eq!(return_after_outage(0..0).await, SourceQuality::default());
+    for lost_indexes in [20..21, 30..31, 49..50] {
+        assert_eq!(return_after_outage(lost_indexes).await.sequence_gaps, 1);
+    }
+}
+
+/// Only the first tap receives the messages 20 to 49, except for `lost_indexes`. Returns the remaining defects.
+async fn return_after_outage(lost_indexes: std::ops::Range<u64>) -> SourceQuality {
+    let is_received = |index: &u64| !lost_indexes.contains(index);
     let messages = encode_export(90);
     let (mut fixture, [mut first, mut second]) = start_pair();
     first.receive_messages(0, &messages[..20]);
     second.receive_messages(0, &messages[..20]);
     first.save_after(&mut fixture, 1).await;
-    first.receive_messages(0, &messages[20..50]);
+    for index in (20..50).filter(is_received) {
+        first.receive_messages(0, &messages[index as usize..][..1]);
+    }
     advance(Duration::from_secs(60)).await;
     second = TapHost::start(&second.host, &fixture);
     second.take_over(&fixture);
@@ -86,8 +97,9 @@ async fn returning_tap_keeps_and_sends_what_its_successor_missed() {
         tap.receive_messages(0, &messages[70..]);
         tap.take_over(&fixture);
         tap.save_after(&mut fixture, 30).await;
-        assert_eq!(fixture.saved_byte_counts, Vec::from_iter(1..=90));
+        assert_eq!(fixture.saved_byte_counts, Vec::from_iter((1..=90).filter(is_received)));
     }
+    fixture.quality
 }
 
 #[tokio::test(start_paused = true)]
