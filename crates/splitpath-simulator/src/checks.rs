@@ -186,14 +186,19 @@ fn is_proof_missing(world: &World, tap: &TapConfig, report: &HourReport) -> bool
 /// of that tap, and only if `is_loss_expected` or a proof is missing may it mark one.
 fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
     let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
-    for (config @ TapConfig { name: tap, .. }, input_bytes) in scenario.taps.iter().zip(&scenario.input_bytes) {
+    for (tap_index, config @ TapConfig { name: tap, .. }) in scenario.taps.iter().enumerate() {
+        let input_bytes = &scenario.input_bytes[tap_index];
         for (hour, &expected) in input_bytes
             .iter()
             .map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count))
         {
             let report = reports.iter().rfind(|report| report.hour == hour);
             let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
-            let actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
+            let mut actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
+            if scenario.files[tap_index].is_some() && !config.is_live {
+                // A later file sends withdrawn records again.
+                actual = actual.min(expected).max(row.map_or(0, |row| row.bytes));
+            }
             let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
             let may_mark_loss =
                 is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
@@ -203,6 +208,39 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
                 ));
             } else if let Some(loss) = loss.filter(|_| !may_mark_loss) {
                 differences.push(format!("{hour} marks a loss of tap {tap}: {loss:?}"));
+            }
+        }
+    }
+    differences
+}
+
+/// After a tap has sent all its files again, each record counts once, whatever was withdrawn or lost before. Only past
+/// retention, or beside live input, may a file be refused.
+pub(crate) fn compare_with_files(world: &mut World, scenario: &Scenario) -> Vec<String> {
+    let mut differences = Vec::new();
+    for (tap_index, refusal_count) in world.refusal_counts.clone() {
+        let TapConfig { name, is_live, .. } = &scenario.taps[tap_index];
+        world.count_event(if refusal_count > 0 {
+            "refused files"
+        } else {
+            "resent files"
+        });
+        if refusal_count > 0 && !is_live && world.processing.state.processing.get_joinable_from_ms() == 0 {
+            differences.push(format!(
+                "{refusal_count} files of tap {name} were refused within retention"
+            ));
+        }
+        for (&start_ms, &expected) in &scenario.input_bytes[tap_index] {
+            let hour = format_time(start_ms);
+            let report = get_last_reports(&world.history)
+                .iter()
+                .rfind(|report| report.hour == hour);
+            let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *name));
+            let actual = row.map_or(0, |row| row.bytes);
+            if actual > expected || actual < expected && refusal_count == 0 {
+                differences.push(format!(
+                    "{hour} has {actual} bytes of tap {name}, but its resent files have {expected}"
+                ));
             }
         }
     }

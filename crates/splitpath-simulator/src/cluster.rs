@@ -282,7 +282,11 @@ impl SimulatedCluster {
                 let may_be_fenced = ["DuplicateTap", "Restore"]
                     .iter()
                     .any(|name| world.statistics.contains_key(*name));
-                if !self.scenario.features.has_retirement && !may_be_fenced {
+                // A withdrawal seals the stream of a silent tap that holds the ledger's lock.
+                let may_be_sealed = self.scenario.files[slot.tap_index].is_some()
+                    && self.scenario.resent_ms[slot.tap_index].is_some()
+                    && !self.scenario.taps[slot.tap_index].is_live;
+                if !self.scenario.features.has_retirement && !may_be_fenced && !may_be_sealed {
                     world.failures.push(format!(
                         "{} failed without a competing process: {error:#}",
                         process.name
@@ -364,6 +368,18 @@ impl SimulatedCluster {
         for slot in &mut self.taps {
             (slot.is_finished, slot.is_rerun_due) = (false, slot.process.is_some());
         }
+    }
+
+    /// Returns false if no tap has files.
+    pub fn resend_files(&mut self) -> bool {
+        let mut tap_indexes = BTreeSet::new();
+        for slot in &mut self.taps {
+            slot.is_finished = self.scenario.files[slot.tap_index].is_none() || !tap_indexes.insert(slot.tap_index);
+        }
+        let mut world = self.world.lock();
+        world.is_resending_files = true;
+        world.are_reports_final = false;
+        !tap_indexes.is_empty()
     }
 
     pub fn has_live_tap(&self, machine: MachineIndex) -> bool {
@@ -478,7 +494,7 @@ impl SimulatedCluster {
         let observer = create_tap_observer(world.clone(), name.clone(), slot.machine);
         self.start_process(
             name,
-            run_tap_process(client, scenario.clone(), tap_index, live_tap, observer),
+            run_tap_process(world.clone(), client, scenario.clone(), tap_index, live_tap, observer),
         )
     }
 }

@@ -8,6 +8,7 @@ mod disaster;
 mod events;
 mod export;
 mod faults;
+mod file_tap;
 mod host;
 mod input;
 mod live_tap;

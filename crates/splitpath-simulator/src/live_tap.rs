@@ -10,8 +10,8 @@ use splitpath_control::ControlClient;
 use splitpath_netflow::testing::INSPECTED_MAPPING;
 use splitpath_record::time::DAY_MS;
 use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress, TapDiagnostics};
-use splitpath_source::DecodeOptions;
 use splitpath_source::live::{LiveOptions, SpoolSource, SpoolWriter};
+use splitpath_source::{DecodeOptions, SharedPositionSource, SourceKind};
 use splitpath_tap::{TapConfig, TapEvent, TapObserver, run_standby_tap, run_tap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -63,10 +63,13 @@ impl LiveTap {
             SpoolSource::open_unthreaded(options, environment.disk.clone(), environment.host.clone())?;
         let (spool, tap) = (parking_lot::Mutex::new(spool), self.clone());
         let create_source = || {
-            Box::new(EventTimeSource {
-                spool: spool.lock().clone(),
-                tap: tap.clone(),
-            }) as Box<dyn Source>
+            Box::new(SharedPositionSource::new(
+                SourceKind::Spool,
+                EventTimeSource {
+                    spool: spool.lock().clone(),
+                    tap: tap.clone(),
+                },
+            )) as Box<dyn Source>
         };
         let has_opened_stream = Arc::new(AtomicBool::new(!is_standby));
         let receive_datagrams = self.receive_datagrams(writer, config.name.clone(), has_opened_stream.clone());

@@ -66,6 +66,7 @@ pub(crate) fn create_tap_observer(world: SharedWorld, name: String, machine: Mac
 }
 
 pub(crate) async fn run_tap_process(
+    world: SharedWorld,
     client: ControlClient,
     scenario: Arc<Scenario>,
     tap_index: usize,
@@ -73,6 +74,15 @@ pub(crate) async fn run_tap_process(
     observer: TapObserver,
 ) -> Result<()> {
     let config = scenario.taps[tap_index].clone();
+    if let Some(files) = &scenario.files[tap_index]
+        && (live_tap.is_none() || world.lock().is_resending_files)
+    {
+        let refusal_count = files
+            .run_commands(&client, config, scenario.trace.get_final_watermark_ms(), observer)
+            .await?;
+        world.lock().refusal_counts.insert(tap_index, refusal_count);
+        return Ok(());
+    }
     if let Some(live_tap) = live_tap {
         return live_tap.run_process(client, config, observer).await;
     }

@@ -3,6 +3,7 @@
 use crate::events::DisasterKind;
 use crate::events::Operation;
 use crate::export::encode_bursts;
+use crate::file_tap::SimulatedFiles;
 use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_hour};
 use crate::live_tap::SimulatedLiveInput;
 use crate::machine::MachineIndex;
@@ -45,6 +46,8 @@ pub(crate) struct Scenario {
     pub resent_ms: Vec<Option<std::ops::Range<u64>>>,
     /// By tap index. The other taps read a finite source.
     pub live_inputs: Vec<Option<Arc<SimulatedLiveInput>>>,
+    /// By tap index, the same records as files. A tap that is not live reads those.
+    pub files: Vec<Option<SimulatedFiles>>,
     /// By tap index and start of the hour.
     pub input_bytes: Vec<BTreeMap<u64, i128>>,
     /// The zone of each machine as a letter. Empty if the cluster has no zones.
@@ -205,6 +208,7 @@ impl Scenario {
             lateness: Vec::new(),
             resent_ms: Vec::new(),
             live_inputs: Vec::new(),
+            files: Vec::new(),
             input_bytes: Vec::new(),
             zone_letters,
             limits: Limits::DEFAULT.scale_down(divisor),
@@ -261,6 +265,9 @@ impl Scenario {
         if self.features.has_oversized_input && tap_index == 0 {
             groups.splice(..0, generate_oversized_input(random, self.trace.settings().start_ms));
         }
+        let has_other_order = self.lateness[tap_index].is_some() || self.features.is_single_failure;
+        let has_files = self.trace.settings().seed.is_multiple_of(3) && (is_live || !has_other_order);
+        self.files.push(has_files.then(|| SimulatedFiles::new(&groups)));
         self.input_bytes.push(sum_bytes_by_hour(&groups));
         let create_input = || SimulatedLiveInput {
             bursts: encode_bursts(random, &groups, send_duration_ms),

@@ -1,6 +1,6 @@
 //! Runs one seed: a phase with faults, a recovery phase in which every hour must close, and the checks.
 
-use crate::checks::{count_versions, find_unfinished_work, list_violations};
+use crate::checks::{compare_with_files, count_versions, find_unfinished_work, list_violations};
 use crate::cluster::SimulatedCluster;
 use crate::faults::FaultInjector;
 use crate::scenario::{Scenario, ScenarioFeatures};
@@ -51,9 +51,8 @@ fn simulate_cluster(seed: u64) -> SimulationOutcome {
     set_thread_limits(scenario.limits);
     let mut injector = FaultInjector::new(random.fork(), &scenario);
     let mut cluster = SimulatedCluster::new(scenario.clone(), random);
-    let recovery_result = run_until_recovered(&mut cluster, &mut injector);
+    let failures = run_and_check(&mut cluster, &mut injector).unwrap_or_else(|failure| vec![failure]);
     let mut world = cluster.world.lock();
-    let failures = recovery_result.map_or_else(|failure| vec![failure], |()| list_violations(&world, &scenario));
     let encoded_history = postcard::to_vec(&world.history).expect("the history is serializable");
     world.packet_hasher.update(&encoded_history);
     let totals = [
@@ -71,8 +70,19 @@ fn simulate_cluster(seed: u64) -> SimulationOutcome {
     }
 }
 
+fn run_and_check(cluster: &mut SimulatedCluster, injector: &mut FaultInjector) -> Result<Vec<String>, String> {
+    run_until_recovered(cluster, injector)?;
+    let mut violations = list_violations(&cluster.world.lock(), &cluster.scenario);
+    if cluster.resend_files() {
+        run_until_recovered(cluster, injector)?;
+        violations.extend(compare_with_files(&mut cluster.world.lock(), &cluster.scenario));
+    }
+    Ok(violations)
+}
+
 fn run_until_recovered(cluster: &mut SimulatedCluster, injector: &mut FaultInjector) -> Result<(), String> {
     let fault_duration_ms = cluster.scenario.fault_duration_ms;
+    let deadline_ms = fault_duration_ms.max(cluster.now_ms()) + RECOVERY_TIMEOUT_MS;
     let mut finished_at_ms = None;
     loop {
         injector.inject_faults(cluster);
@@ -85,7 +95,7 @@ fn run_until_recovered(cluster: &mut SimulatedCluster, injector: &mut FaultInjec
         let Some(description) = find_unfinished_work(cluster, &mut finished_at_ms) else {
             return Ok(());
         };
-        if now_ms >= fault_duration_ms + RECOVERY_TIMEOUT_MS {
+        if now_ms >= deadline_ms {
             let world = cluster.world.lock();
             return Err(format!(
                 "{description}; status {}; {}",

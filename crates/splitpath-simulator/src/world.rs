@@ -38,6 +38,10 @@ pub(crate) struct World {
     pub writers: BTreeMap<TapId, MachineIndex>,
     /// The names of the taps whose spool has been full.
     pub full_spool_taps: BTreeSet<String>,
+    /// After the recovery, the taps that have files send all of them again.
+    pub is_resending_files: bool,
+    /// The number of files that were refused in the last run of each tap, by tap index.
+    pub refusal_counts: BTreeMap<usize, u64>,
     pub processing: ProcessingLog,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Each occurs in more than a twentieth of all seeds.
-const EXPECTED_EVENTS: [&str; 47] = [
+const EXPECTED_EVENTS: [&str; 48] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -36,6 +36,7 @@ const EXPECTED_EVENTS: [&str; 47] = [
     "TapSiteLoss",
     "Restore",
     "takeover",
+    "resent files",
     "RemoveNode",
     "RetireTap",
     "FillRaftLog",
