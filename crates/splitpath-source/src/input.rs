@@ -6,11 +6,12 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
+use std::hash::Hasher;
 use std::io::{Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use xxhash_rust::xxh3::Xxh3Default;
+use twox_hash::XxHash3_64;
 
 /// Small enough to stay in the L2 cache between the read and the decoder.
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
@@ -32,8 +33,8 @@ pub(crate) struct InputWindow {
     window_start: usize,
     window_end: usize,
     is_at_end: bool,
-    /// Covers the bytes before `buffer_offset`.
-    hasher: Option<Xxh3Default>,
+    /// Covers the bytes before `buffer_offset`. Unlike `xxhash_rust`, it selects its instructions at run time.
+    hasher: Option<XxHash3_64>,
 }
 
 impl InputWindow {
@@ -67,7 +68,7 @@ impl InputWindow {
             window_start: 0,
             window_end: 0,
             is_at_end: false,
-            hasher: needs_digest.then(Xxh3Default::new),
+            hasher: needs_digest.then(XxHash3_64::new),
         })
     }
 
@@ -96,7 +97,7 @@ impl InputWindow {
     /// Reads more bytes into the window, or finds the end of the file.
     pub fn extend_window(&mut self) -> Result<()> {
         if let Some(hasher) = &mut self.hasher {
-            hasher.update(&self.buffer[..self.window_start]);
+            hasher.write(&self.buffer[..self.window_start]);
         }
         self.buffer_offset = self.consumed_length();
         self.buffer.copy_within(self.window_start..self.window_end, 0);
@@ -136,10 +137,10 @@ impl InputWindow {
     /// Identifies the consumed bytes. The input must have been opened with `needs_digest`.
     pub fn compute_prefix(&self) -> Prefix {
         let mut hasher = self.hasher.clone().expect("the input was opened with needs_digest");
-        hasher.update(&self.buffer[..self.window_start]);
+        hasher.write(&self.buffer[..self.window_start]);
         Prefix {
             length: self.consumed_length(),
-            digest: hasher.digest(),
+            digest: hasher.finish(),
         }
     }
 

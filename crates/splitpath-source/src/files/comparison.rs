@@ -108,9 +108,7 @@ pub(super) async fn plan_file(
             plan.digests_from_ms = times.tail_from_ms;
         }
         let mut matcher = PieceMatcher::new(saved, &query.awaited_epochs, &mut summary);
-        let end_bound_ms = check
-            .begin_pass(matcher.retained_from_ms)
-            .max(matcher.get_end_bound_ms());
+        let end_bound_ms = check.begin_pass(matcher.retained_from_ms).max(matcher.end_bound_ms);
         let is_needed = |offset| needs_all_records || times.end_index.get_min_start_after(offset) < end_bound_ms;
         if is_needed(0) {
             let mut reader = FileReader::open(path, options, state, false)?;

@@ -22,6 +22,13 @@ struct SavedPiece {
     resemblance: Option<RefusalCause>,
 }
 
+#[derive(Clone, Copy)]
+struct Bucket {
+    first_index: u32,
+    /// Has the bit `key_hash % 32` of each piece, so that most new keys cost no access to the pieces.
+    key_bits: u32,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PieceMatch {
     New,
@@ -63,9 +70,11 @@ pub(super) struct PieceMatcher<'a> {
     pub retained_from_ms: u64,
     /// Sorted by digest.
     pieces: Vec<SavedPiece>,
-    /// The index of the first piece of each equal part of `key_hashes`, and the number of pieces.
-    bucket_starts: Vec<u32>,
+    /// One for each equal part of `key_hashes`, and a last one without pieces.
+    buckets: Vec<Bucket>,
     bucket_shift: u32,
+    /// Every copy of a saved piece ends before this time, even with rounded times.
+    pub end_bound_ms: u64,
     summary: &'a mut MatchSummary,
 }
 
@@ -89,36 +98,40 @@ impl<'a> PieceMatcher<'a> {
         }));
         let key_hashes = saved.filter.min_key_hash..=saved.filter.max_key_hash;
         let hash_span = key_hashes.end() - key_hashes.start();
-        let bucket_shift = (hash_span / (pieces.len() as u64 / 4 + 1)).max(1).ilog2();
-        let mut bucket_starts = Vec::new();
+        let bucket_shift = (hash_span / (pieces.len() as u64 / 8 + 1)).max(1).ilog2();
+        let mut buckets = Vec::new();
+        let create_bucket = |first_index: usize| Bucket {
+            first_index: first_index as u32,
+            key_bits: 0,
+        };
         for (index, piece) in pieces.iter().enumerate() {
-            let bucket = (piece.digest.key_hash - key_hashes.start()) >> bucket_shift;
-            bucket_starts.resize(bucket as usize + 1, index as u32);
+            let bucket_index = ((piece.digest.key_hash - key_hashes.start()) >> bucket_shift) as usize;
+            buckets.resize(bucket_index + 1, create_bucket(index));
+            buckets[bucket_index].key_bits |= 1 << (piece.digest.key_hash % 32);
         }
-        bucket_starts.resize((hash_span >> bucket_shift) as usize + 2, pieces.len() as u32);
+        buckets.resize((hash_span >> bucket_shift) as usize + 2, create_bucket(pieces.len()));
+        let ends_ms = pieces.iter().map(|piece| piece.digest.end_ms);
+        let has_whole_minutes = ends_ms.clone().all(|end_ms| end_ms.is_multiple_of(MAX_TIME_UNIT_MS));
+        let margin_ms = if has_whole_minutes { MAX_TIME_UNIT_MS } else { 1000 };
         Self {
             key_hashes,
             retained_from_ms: saved.retained_from_ms,
+            end_bound_ms: ends_ms.max().map_or(0, |end_ms| end_ms + margin_ms),
             pieces,
-            bucket_starts,
+            buckets,
             bucket_shift,
             summary,
         }
     }
 
-    /// Returns a time before which every copy of a saved piece ends, even with rounded times.
-    pub fn get_end_bound_ms(&self) -> u64 {
-        let ends_ms = self.pieces.iter().map(|piece| piece.digest.end_ms);
-        let has_whole_minutes = ends_ms.clone().all(|end_ms| end_ms.is_multiple_of(MAX_TIME_UNIT_MS));
-        let margin_ms = if has_whole_minutes { MAX_TIME_UNIT_MS } else { 1000 };
-        ends_ms.max().map_or(0, |end_ms| end_ms + margin_ms)
-    }
-
     /// Returns the indexes of the pieces of `key_hash` that end in `ends_ms`.
     fn find_pieces(&self, key_hash: u64, ends_ms: RangeInclusive<u64>) -> Range<usize> {
-        let bucket = ((key_hash - self.key_hashes.start()) >> self.bucket_shift) as usize;
-        let start = self.bucket_starts[bucket] as usize;
-        let pieces = &self.pieces[start..self.bucket_starts[bucket + 1] as usize];
+        let bucket_index = ((key_hash - self.key_hashes.start()) >> self.bucket_shift) as usize;
+        if *ends_ms.start() >= self.end_bound_ms || self.buckets[bucket_index].key_bits >> (key_hash % 32) & 1 == 0 {
+            return 0..0;
+        }
+        let start = self.buckets[bucket_index].first_index as usize;
+        let pieces = &self.pieces[start..self.buckets[bucket_index + 1].first_index as usize];
         let find_index = |end_ms| {
             start + pieces.partition_point(|piece| (piece.digest.key_hash, piece.digest.end_ms) < (key_hash, end_ms))
         };
@@ -161,6 +174,9 @@ impl<'a> PieceMatcher<'a> {
 
     /// Notes the saved piece, if any, of which `piece` can be a version. `piece` itself is not saved.
     pub fn find_similar_piece(&mut self, piece: &PieceDigest) {
+        if piece.end_ms >= self.end_bound_ms && !piece.end_ms.is_multiple_of(MAX_TIME_UNIT_MS) {
+            return;
+        }
         let ends_ms = piece.end_ms.saturating_sub(MAX_TIME_UNIT_MS)..=piece.end_ms + MAX_TIME_UNIT_MS;
         let near = self.find_pieces(piece.key_hash, ends_ms);
         if near.is_empty() {

@@ -6,7 +6,7 @@ use super::lanes::VECTOR_BYTES;
 use crate::text::column::{Column, STANDARD_COLUMN_COUNT};
 use crate::text::field::TextField;
 use fearless_simd::prelude::*;
-use fearless_simd::{u8x64, u16x8};
+use fearless_simd::{mask8x64, u8x64, u16x8};
 
 pub(super) const MAX_GROUP_BYTES: usize = 8192;
 pub(super) const MAX_ROW_COUNT: usize = 128;
@@ -14,6 +14,7 @@ pub(super) const MAX_ROW_COUNT: usize = 128;
 pub(super) const MAX_FIELD_COUNT: usize = u8::MAX as usize;
 /// Offset 0 is that of the byte before the first line. This many bytes precede it, for right-aligned loads.
 const PADDING_BYTES: usize = VECTOR_BYTES - 1;
+const ARRAY_LENGTH: usize = 1 << 17;
 /// From here on, `offsets` has `MAX_ROW_COUNT` pairs for each column, and then a pair for the empty field.
 const STORED_BOUNDS_INDEX: usize = MAX_GROUP_BYTES + 2 * VECTOR_BYTES;
 const EMPTY_BOUNDS_INDEX: usize = STORED_BOUNDS_INDEX + 2 * STANDARD_COLUMN_COUNT * MAX_ROW_COUNT;
@@ -92,9 +93,9 @@ pub(super) struct Separators {
 }
 
 pub(in crate::text) struct RowGroup {
-    text: Box<[u8; 1 << 17]>,
+    text: Box<[u8; ARRAY_LENGTH]>,
     /// Begins with 0, and the offset of each separator.
-    offsets: Box<[u16; 1 << 17]>,
+    offsets: Box<[u16; ARRAY_LENGTH]>,
     text_length: usize,
     /// The offset of each row's terminator.
     pub(super) row_ends: [u16; MAX_ROW_COUNT],
@@ -107,8 +108,8 @@ pub(in crate::text) struct RowGroup {
 impl RowGroup {
     pub(super) fn new() -> Self {
         let mut group = Self {
-            text: vec![0; 1 << 17].try_into().expect("the lengths are equal"),
-            offsets: vec![0; 1 << 17].try_into().expect("the lengths are equal"),
+            text: vec![0; ARRAY_LENGTH].try_into().expect("the lengths are equal"),
+            offsets: vec![0; ARRAY_LENGTH].try_into().expect("the lengths are equal"),
             text_length: 0,
             row_ends: [0; _],
             columns: [FieldLocation::ABSENT; _],
@@ -145,18 +146,11 @@ impl RowGroup {
             terminator_counts += terminators.select(u8x64::splat(simd, 1), u8x64::splat(simd, 0));
             quote_counts += chunk.simd_eq(b'"').select(u8x64::splat(simd, 1), u8x64::splat(simd, 0));
         }
-        let mut count = 0;
-        let mut base_offsets = u16x8::splat(simd, 1);
-        let offsets = &mut *self.offsets;
-        for mask in &*masks {
-            count &= usize::from(u16::MAX);
-            for &byte in mask {
-                (base_offsets + u16x8::from_slice(simd, &BIT_INDEXES[usize::from(byte)]))
-                    .store_slice(&mut offsets[1 + count..][..8]);
-                count += usize::from(BIT_COUNTS[usize::from(byte)]);
-                base_offsets += 8;
-            }
-        }
+        let count = if has_fast_compression(simd) {
+            compress_offsets(simd, masks, &mut self.offsets)
+        } else {
+            look_up_offsets(simd, masks, &mut self.offsets)
+        };
         Separators {
             count,
             terminator_count: terminator_counts.pairwise_widening_add().reduce_sum().into(),
@@ -247,5 +241,69 @@ impl RowGroup {
             end: bounds.end - u16::from(is_quoted),
         };
         (inner, 2 * usize::from(is_quoted))
+    }
+}
+
+#[inline(always)]
+fn has_fast_compression<S: Simd>(_simd: S) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return _simd.level().as_avx512().is_some();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// Stores the number of each set bit of `masks`, counted from 1, after `offsets[0]`. Returns how many there are.
+#[inline(always)]
+fn look_up_offsets<S: Simd>(simd: S, masks: &[[u8; 8]], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
+    let mut count = 0;
+    let mut base_offsets = u16x8::splat(simd, 1);
+    for mask in masks {
+        count &= usize::from(u16::MAX);
+        for &byte in mask {
+            (base_offsets + u16x8::from_slice(simd, &BIT_INDEXES[usize::from(byte)]))
+                .store_slice(&mut offsets[1 + count..][..8]);
+            count += usize::from(BIT_COUNTS[usize::from(byte)]);
+            base_offsets += 8;
+        }
+    }
+    count
+}
+
+/// Like `look_up_offsets`, in a fifth of the instructions where the processor can compress bytes.
+#[inline(always)]
+fn compress_offsets<S: Simd>(simd: S, masks: &[[u8; 8]], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
+    let numbers = u8x64::from_slice(
+        simd,
+        &std::array::from_fn::<u8, VECTOR_BYTES, _>(|index| index as u8 + 1),
+    );
+    let mut count = 0;
+    for (chunk_index, &mask) in masks.iter().enumerate() {
+        let mask = u64::from_le_bytes(mask);
+        let base_offset = (chunk_index * VECTOR_BYTES) as u16;
+        let (low, high) = numbers.compress(mask8x64::from_bitmask(simd, mask)).widen();
+        let output = &mut offsets[1 + usize::from(count as u16)..];
+        (low + base_offset).store_slice(&mut output[..32]);
+        if mask.count_ones() > 32 {
+            (high + base_offset).store_slice(&mut output[32..64]);
+        }
+        count += mask.count_ones() as usize;
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fearless_simd::{Level, dispatch};
+
+    #[test]
+    fn both_methods_list_the_set_bits() {
+        let masks = Vec::from_iter((0..128u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()));
+        let is_set = |number: &u16| masks.as_flattened()[usize::from(number - 1) / 8] >> ((number - 1) % 8) & 1 == 1;
+        let expected = Vec::from_iter((1..=8192).filter(is_set));
+        let [mut first, mut second] = [(); 2].map(|()| RowGroup::new().offsets);
+        let first_count = dispatch!(Level::new(), simd => look_up_offsets(simd, &masks, &mut first));
+        let second_count = dispatch!(Level::new(), simd => compress_offsets(simd, &masks, &mut second));
+        assert_eq!([&first[1..=first_count], &second[1..=second_count]], [&expected; 2]);
     }
 }
