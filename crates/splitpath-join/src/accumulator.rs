@@ -1,12 +1,12 @@
 //! Dense counters for one interval, which are added to the exact totals once per cell.
 
-use crate::label::{ClassTable, Label};
+use crate::label::{ClassTable, FIXED_CLASS_COUNT, Label};
 use crate::prefetch::prefetch_element;
 use crate::summary::{Link, RecordSummary};
 use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_report::{Counters, Totals};
+use splitpath_report::{ClassId, Counters, Totals};
 
-/// The cells are emptied after at most this many additions. With the limits on a record, no sum can overflow before.
+/// The cells are emptied after at most this many additions. With the limits on a record, no sum of cells overflows.
 const MAX_ADDITION_COUNT: usize = 1 << 23;
 const MAX_ADDED_BYTES: u64 = u64::MAX / MAX_ADDITION_COUNT as u64;
 const MAX_ADDED_PACKETS: u64 = MAX_ADDED_BYTES >> FLOW_COUNT_BITS;
@@ -106,7 +106,16 @@ impl CellMatrix {
         self.applied_count += self.addition_count;
         let cells = &mut self.cells[..];
         for &(cell_index, addend) in &self.additions[..std::mem::take(&mut self.addition_count)] {
-            cells[cell_index] = std::array::from_fn(|index| cells[cell_index][index] + addend[index]);
+            cells[cell_index] = add_sums(cells[cell_index], addend);
+        }
+    }
+
+    /// Empties the cells of `other` into this matrix.
+    fn take_cells(&mut self, other: &mut Self) {
+        self.applied_count += std::mem::take(&mut other.applied_count);
+        self.cells.resize(self.cells.len().max(other.cells.len()), NarrowSums::default());
+        for (sum, cell) in self.cells.iter_mut().zip(&mut other.cells) {
+            *sum = add_sums(*sum, std::mem::take(cell));
         }
     }
 
@@ -145,7 +154,7 @@ pub(crate) struct Accumulator {
     row_offsets: Vec<[Option<usize>; 3]>,
     links: Vec<Link>,
     matrices: Vec<CellMatrix>,
-    totals: Totals,
+    totals: ClassTotals,
 }
 
 impl Accumulator {
@@ -182,9 +191,13 @@ impl Accumulator {
         self.links.len()
     }
 
+    pub fn cell_count(&self) -> usize {
+        self.links.len() * self.label_count
+    }
+
     /// Returns between 1 and `max_count` matrices that have all rows.
     pub fn get_matrices(&mut self, max_count: usize) -> &mut [CellMatrix] {
-        let cell_count = self.links.len() * self.label_count;
+        let cell_count = self.cell_count();
         let count = max_count.min(1 + MAX_PARALLEL_BYTES / (cell_count * size_of::<NarrowSums>()).max(1));
         self.matrices
             .resize_with(self.matrices.len().max(count), CellMatrix::default);
@@ -194,15 +207,13 @@ impl Accumulator {
         &mut self.matrices[..count]
     }
 
-    /// Returns the totals of everything added so far.
-    pub fn flush_cells(&mut self, classes: &ClassTable) -> &mut Totals {
+    fn flush_cells(&mut self, classes: &ClassTable) {
         let create_delta = |(cell_index, counters): (usize, Counters)| Delta {
             time_ms: self.interval_start_ms,
             link: self.links[cell_index / self.label_count],
             label: Label((cell_index % self.label_count) as u32),
             counters,
         };
-        let mut used_cells = Vec::new();
         for matrix in &mut self.matrices {
             matrix.apply_additions();
             let deltas = matrix
@@ -211,44 +222,87 @@ impl Accumulator {
                 .map(create_delta)
                 .chain(matrix.deltas.drain(..));
             add_deltas(&mut self.totals, classes, deltas);
-            used_cells.extend((std::mem::take(&mut matrix.applied_count) > 0).then_some(&mut matrix.cells[..]));
         }
-        let cell_count = used_cells.iter().map(|cells| cells.len()).max().unwrap_or_default();
-        let sums = (0..cell_count).filter_map(|cell_index| {
-            let counters = used_cells
-                .iter_mut()
-                .filter_map(|cells| take_counters(cells.get_mut(cell_index)?));
-            Some((
-                cell_index,
-                counters.reduce(|mut sum, counters| {
-                    sum += counters;
-                    sum
-                })?,
-            ))
-        });
-        add_deltas(&mut self.totals, classes, sums.map(create_delta));
-        &mut self.totals
+        let mut used_matrices = self.matrices.iter_mut().filter(|matrix| matrix.applied_count > 0).peekable();
+        while let Some(matrix) = used_matrices.next() {
+            while let Some(other) = used_matrices.next_if(|other| matrix.applied_count + other.applied_count <= MAX_ADDITION_COUNT) {
+                matrix.take_cells(other);
+            }
+            matrix.applied_count = 0;
+            for (row, &link) in matrix.cells.chunks_mut(self.label_count).zip(&self.links) {
+                self.totals.take_row(classes, self.interval_start_ms, link, row);
+            }
+        }
+    }
+
+    /// Returns the totals of everything added since the last call.
+    pub fn take_totals(&mut self, classes: &ClassTable) -> Totals {
+        self.flush_cells(classes);
+        std::mem::take(&mut self.totals).totals
+    }
+
+    pub fn add_totals(&mut self, other: &Totals) {
+        self.totals.totals.merge(other);
     }
 }
 
-fn add_deltas(totals: &mut Totals, classes: &ClassTable, deltas: impl Iterator<Item = Delta>) {
-    let mut class_ids = Vec::new();
-    deltas.for_each(
-        |Delta {
-             time_ms,
-             link: (tap, direction),
-             label,
-             counters,
-         }| {
-            class_ids.resize(classes.names().len(), None);
-            let (row, application) = &classes.names()[label.class_index()];
-            let class = *class_ids[label.class_index()].get_or_insert_with(|| totals.intern_class(row, application));
-            totals.add_traffic(time_ms, tap, direction, class, counters);
-            for &outcome in label.get_outcomes() {
-                totals.add_outcome(time_ms, tap, outcome, counters);
+/// Totals, and their identifier for each class of a `ClassTable` that they have.
+#[derive(Default)]
+struct ClassTotals {
+    totals: Totals,
+    class_ids: Vec<Option<ClassId>>,
+}
+
+impl ClassTotals {
+    #[inline(always)]
+    fn find_class_id(&mut self, classes: &ClassTable, class_index: usize) -> ClassId {
+        if let Some(&Some(class)) = self.class_ids.get(class_index) {
+            return class;
+        }
+        self.class_ids.resize(classes.names().len(), None);
+        let (row, application) = &classes.names()[class_index];
+        *self.class_ids[class_index].insert(self.totals.intern_class(row, application))
+    }
+
+    /// Empties the cells of one `row` of a matrix into the totals.
+    fn take_row(&mut self, classes: &ClassTable, time_ms: u64, (tap, direction): Link, row: &mut [NarrowSums]) {
+        let mut cells = Vec::with_capacity(row.len() / 2);
+        // All labels from the last two of these on have the outcomes of those two.
+        let mut label_sums = [NarrowSums::default(); 2 * (FIXED_CLASS_COUNT + 1)];
+        for (class_index, pair) in row.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+            let Some(counters) = take_counters(&mut add_sums(pair[0], pair[1])) else {
+                continue;
+            };
+            cells.push((self.find_class_id(classes, class_index), counters));
+            for (sum, cell) in label_sums[2 * class_index.min(FIXED_CLASS_COUNT)..].iter_mut().zip(pair) {
+                *sum = add_sums(*sum, std::mem::take(cell));
             }
-        },
-    );
+        }
+        self.totals.add_link_traffic(time_ms, tap, direction, &cells);
+        for (label, sum) in (0..).map(Label).zip(&mut label_sums) {
+            if let Some(counters) = take_counters(sum) {
+                for &outcome in label.get_outcomes() {
+                    self.totals.add_outcome(time_ms, tap, outcome, counters);
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn add_sums(left: NarrowSums, right: NarrowSums) -> NarrowSums {
+    [left[0] + right[0], left[1] + right[1]]
+}
+
+fn add_deltas(output: &mut ClassTotals, classes: &ClassTable, deltas: impl Iterator<Item = Delta>) {
+    for delta in deltas {
+        let (tap, direction) = delta.link;
+        let class = output.find_class_id(classes, delta.label.class_index());
+        output.totals.add_traffic(delta.time_ms, tap, direction, class, delta.counters);
+        for &outcome in delta.label.get_outcomes() {
+            output.totals.add_outcome(delta.time_ms, tap, outcome, delta.counters);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -271,7 +325,8 @@ mod tests {
                 flows: 1,
             };
         }
-        let cells = accumulator.flush_cells(&classes).iter_traffic();
+        let totals = accumulator.take_totals(&classes);
+        let cells = totals.iter_traffic();
         assert_eq!(cells.map(|(.., counters)| counters).collect::<Vec<_>>(), [expected]);
     }
 }

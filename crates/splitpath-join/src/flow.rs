@@ -143,6 +143,26 @@ impl<'a> Flow<'a> {
     pub fn take_from(input: &mut &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
         let [layout] = take_array(input)?;
         let key = FlowKey::take_from(input, layout & IS_IPV6 != 0)?;
+        Some((key, Self::take_state(input, layout, key, slice_start_ms)?))
+    }
+
+    /// Returns whether the encoded flow at the front of `input` has `key`.
+    #[inline(always)]
+    pub fn has_key(input: &[u8], key: FlowKey) -> bool {
+        input.split_first().is_some_and(|(layout, mut rest)| {
+            (layout & IS_IPV6 != 0) == key.is_ipv6() && FlowKey::take_from(&mut rest, key.is_ipv6()).is_some_and(|own| own.is_equal_to(key))
+        })
+    }
+
+    /// A faster `decode` for a flow that has `key`.
+    #[inline(always)]
+    pub fn decode_with_key(input: &'a [u8], key: FlowKey, slice_start_ms: u64) -> Option<Self> {
+        Self::take_state(&mut input.get(1 + key.as_bytes().len()..)?, input[0], key, slice_start_ms)
+    }
+
+    /// Removes the fields that follow the key from the front of `input`.
+    #[inline(always)]
+    fn take_state(input: &mut &'a [u8], layout: u8, key: FlowKey, slice_start_ms: u64) -> Option<Self> {
         let offsets = u64::from_le_bytes(take_array(input)?);
         let [start_ms, side_end_ms @ ..] = [0, 1, 2].map(|index| {
             get_base_time_ms(slice_start_ms) + (offsets >> (index * TIME_OFFSET_BITS)) % (1 << TIME_OFFSET_BITS)
@@ -168,14 +188,7 @@ impl<'a> Flow<'a> {
             side_flags,
             name_digests,
         };
-        Some((
-            key,
-            Self {
-                boundary,
-                label: Label(u32::from_le_bytes(label)),
-                pending_join,
-            },
-        ))
+        Some(Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join })
     }
 }
 

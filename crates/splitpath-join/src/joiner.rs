@@ -148,7 +148,7 @@ impl Joiner {
             .partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
         let frames = &mut self.frames[..frame_count];
         let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
-        let thread_count = choose_thread_count(slice_frames.map(IndexedFrame::entry_count).sum());
+        let thread_count = choose_thread_count(slice_frames.map(IndexedFrame::entry_count).sum(), self.accumulator.cell_count());
         let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
         map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| {
             frame.resolve_names(hash_seed, labeller)
@@ -184,7 +184,7 @@ impl Joiner {
 
     /// Returns the signed deltas produced since the last call.
     pub fn take_totals(&mut self) -> Totals {
-        std::mem::take(self.accumulator.flush_cells(&self.classes))
+        self.accumulator.take_totals(&self.classes)
     }
 
     /// Takes over the partitions, flows and untaken totals of `other`, which must be at the same time.
@@ -199,7 +199,7 @@ impl Joiner {
         if !self.partitions.is_disjoint(&other.partitions) {
             return Err(JoinError::OverlappingPartitions);
         }
-        self.accumulator.flush_cells(&self.classes).merge(&other.take_totals());
+        self.accumulator.add_totals(&other.take_totals());
         self.partitions = self.partitions.union(&other.partitions);
         self.frames.append(&mut other.frames);
         self.measured_heads.append(other.measured_heads);

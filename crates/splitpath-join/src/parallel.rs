@@ -4,11 +4,16 @@ use std::sync::Mutex;
 
 /// A further thread is woken for this many entries, which take a few milliseconds.
 const MIN_ENTRIES_PER_THREAD: usize = 1 << 14;
+/// A thread with fewer entries would spend much of its time on loading its cells and the rules into its cache.
+const ENTRIES_PER_CELL: usize = 8;
+/// This many entries take about 25 ms, which repays a further thread in any case.
+const MAX_ENTRIES_PER_THREAD: usize = 1 << 18;
 
-/// Returns the number of threads that should share work on `entry_count` entries.
-pub(crate) fn choose_thread_count(entry_count: usize) -> usize {
+/// Returns the number of threads that should share work on `entry_count` entries, if each has `cell_count` sums.
+pub(crate) fn choose_thread_count(entry_count: usize, cell_count: usize) -> usize {
     let available_count = rayon_core::current_thread_index().map_or(1, |_| rayon_core::current_num_threads());
-    (entry_count / MIN_ENTRIES_PER_THREAD).clamp(1, available_count)
+    let entries_per_thread = (cell_count * ENTRIES_PER_CELL).clamp(MIN_ENTRIES_PER_THREAD, MAX_ENTRIES_PER_THREAD);
+    (entry_count / entries_per_thread).clamp(1, available_count)
 }
 
 /// Returns the result of `process_item` for each of `items`, in order. Each thread has one of `states`.

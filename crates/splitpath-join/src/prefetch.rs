@@ -2,15 +2,9 @@
 
 pub(crate) use splitpath_record::prefetch_element;
 
-const CACHE_LINE_BYTES: usize = 64;
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// How far ahead a sequential reader prefetches.
 pub(crate) const STREAM_PREFETCH_BYTES: usize = 2048;
-
-/// Starts loading the memory that later appends to `values` will write.
-#[inline(always)]
-pub(crate) fn prefetch_spare_capacity<T>(values: &[T]) {
-    prefetch_element(values, values.len() + STREAM_PREFETCH_BYTES / 2 / size_of::<T>());
-}
 
 /// Starts loading the two cache lines that an item of typical size at `offset` can span.
 #[inline(always)]

@@ -2,6 +2,7 @@
 
 use crate::accumulator::Accumulator;
 use crate::frame::IndexedFrame;
+use crate::grouping::FingerprintColumn;
 use crate::head_volumes::MeasuredHeads;
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
@@ -9,7 +10,7 @@ use crate::label::Labeller;
 use crate::live_flows::{FlowRun, RunBuilder};
 use crate::parallel::map_in_parallel;
 use crate::summary::OriginTable;
-use crate::tile_join::{TileJoin, TileOutput};
+use crate::tile_join::{TileBuffers, TileJoin, TileOutput};
 use splitpath_record::{JoinSettings, PARTITION_COUNT};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -50,20 +51,19 @@ impl SliceJoin<'_> {
                 cells,
                 new_runs: [self.slice_ms.start; _].map(RunBuilder::new),
             };
-            TileJoin::new(key_join, self.frames, &decoders, max_split_flow_count)
+            (TileJoin::new(key_join, self.frames, &decoders, max_split_flow_count), TileBuffers::default())
         };
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
-        map_in_parallel(&mut states, tiles.into_iter(), |state, partitions| {
+        map_in_parallel(&mut states, tiles.into_iter(), |(tile_join, buffers), (partitions, columns)| {
             let group = partitions.start / PARTITIONS_PER_GROUP;
-            (
-                group,
-                state.join_tile(partitions, self.live_flows.get(&group).map_or(&[], Vec::as_slice)),
-            )
+            let runs = self.live_flows.get(&group).map_or(&[][..], Vec::as_slice);
+            (group, tile_join.join_tile(partitions, &columns, runs, buffers))
         })
     }
 
-    /// Returns the partitions of each tile that has entries. All tiles have one width: a power of two, at most a group.
-    fn list_tiles(&self) -> Vec<Range<u16>> {
+    /// Returns the partitions and columns of each tile that has entries in the slice. All tiles have one width: a power
+    /// of two, at most a group.
+    fn list_tiles(&self) -> Vec<(Range<u16>, Vec<FingerprintColumn<'_>>)> {
         let frames = || {
             self.frames
                 .iter()
@@ -77,13 +77,23 @@ impl SliceJoin<'_> {
         let width_log2 = (MAX_TILE_ENTRY_COUNT * partition_count / entry_count)
             .clamp(1, PARTITIONS_PER_GROUP.into())
             .ilog2();
-        let mut has_entries = vec![false; usize::from(PARTITION_COUNT >> width_log2)];
-        for (partition, _) in frames().flat_map(|frame| &frame.partitions) {
-            has_entries[usize::from(partition >> width_log2)] = true;
+        let mut tile_columns = vec![Vec::new(); usize::from(PARTITION_COUNT >> width_log2)];
+        for (source_index, frame) in (0..).zip(self.frames) {
+            let is_lookahead = frame.slice_start_ms >= self.slice_ms.end;
+            let adjacent_partitions = frame.partitions.chunk_by(|left, right| (left.0 ^ right.0) >> width_log2 == 0 && left.1.end == right.1.start);
+            for partitions in adjacent_partitions {
+                let columns = &mut tile_columns[usize::from(partitions[0].0 >> width_log2)];
+                if columns.is_empty() {
+                    if is_lookahead {
+                        continue;
+                    }
+                    columns.reserve(self.frames.len().min(2 * (entry_count << width_log2) / partition_count));
+                }
+                let entries = partitions[0].1.start as usize..partitions[partitions.len() - 1].1.end as usize;
+                columns.push(FingerprintColumn::new(source_index, &frame.fingerprints, entries));
+            }
         }
-        let indexes = (0..PARTITION_COUNT >> width_log2).filter(|&index| has_entries[usize::from(index)]);
-        indexes
-            .map(|index| index << width_log2..(index + 1) << width_log2)
-            .collect()
+        let tiles = (0..).zip(tile_columns).filter(|(_, columns)| !columns.is_empty());
+        tiles.map(|(index, columns)| (index << width_log2..(index + 1) << width_log2, columns)).collect()
     }
 }

@@ -11,6 +11,7 @@ const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
 /// A run is summed once it has grown by this factor, and by `MIN_UNSUMMED_BYTES`.
 const GROWTH_FACTOR: usize = 4;
 const MIN_UNSUMMED_BYTES: usize = 32 << 10;
+const TYPICAL_CELL_BYTES: usize = 8;
 
 /// Addends in the order of their addition.
 #[derive(Clone, Debug, Default)]
@@ -39,7 +40,14 @@ impl CellRun {
     }
 
     pub fn add_cell(&mut self, class: ClassId, counters: Counters) {
-        push_cell(&mut self.encoded, class, counters);
+        self.add_cells(&[(class, counters)]);
+    }
+
+    pub fn add_cells(&mut self, cells: &[(ClassId, Counters)]) {
+        self.encoded.reserve(cells.len() * TYPICAL_CELL_BYTES);
+        for &(class, counters) in cells {
+            push_cell(&mut self.encoded, class, counters);
+        }
         self.limit_growth(&mut RunAdder::default());
     }
 

@@ -43,6 +43,14 @@ impl Totals {
             .add_cell(class, delta);
     }
 
+    /// A faster `add_traffic` for each of `cells`.
+    pub fn add_link_traffic(&mut self, time_ms: u64, tap: TapId, direction: Direction, cells: &[(ClassId, Counters)]) {
+        if !cells.is_empty() {
+            let key = (Interval::from_time_ms(time_ms), tap, direction);
+            self.runs.entry(key).or_default().add_cells(cells);
+        }
+    }
+
     /// Adds `delta` to the outcome cell of the interval that contains `time_ms`.
     pub fn add_outcome(&mut self, time_ms: u64, tap: TapId, outcome: FlowOutcome, delta: Counters) {
         let key = OutcomeKey {
