@@ -113,7 +113,8 @@ impl CellMatrix {
     /// Empties the cells of `other` into this matrix.
     fn take_cells(&mut self, other: &mut Self) {
         self.applied_count += std::mem::take(&mut other.applied_count);
-        self.cells.resize(self.cells.len().max(other.cells.len()), NarrowSums::default());
+        self.cells
+            .resize(self.cells.len().max(other.cells.len()), NarrowSums::default());
         for (sum, cell) in self.cells.iter_mut().zip(&mut other.cells) {
             *sum = add_sums(*sum, std::mem::take(cell));
         }
@@ -223,9 +224,15 @@ impl Accumulator {
                 .chain(matrix.deltas.drain(..));
             add_deltas(&mut self.totals, classes, deltas);
         }
-        let mut used_matrices = self.matrices.iter_mut().filter(|matrix| matrix.applied_count > 0).peekable();
+        let mut used_matrices = self
+            .matrices
+            .iter_mut()
+            .filter(|matrix| matrix.applied_count > 0)
+            .peekable();
         while let Some(matrix) = used_matrices.next() {
-            while let Some(other) = used_matrices.next_if(|other| matrix.applied_count + other.applied_count <= MAX_ADDITION_COUNT) {
+            while let Some(other) =
+                used_matrices.next_if(|other| matrix.applied_count + other.applied_count <= MAX_ADDITION_COUNT)
+            {
                 matrix.take_cells(other);
             }
             matrix.applied_count = 0;
@@ -274,7 +281,10 @@ impl ClassTotals {
                 continue;
             };
             cells.push((self.find_class_id(classes, class_index), counters));
-            for (sum, cell) in label_sums[2 * class_index.min(FIXED_CLASS_COUNT)..].iter_mut().zip(pair) {
+            for (sum, cell) in label_sums[2 * class_index.min(FIXED_CLASS_COUNT)..]
+                .iter_mut()
+                .zip(pair)
+            {
                 *sum = add_sums(*sum, std::mem::take(cell));
             }
         }
@@ -298,7 +308,9 @@ fn add_deltas(output: &mut ClassTotals, classes: &ClassTable, deltas: impl Itera
     for delta in deltas {
         let (tap, direction) = delta.link;
         let class = output.find_class_id(classes, delta.label.class_index());
-        output.totals.add_traffic(delta.time_ms, tap, direction, class, delta.counters);
+        output
+            .totals
+            .add_traffic(delta.time_ms, tap, direction, class, delta.counters);
         for &outcome in delta.label.get_outcomes() {
             output.totals.add_outcome(delta.time_ms, tap, outcome, delta.counters);
         }

@@ -150,14 +150,20 @@ impl<'a> Flow<'a> {
     #[inline(always)]
     pub fn has_key(input: &[u8], key: FlowKey) -> bool {
         input.split_first().is_some_and(|(layout, mut rest)| {
-            (layout & IS_IPV6 != 0) == key.is_ipv6() && FlowKey::take_from(&mut rest, key.is_ipv6()).is_some_and(|own| own.is_equal_to(key))
+            (layout & IS_IPV6 != 0) == key.is_ipv6()
+                && FlowKey::take_from(&mut rest, key.is_ipv6()).is_some_and(|own| own.is_equal_to(key))
         })
     }
 
     /// A faster `decode` for a flow that has `key`.
     #[inline(always)]
     pub fn decode_with_key(input: &'a [u8], key: FlowKey, slice_start_ms: u64) -> Option<Self> {
-        Self::take_state(&mut input.get(1 + key.as_bytes().len()..)?, input[0], key, slice_start_ms)
+        Self::take_state(
+            &mut input.get(1 + key.as_bytes().len()..)?,
+            input[0],
+            key,
+            slice_start_ms,
+        )
     }
 
     /// Removes the fields that follow the key from the front of `input`.
@@ -188,7 +194,11 @@ impl<'a> Flow<'a> {
             side_flags,
             name_digests,
         };
-        Some(Self { boundary, label: Label(u32::from_le_bytes(label)), pending_join })
+        Some(Self {
+            boundary,
+            label: Label(u32::from_le_bytes(label)),
+            pending_join,
+        })
     }
 }
 

@@ -148,7 +148,10 @@ impl Joiner {
             .partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
         let frames = &mut self.frames[..frame_count];
         let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
-        let thread_count = choose_thread_count(slice_frames.map(IndexedFrame::entry_count).sum(), self.accumulator.cell_count());
+        let thread_count = choose_thread_count(
+            slice_frames.map(IndexedFrame::entry_count).sum(),
+            self.accumulator.cell_count(),
+        );
         let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
         map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| {
             frame.resolve_names(hash_seed, labeller)

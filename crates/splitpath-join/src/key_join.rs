@@ -31,7 +31,14 @@ impl KeyJoin<'_> {
     /// A faster `join_records` for a key without live flow or lookahead that has two records, in order of side.
     /// `label` is their result of `try_label_pair`.
     #[inline(always)]
-    pub fn join_pair(&mut self, key: FlowKey, fingerprint: Fingerprint, first: &RecordSummary, second: &RecordSummary, label: Option<Label>) {
+    pub fn join_pair(
+        &mut self,
+        key: FlowKey,
+        fingerprint: Fingerprint,
+        first: &RecordSummary,
+        second: &RecordSummary,
+        label: Option<Label>,
+    ) {
         if first.side() >= second.side()
             || first.start_ms.abs_diff(second.start_ms) > self.settings.join_window_ms
             || first.is_combined | second.is_combined
@@ -42,7 +49,12 @@ impl KeyJoin<'_> {
         let boundary = FlowBoundary::from_halves(key.is_tcp(), first, second);
         let label = match label {
             Some(label) => label,
-            None => classify_pair(key, [*first, *second], boundary.start_ms + self.settings.join_window_ms, self.labeller),
+            None => classify_pair(
+                key,
+                [*first, *second],
+                boundary.start_ms + self.settings.join_window_ms,
+                self.labeller,
+            ),
         };
         let is_in_order = first.compare_order(second).is_le();
         self.cells.add_record(first, label, is_in_order);
@@ -105,7 +117,11 @@ impl KeyJoin<'_> {
         mut flow: Option<Flow<'a>>,
         records: &mut [RecordSummary<'b>],
     ) {
-        records.sort_unstable_by(|left, right| left.start_ms.cmp(&right.start_ms).then_with(|| left.compare_order(right)));
+        records.sort_unstable_by(|left, right| {
+            left.start_ms
+                .cmp(&right.start_ms)
+                .then_with(|| left.compare_order(right))
+        });
         let mut remaining = &*records;
         while let Some(simultaneous) = group_by_start(remaining).next()
             && simultaneous[0].start_ms < self.slice_ms.end

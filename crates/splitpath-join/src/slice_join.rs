@@ -51,14 +51,21 @@ impl SliceJoin<'_> {
                 cells,
                 new_runs: [self.slice_ms.start; _].map(RunBuilder::new),
             };
-            (TileJoin::new(key_join, self.frames, &decoders, max_split_flow_count), TileBuffers::default())
+            (
+                TileJoin::new(key_join, self.frames, &decoders, max_split_flow_count),
+                TileBuffers::default(),
+            )
         };
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
-        map_in_parallel(&mut states, tiles.into_iter(), |(tile_join, buffers), (partitions, columns)| {
-            let group = partitions.start / PARTITIONS_PER_GROUP;
-            let runs = self.live_flows.get(&group).map_or(&[][..], Vec::as_slice);
-            (group, tile_join.join_tile(partitions, &columns, runs, buffers))
-        })
+        map_in_parallel(
+            &mut states,
+            tiles.into_iter(),
+            |(tile_join, buffers), (partitions, columns)| {
+                let group = partitions.start / PARTITIONS_PER_GROUP;
+                let runs = self.live_flows.get(&group).map_or(&[][..], Vec::as_slice);
+                (group, tile_join.join_tile(partitions, &columns, runs, buffers))
+            },
+        )
     }
 
     /// Returns the partitions and columns of each tile that has entries in the slice. All tiles have one width: a power
@@ -80,7 +87,9 @@ impl SliceJoin<'_> {
         let mut tile_columns = vec![Vec::new(); usize::from(PARTITION_COUNT >> width_log2)];
         for (source_index, frame) in (0..).zip(self.frames) {
             let is_lookahead = frame.slice_start_ms >= self.slice_ms.end;
-            let adjacent_partitions = frame.partitions.chunk_by(|left, right| (left.0 ^ right.0) >> width_log2 == 0 && left.1.end == right.1.start);
+            let adjacent_partitions = frame
+                .partitions
+                .chunk_by(|left, right| (left.0 ^ right.0) >> width_log2 == 0 && left.1.end == right.1.start);
             for partitions in adjacent_partitions {
                 let columns = &mut tile_columns[usize::from(partitions[0].0 >> width_log2)];
                 if columns.is_empty() {
@@ -94,6 +103,8 @@ impl SliceJoin<'_> {
             }
         }
         let tiles = (0..).zip(tile_columns).filter(|(_, columns)| !columns.is_empty());
-        tiles.map(|(index, columns)| (index << width_log2..(index + 1) << width_log2, columns)).collect()
+        tiles
+            .map(|(index, columns)| (index << width_log2..(index + 1) << width_log2, columns))
+            .collect()
     }
 }

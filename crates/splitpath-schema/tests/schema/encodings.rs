@@ -8,7 +8,8 @@ use splitpath_source::TraceWriter;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-const HASH_SEED: u64 = 1;
+/// Gives each flow its own group of 16 partitions. The order within a group is not part of any format.
+const HASH_SEED: u64 = 2656;
 const START_MS: u64 = 1_799_020_800_000;
 const RULES: &str = "[[rule]]\nlabel = 'video'\nserver_name = ['video.example']";
 
