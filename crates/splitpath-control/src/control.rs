@@ -95,6 +95,7 @@ impl Control {
             moved_addresses,
             applied,
             audit_sink: router.get_audit_sink(),
+            registrations: Default::default(),
             heartbeats: Default::default(),
             state: Default::default(),
             leader: Default::default(),

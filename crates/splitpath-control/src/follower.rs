@@ -197,14 +197,17 @@ pub async fn apply_polls(service: &ControlService, mut polls: mpsc::Receiver<Pol
 
 fn apply_update(service: &ControlService, update: StateChange) -> Result<()> {
     match update {
-        StateChange::Commands(commands) if commands.is_empty() => {}
         StateChange::Commands(commands) => {
-            let mut result = anyhow::Ok(());
-            service.state.send_modify(|state| {
-                let state = Arc::make_mut(state);
-                result = commands.iter().try_for_each(|command| Ok(command.apply_to(state)??));
-            });
-            result.context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
+            // Raft and saving read the state too, so each command takes its lock separately.
+            for command in commands {
+                let mut result = Ok(Ok(()));
+                service
+                    .state
+                    .send_modify(|state| result = command.apply_to(Arc::make_mut(state)));
+                let result = result.map_err(anyhow::Error::from).and_then(|result| Ok(result?));
+                result
+                    .context("cannot apply a command that the leader accepted; the nodes may run different versions")?;
+            }
         }
         StateChange::State(state) => drop(service.state.send_replace(state)),
     }

@@ -17,6 +17,7 @@ mod paging;
 mod protocol;
 mod raft;
 mod recovery;
+mod registrations;
 mod relay_client;
 mod service;
 mod standby;

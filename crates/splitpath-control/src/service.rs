@@ -8,6 +8,7 @@ use crate::raft::state_machine::AppliedState;
 use crate::raft::store::RaftStore;
 use crate::raft::{EncodedCommand, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::gate::RecoveryGate;
+use crate::registrations::RegistrationQueue;
 use crate::{ClusterState, Command, ControlConfig, NodeDescriptor, Rejection};
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -37,6 +38,7 @@ pub struct ControlService {
     /// The state of the local Raft state machine. Only the leader reads it.
     pub applied: watch::Receiver<AppliedState>,
     pub heartbeats: HeartbeatTable,
+    pub registrations: RegistrationQueue,
     pub audit_sink: AuditSink,
     pub locator: Locator,
     /// The copy of the state that this node received from the leader.

@@ -22,10 +22,10 @@ const HOLDER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A call that times out goes to the same holder this often, if that one is only overloaded. It is already hashing the
 /// chunk, and another holder would repeat that work.
 const MAX_REPEAT_COUNT: usize = 8;
-/// While a call is unanswered, the holder is asked this often whether its disk is the cause.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// All calls of a node to one holder share a probe. Each owner adds this to the time for which they reuse its result.
-const PROBE_INTERVAL_PER_OWNER: Duration = Duration::from_millis(20);
+/// While a call is unanswered, the holder is asked whether its disk is the cause. All calls of a node share the probes.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Each owner adds this to the interval, which bounds the probes that a holder receives.
+const PROBE_INTERVAL_PER_OWNER: Duration = Duration::from_millis(10);
 /// How long the coordinator's list of a stream's copies is reused.
 const COPY_LIST_MAX_AGE: Duration = Duration::from_secs(1);
 /// The timeout of a probe, and of a request for that list.
@@ -65,10 +65,17 @@ impl Services {
         request: &R,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes), RpcError> {
-        match self.relay.call_through_relay(node, request, timeout).await {
-            Some(result) => result,
-            None => self.call_node(node, request, timeout).await,
-        }
+        let send_request = async {
+            match self.relay.call_target(node, request).await {
+                Some(result) => result,
+                None => self.call_node(node, request, timeout).await,
+            }
+        };
+        // One timeout covers both routes. Otherwise an overloaded cluster would connect every node to every other.
+        let create_error = |_| RpcError::Unreachable(format!("node {node:016x} did not respond within {timeout:?}"));
+        tokio::time::timeout(timeout, send_request)
+            .await
+            .map_err(create_error)?
     }
 
     /// Returns pages that cover `sequences` exactly once, in order. Waits for as long as a batch is unavailable.
@@ -152,11 +159,16 @@ impl Services {
     /// core, and hedging those would hash every chunk of a backlog twice.
     async fn wait_for_stalled_disk(&self, node: NodeId) {
         loop {
-            tokio::time::sleep(PROBE_INTERVAL).await;
+            tokio::time::sleep(self.get_probe_interval()).await;
             if self.probe_holder(node).await == HolderCondition::StalledDisk {
                 return;
             }
         }
+    }
+
+    fn get_probe_interval(&self) -> Duration {
+        let owner_count = self.control.get_state().membership.assignment.len();
+        (PROBE_INTERVAL_PER_OWNER * owner_count as u32).max(MIN_PROBE_INTERVAL)
     }
 
     async fn probe_holder(&self, node: NodeId) -> HolderCondition {
@@ -167,8 +179,7 @@ impl Services {
                 Err(_) => HolderCondition::Unreachable,
             }
         };
-        let owner_count = self.control.get_state().membership.assignment.len();
-        let max_age = (PROBE_INTERVAL_PER_OWNER * owner_count as u32).max(PROBE_INTERVAL / 2);
+        let max_age = self.get_probe_interval() / 2;
         self.holder_history
             .conditions
             .get_or_fetch(node, max_age, send_probe)

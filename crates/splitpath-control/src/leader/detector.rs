@@ -15,6 +15,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const ANNOUNCEMENT_TICK_COUNT: u64 = 3;
 /// After this many ticks of silence a node is down.
 const FAILURE_TICK_COUNT: u64 = 9;
+/// A leader needs longer to serve a larger cluster that connects all at once. The timeout grows by one tick for this
+/// many members, for a node's first heartbeat of a term, and for all nodes while most are silent.
+const MEMBERS_PER_GRACE_TICK: usize = 32;
 /// The most ticks of the previous leader's silence, before this term, that count. The rest let it find the new leader.
 const MAX_INHERITED_TICK_COUNT: u64 = 4;
 /// The silence of a healthy node by the time a leader notices that it is cut off: one poll and the lease.
@@ -29,6 +32,8 @@ const STABLE_TICK_COUNT: u64 = 1200;
 struct MemberTicks {
     heartbeat_tick: u64,
     down_tick: u64,
+    /// The member has not sent a heartbeat in this term, and was not the previous leader.
+    is_connecting: bool,
 }
 
 pub async fn detect_failures(service: &ControlService, term: u64) {
@@ -42,6 +47,7 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
             MemberTicks {
                 heartbeat_tick,
                 down_tick: first_tick,
+                is_connecting: false,
             },
         );
     }
@@ -52,15 +58,25 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
         let heartbeats = service.heartbeats.take_nodes();
         observations.retain(|node, _| state.membership.members.contains_key(node));
 
-        let (mut failed_nodes, mut commands) = (Vec::new(), Vec::new());
+        let member_count = state.membership.members.len();
+        let grace_tick_count = (member_count / MEMBERS_PER_GRACE_TICK) as u64;
+        let is_silent = |seen: &&MemberTicks| tick - seen.heartbeat_tick > ANNOUNCEMENT_TICK_COUNT;
+        let are_most_silent = observations.values().filter(is_silent).count() > member_count / 2;
+
+        let mut failed_nodes = Vec::new();
+        let mut commands = Vec::new();
         for (&node, member) in &state.membership.members {
             let observation = observations.entry(node).or_insert(MemberTicks {
                 heartbeat_tick: tick,
                 down_tick: tick,
+                is_connecting: true,
             });
             if heartbeats.contains(&node) {
                 observation.heartbeat_tick = tick;
+                observation.is_connecting = false;
             }
+            let has_grace = observation.is_connecting || are_most_silent;
+            let timeout_tick_count = FAILURE_TICK_COUNT + if has_grace { grace_tick_count } else { 0 };
             let silent_tick_count = tick - observation.heartbeat_tick;
             if tick == first_tick || silent_tick_count > 0 && silent_tick_count.is_multiple_of(ANNOUNCEMENT_TICK_COUNT)
             {
@@ -68,7 +84,7 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
             }
             if !member.is_up() {
                 observation.down_tick = tick;
-            } else if silent_tick_count >= FAILURE_TICK_COUNT && node != service.node.id {
+            } else if silent_tick_count >= timeout_tick_count && node != service.node.id {
                 tracing::warn!("node {:?} is down", member.name);
                 failed_nodes.push(node);
             } else {

@@ -7,7 +7,7 @@ use crate::protocol::{
 use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
 use crate::service::ControlService;
-use crate::{ClusterState, Command, MembershipCommand, Rejection};
+use crate::{ClusterState, Command, MembershipCommand, NodeDescriptor, Rejection};
 use futures::future::try_join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
@@ -256,7 +256,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
         service.heartbeats.record_heartbeat(node.id);
         if !is_registered {
             tracing::info!("node {:?} is up", node.name);
-            write_command(service, &Command::Membership(MembershipCommand::Register(node))).await?;
+            register_node(service, node).await?;
         }
         wait_for_version_after(service, version).await;
     }
@@ -270,6 +270,18 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
         leader: service.node.id,
         update,
     }))
+}
+
+async fn register_node(service: &ControlService, node: NodeDescriptor) -> LeaderResult<()> {
+    let member_count = service.get_applied_state().membership.members.len();
+    let command = if service.get_applied_state().cluster_version < 3 {
+        MembershipCommand::Register(node)
+    } else if let Some(nodes) = service.registrations.collect_batch(node, member_count).await {
+        MembershipCommand::RegisterAll(nodes)
+    } else {
+        return Ok(());
+    };
+    write_command(service, &Command::Membership(command)).await.map(drop)
 }
 
 fn offer_snapshot(service: &ControlService, applied: &AppliedState) -> Update {

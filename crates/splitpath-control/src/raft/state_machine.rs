@@ -17,6 +17,8 @@ use std::sync::Arc;
 use tokio::sync::watch;
 
 const MAX_RECENT_COMMAND_COUNT: usize = 2048;
+/// A long batch of entries must not delay the heartbeats on the same thread.
+const ENTRIES_PER_YIELD: u64 = 32;
 
 /// The committed state, and the latest commands that led to it.
 #[derive(Default)]
@@ -157,6 +159,9 @@ impl RaftStateMachine<Types> for StateMachine {
                     version: self.applied.borrow().state.version,
                     result,
                 });
+            }
+            if entry.log_id.index.is_multiple_of(ENTRIES_PER_YIELD) {
+                tokio::task::yield_now().await;
             }
         }
         Ok(())

@@ -41,7 +41,9 @@ impl Command {
             | Self::ArchiveDocuments(_)
             | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
             Self::Membership(
-                membership::MembershipCommand::SetDedicatedVoters(_) | membership::MembershipCommand::SetTapLoads(_),
+                membership::MembershipCommand::SetDedicatedVoters(_)
+                | membership::MembershipCommand::SetTapLoads(_)
+                | membership::MembershipCommand::RegisterAll(_),
             ) => 3,
             _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
         }

@@ -92,6 +92,25 @@ async fn standby_replaces_a_killed_leader_and_no_partition_moves() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn silence_of_most_nodes_has_a_longer_timeout_and_their_return_takes_few_commands() {
+    let cluster = start_large_cluster(2).await;
+    let version = cluster.get_state().version;
+    cluster.block_links(|source, _| source >= 5);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.get_state().version, version);
+
+    sleep(SETTLING_TIME).await;
+    assert_eq!(list_failed_nodes(&cluster).len(), cluster.nodes.len() - 5);
+    cluster.block_links(|_, _| false);
+    cluster.wait_until_healthy().await;
+    let command_count = cluster.get_state().version - version;
+    assert!(
+        command_count < cluster.nodes.len() as u64 / 4,
+        "{command_count} commands"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn group_of_a_partitioned_standby_stays_up_and_current() {
     for is_cut_from_all in [true, false] {
         let cluster = start_large_cluster(1).await;

@@ -26,6 +26,8 @@ const CONCURRENT_READ_COUNT: usize = 32;
 const MIN_SHARD_DIVISOR: usize = 8;
 /// A node sums a group itself after waiting this long for each level of it.
 const LEVEL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Large groups wait this long for each of their commits. After a timeout, every shard reads the whole commit.
+const TIMEOUT_PER_COMMIT: Duration = Duration::from_millis(600);
 
 /// The taps whose id modulo `count` is `index`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -124,8 +126,9 @@ impl Reducer<'_> {
             .find(|&node| membership.is_up(node))
             .unwrap_or(services.control.node_id());
         let level_count = 1 + u32::from(blobs.len() > 1) + u32::from(blobs.len() > *group_size);
+        let timeout = (TIMEOUT_PER_COMMIT * *group_size as u32).max(LEVEL_TIMEOUT) * level_count;
         Box::pin(async move {
-            match services.call_node(node, &request, LEVEL_TIMEOUT * level_count).await {
+            match services.call_node(node, &request, timeout).await {
                 Ok(((), content)) => Ok(content),
                 Err(error) => {
                     tracing::info!(%error, "a node failed to sum commits, so this node sums them");

@@ -98,13 +98,26 @@ impl Relay {
     }
 
     /// Returns the answer of `target`, or `None` if the caller must send `request` directly.
-    pub async fn call_through_relay<R: Rpc>(
+    pub async fn call_target<R: Rpc>(
         self: &Arc<Self>,
         target: NodeId,
         request: &R,
-        timeout: Duration,
     ) -> Option<Result<(R::Response, Bytes), RpcError>> {
-        let relay = self.find_relay(target)?;
+        let first_relay = self.find_relay(target)?;
+        if let Some(result) = self.call_through_relay(first_relay, target, request).await {
+            return Some(result);
+        }
+        let second_relay = self.find_relay(target).filter(|&relay| relay != first_relay)?;
+        self.call_through_relay(second_relay, target, request).await
+    }
+
+    /// Returns `None` if either hop fails.
+    async fn call_through_relay<R: Rpc>(
+        self: &Arc<Self>,
+        relay: NodeId,
+        target: NodeId,
+        request: &R,
+    ) -> Option<Result<(R::Response, Bytes), RpcError>> {
         let next_hop = if relay == self.control.node_id() { target } else { relay };
         let version = self.control.get_state().cluster_version;
         let call = RelayedCall {
@@ -115,14 +128,14 @@ impl Relay {
             header: Message::encode_value(version, request, Vec::new()).ok()?.header,
         };
         let started_at = Instant::now();
-        match tokio::time::timeout(timeout, self.send_call(next_hop, call)).await {
-            Err(_) | Ok(Err(RpcError::Unreachable(_))) => {
+        match self.send_call(next_hop, call).await {
+            Err(RpcError::Unreachable(_)) => {
                 if self.control.get_state().membership.is_up(target) {
                     self.penalties.record_failed_call(relay, started_at);
                 }
                 None
             }
-            Ok(result) => Some(result.and_then(|response| response.decode_value(version))),
+            result => Some(result.and_then(|response| response.decode_value(version))),
         }
     }
 

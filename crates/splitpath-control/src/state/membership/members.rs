@@ -113,6 +113,8 @@ pub enum MembershipCommand {
     SetDedicatedVoters(BTreeSet<NodeId>),
     /// Replaces these entries of [`MembershipState::tap_millicores`].
     SetTapLoads(BTreeMap<NodeId, u32>),
+    /// Like `Register` for each node, but skips those that it would reject.
+    RegisterAll(Vec<NodeDescriptor>),
 }
 
 impl MembershipState {
@@ -366,6 +368,7 @@ impl MembershipState {
     pub(crate) fn apply_command(&mut self, command: MembershipCommand) -> Result<(), Rejection> {
         match command {
             MembershipCommand::Register(node) => self.register_node(node)?,
+            MembershipCommand::RegisterAll(nodes) => nodes.into_iter().for_each(|node| drop(self.register_node(node))),
             MembershipCommand::MarkDown(nodes) => {
                 for node in nodes {
                     if let Some(member) = self.members.get_mut(&node).filter(|member| member.is_up()) {
