@@ -34,9 +34,9 @@ impl std::fmt::Display for Exporter {
 /// One observation domain, such as a line card, across its exporter's restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ExportDomain {
+    pub id: u32,
     /// `None` if the input does not state it.
     pub exporter: Option<IpAddr>,
-    pub id: u32,
 }
 
 impl std::fmt::Display for ExportDomain {

@@ -38,15 +38,8 @@ pub struct Observation {
 }
 
 /// An [`Observation`] without its exporter, packed for look-ups: one word for the ingress side and one for the egress side.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RouterPath([u64; 2]);
-
-impl std::hash::Hash for RouterPath {
-    #[inline(always)]
-    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        self.0.into_iter().for_each(|word| hasher.write_u64(word));
-    }
-}
 
 #[inline(always)]
 fn pack_index(index: u32) -> u64 {
@@ -107,6 +100,12 @@ impl RouterPath {
     #[inline(always)]
     pub fn is_dropped(self) -> bool {
         self.0[0] & IS_DROPPED != 0
+    }
+
+    /// Only the high bits of the result are well mixed.
+    #[inline(always)]
+    pub fn compute_hash(self) -> u64 {
+        self.0[0].wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.0[1].wrapping_mul(0xa076_1d64_78bd_642f)
     }
 
     /// Returns a bit for each interface index modulo 64. A missing index counts as 0.

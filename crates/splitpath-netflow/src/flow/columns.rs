@@ -36,6 +36,8 @@ pub(super) struct FlowColumns {
     pub stated_starts: [u64; CHUNK_ROW_COUNT],
     pub has_starts: bool,
     pub counter_kinds: [CounterKind; CHUNK_ROW_COUNT],
+    /// Some of `counter_kinds` may be other than `Delta`.
+    pub has_totals: bool,
     pub rejections: Rejections,
 }
 
@@ -47,6 +49,7 @@ impl Default for FlowColumns {
             stated_starts: [0; _],
             has_starts: false,
             counter_kinds: [CounterKind::Delta; _],
+            has_totals: false,
             rejections: Rejections::default(),
         }
     }
@@ -57,21 +60,6 @@ impl Default for FlowColumns {
 pub(super) struct Rejections(pub BTreeMap<usize, String>);
 
 impl Rejections {
-    #[inline(always)]
-    pub fn check_rows(
-        &mut self,
-        row_count: usize,
-        is_valid: impl Fn(usize) -> bool,
-        format_cause: impl Fn(usize) -> String,
-    ) {
-        if !(0..row_count).all(&is_valid) {
-            std::hint::cold_path();
-            for index in (0..row_count).filter(|&index| !is_valid(index)) {
-                self.reject_row(index, &format_cause(index));
-            }
-        }
-    }
-
     #[cold]
     pub fn reject_all(&mut self, row_count: usize, cause: &str) {
         (0..row_count).for_each(|index| self.reject_row(index, cause));

@@ -88,7 +88,7 @@ impl FlowConverter<'_, '_> {
         let is_two_way = is_collected || layout.has_reverse_counters();
         let half_offsets = &[0, CHUNK_ROW_COUNT][..1 + usize::from(is_two_way)];
         let is_scaled = scales != [Scale::EXACT];
-        let has_totals = layout.read_kinds(chunk, &mut columns.counter_kinds);
+        columns.has_totals = layout.read_kinds(chunk, &mut columns.counter_kinds);
         let count_bound = layout.read_counters(chunk, is_collected, self.profile, &mut columns.records);
         if scales
             .iter()
@@ -134,7 +134,7 @@ impl FlowConverter<'_, '_> {
             self.destination.interim_table,
             self.profile,
         );
-        if has_totals {
+        if columns.has_totals {
             // A teardown can follow the last packet by an hour, and would then count as another flow.
             selection.retain_rows(|row| {
                 columns.counter_kinds[row.index() % CHUNK_ROW_COUNT] != CounterKind::Teardown
@@ -256,19 +256,19 @@ fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, se
 #[cold]
 fn reject_large_counters(row_count: usize, scales: &[Scale], half_offsets: &[usize], columns: &mut FlowColumns) {
     let records = &columns.records;
-    let find_max_count = |index: usize| {
+    for index in 0..row_count {
         let counts = half_offsets
             .iter()
             .map(|offset| records.byte_counts[offset + index].max(records.packet_counts[offset + index]));
-        Scale::select_for_row(scales, index)
+        let max_count = Scale::select_for_row(scales, index)
             .sampling
-            .scale_count(counts.max().unwrap_or(0))
-    };
-    columns.rejections.check_rows(
-        row_count,
-        |index| i64::try_from(find_max_count(index)).is_ok(),
-        |index| format!("a counter of {} exceeds 2^63 - 1", find_max_count(index)),
-    );
+            .scale_count(counts.max().unwrap_or(0));
+        if i64::try_from(max_count).is_err() {
+            columns
+                .rejections
+                .reject_row(index, &format!("a counter of {max_count} exceeds 2^63 - 1"));
+        }
+    }
 }
 
 fn scale_counters(scales: &[Scale], rows: &[SelectedRow], records: &mut RecordColumns) {

@@ -26,8 +26,12 @@ pub(super) fn read_keys(chunk: &RowChunk, columns: &mut FlowColumns) {
     if !has_protocol {
         rejections.reject_all(row_count, "the template has no protocol");
     } else if protocol_bits > u8::MAX.into() {
-        let is_valid = |index| chunk.get_row(index).get_or_zero(Target::Protocol) <= u8::MAX.into();
-        rejections.check_rows(row_count, is_valid, |_| "the protocol exceeds 255".to_owned());
+        for values in chunk
+            .iter_rows()
+            .filter(|values| values.get_or_zero(Target::Protocol) > u8::MAX.into())
+        {
+            rejections.reject_row(values.index, "the protocol exceeds 255");
+        }
     }
     let mut port_bits = 0;
     for (side, target) in [Target::SourceAddress, Target::DestinationAddress]

@@ -4,7 +4,7 @@
 //! So each step is a short loop over the whole chunk, in which those waits overlap. See journal/decoder-speed.md.
 
 use super::columns::FlowColumns;
-use crate::continuation::{HalfLookup, InterimRules};
+use crate::continuation::{HalfLookup, InterimRules, may_be_interim};
 use crate::counters::CounterKind;
 use crate::element::Target;
 use crate::interim::{DirectedKey, InterimTable, encode_directed_key};
@@ -53,13 +53,19 @@ impl HalfLookups {
         chunk.read_integers(Target::EndReason, &mut end_reasons, |reason| {
             reason.min(u8::MAX.into()) as u8
         });
-        let filter = rules.create_filter(profile, columns.has_starts);
-        let mut selection = RowSelection::default();
-        for &row in rows {
-            let index = row.index() % CHUNK_ROW_COUNT;
-            let is_needed = filter.selects_delta(&get_record_without_evidence(records, row), end_reasons[index]);
-            selection.push_if(is_needed | (columns.counter_kinds[index] != CounterKind::Delta), row);
+        let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals);
+        let is_tracked = filter.find_tracked_rows(records, &end_reasons, chunk.row_count());
+        if is_tracked == [false; _] {
+            return;
         }
+        let mut selection = RowSelection::default();
+        rows.iter()
+            .for_each(|&row| selection.push_if(is_tracked[row.index() % CHUNK_ROW_COUNT], row));
+        selection.retain_rows(|row| {
+            let index = row.index() % CHUNK_ROW_COUNT;
+            may_be_interim(&get_record_without_evidence(records, row), end_reasons[index])
+                | (columns.counter_kinds[index] != CounterKind::Delta)
+        });
         let rows = selection.as_slice();
         if rows.is_empty() {
             return;

@@ -1,6 +1,6 @@
 //! Converts the many time elements to Unix milliseconds.
 
-use super::columns::FlowColumns;
+use super::columns::{FlowColumns, Rejections};
 use crate::element::Target;
 use crate::message::ExportTime;
 use crate::values::{CHUNK_ROW_COUNT, RowChunk};
@@ -26,7 +26,7 @@ const MAX_INVERSION_MS: u64 = 60_000;
 
 #[inline(always)]
 pub(super) fn are_times_valid(start_ms: u64, end_ms: u64) -> bool {
-    (MIN_TIME_MS <= start_ms) & (start_ms <= end_ms) & (end_ms < MAX_TIME_MS)
+    MIN_TIME_MS <= start_ms && start_ms <= end_ms && end_ms < MAX_TIME_MS
 }
 
 /// `boot_ms` is the boot time from the exporter's options.
@@ -55,10 +55,7 @@ pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u
         }
     }
     if has_starts {
-        for index in 0..row_count {
-            let is_inverted = stated_starts[index].wrapping_sub(ends_ms[index]) <= MAX_INVERSION_MS;
-            starts_ms[index] = std::hint::select_unpredictable(is_inverted, ends_ms[index], stated_starts[index]);
-        }
+        starts_ms[..row_count].copy_from_slice(&stated_starts[..row_count]);
     } else {
         chunk.read_integers(Target::DurationMilliseconds, starts_ms, |duration_ms| duration_ms);
         (0..row_count).for_each(|index| starts_ms[index] = ends_ms[index].saturating_sub(starts_ms[index]));
@@ -66,16 +63,22 @@ pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u
     columns.has_starts = chunk.read_column(Target::StartUptime, stated_starts, |field, start| {
         *start = field.to_integer()
     }) || has_starts;
-    columns.rejections.check_rows(
-        row_count,
-        |index| are_times_valid(starts_ms[index], ends_ms[index]),
-        |index| {
-            format!(
-                "expected start <= end in the years 2000 to 2099, got {} and {} Unix ms",
-                starts_ms[index], ends_ms[index]
-            )
-        },
-    );
+    for (index, (start_ms, &end_ms)) in starts_ms[..row_count].iter_mut().zip(&*ends_ms).enumerate() {
+        if !are_times_valid(*start_ms, end_ms) {
+            repair_times(start_ms, end_ms, index, &mut columns.rejections);
+        }
+    }
+}
+
+#[cold]
+fn repair_times(start_ms: &mut u64, end_ms: u64, index: usize, rejections: &mut Rejections) {
+    if start_ms.wrapping_sub(end_ms) <= MAX_INVERSION_MS {
+        *start_ms = end_ms;
+    }
+    if !are_times_valid(*start_ms, end_ms) {
+        let cause = format!("expected start <= end in the years 2000 to 2099, got {start_ms} and {end_ms} Unix ms");
+        rejections.reject_row(index, &cause);
+    }
 }
 
 #[inline(always)]

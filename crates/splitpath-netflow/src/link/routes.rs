@@ -6,11 +6,17 @@ use super::findings::RowClass;
 use super::mapping::LinkOptions;
 use crate::Observation;
 use crate::observation::RouterPath;
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashMap};
+use indexmap::IndexMap;
 use splitpath_record::Address;
 
 /// A table with this many routes is emptied.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
+/// In runs, each of which can add a route for every record.
+const SIZE_CHECK_INTERVAL: usize = 256;
+const RECENT_SLOT_BITS: u32 = 10;
+/// The number of routes that take as much memory as one exporter's `recent_indexes`.
+const SLOTS_AS_ROUTE_COUNT: usize = 32;
 
 /// What becomes of the records with one `RouterPath`, on the selected link.
 #[derive(Clone, Default)]
@@ -66,53 +72,82 @@ impl Route {
 
 #[derive(Clone, Default)]
 pub(super) struct RouteTable {
-    exporters: HashMap<Option<Address>, HashMap<RouterPath, Route>>,
-    route_count: usize,
+    exporters: HashMap<Option<Address>, ExporterRoutes>,
     /// That of the options for which the routes hold.
     options_digest: u64,
+    open_count: usize,
     /// The bytes of the routes that are no longer cached.
     earlier_activity: ActivityTable,
 }
 
 /// The routes of one exporter.
-pub(super) struct ExporterRoutes<'a> {
-    routes: &'a mut HashMap<RouterPath, Route>,
-    route_count: &'a mut usize,
+#[derive(Clone)]
+pub(super) struct ExporterRoutes {
+    routes: IndexMap<RouterPath, Route, DefaultHashBuilder>,
+    /// A direct-mapped cache of indexes into `routes`.
+    recent_indexes: Box<[u16; 1 << RECENT_SLOT_BITS]>,
 }
 
-impl ExporterRoutes<'_> {
+impl Default for ExporterRoutes {
+    fn default() -> Self {
+        Self {
+            routes: IndexMap::default(),
+            recent_indexes: Box::new([0; _]),
+        }
+    }
+}
+
+impl ExporterRoutes {
     #[inline(always)]
     pub fn open_route(&mut self, path: RouterPath, create_route: impl FnOnce() -> Route) -> &mut Route {
-        self.routes.entry(path).or_insert_with(|| {
-            *self.route_count += 1;
-            create_route()
-        })
+        let slot = (path.compute_hash() >> (u64::BITS - RECENT_SLOT_BITS)) as usize;
+        let mut index = usize::from(self.recent_indexes[slot]);
+        if self
+            .routes
+            .get_index(index)
+            .is_none_or(|(known_path, _)| *known_path != path)
+        {
+            index = self.find_index(path, slot, create_route);
+        }
+        &mut self.routes[index]
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn find_index(&mut self, path: RouterPath, slot: usize, create_route: impl FnOnce() -> Route) -> usize {
+        let entry = self.routes.entry(path);
+        let index = entry.index();
+        entry.or_insert_with(create_route);
+        self.recent_indexes[slot] = index as u16;
+        index
     }
 }
 
 impl RouteTable {
-    pub fn open_exporter(&mut self, exporter: Option<Address>, options: &LinkOptions) -> ExporterRoutes<'_> {
-        if std::mem::replace(&mut self.options_digest, options.digest) != options.digest
-            || self.route_count >= MAX_ROUTE_COUNT
-        {
+    pub fn open_exporter(&mut self, exporter: Option<Address>, options: &LinkOptions) -> &mut ExporterRoutes {
+        self.open_count += 1;
+        let is_full = self.open_count.is_multiple_of(SIZE_CHECK_INTERVAL)
+            && self
+                .exporters
+                .values()
+                .map(|exporter| exporter.routes.len() + SLOTS_AS_ROUTE_COUNT)
+                .sum::<usize>()
+                >= MAX_ROUTE_COUNT;
+        if std::mem::replace(&mut self.options_digest, options.digest) != options.digest || is_full {
             self.clear_routes();
         }
-        ExporterRoutes {
-            routes: self.exporters.entry(exporter).or_default(),
-            route_count: &mut self.route_count,
-        }
+        self.exporters.entry(exporter).or_default()
     }
 
     #[cold]
     pub fn clear_routes(&mut self) {
         self.earlier_activity = self.sum_activity();
         self.exporters.clear();
-        self.route_count = 0;
     }
 
     pub fn sum_activity(&self) -> ActivityTable {
         let mut activity = self.earlier_activity.clone();
-        for (&exporter, routes) in &self.exporters {
+        for (&exporter, ExporterRoutes { routes, .. }) in &self.exporters {
             for (path, route) in routes {
                 activity.add_bytes(&path.to_observation(exporter, 0), route.byte_count);
             }
