@@ -65,6 +65,15 @@ impl Address {
         u128::from_be_bytes(self.0) >> 32 == 0xffff
     }
 
+    /// Orders addresses as their `as_octets` do, without a call to compare memory.
+    #[inline(always)]
+    pub(crate) fn to_sort_key(self) -> (u128, bool) {
+        (
+            u128::from_be_bytes(self.0) << if self.is_ipv4() { 96 } else { 0 },
+            !self.is_ipv4(),
+        )
+    }
+
     /// Returns the 4 bytes of an IPv4 address, or the 16 bytes of an IPv6 address.
     #[inline]
     pub fn as_octets(&self) -> &[u8] {
