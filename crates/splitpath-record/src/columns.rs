@@ -1,6 +1,6 @@
 //! Records in columns, as a decoder hands them to a batch.
 
-use crate::{Address, Direction, Endpoint, Record, Role};
+use crate::{Address, Attributes, AttributesKey, Direction, Endpoint, Record, Role};
 
 /// The columns of this many rows stay in the L1 cache.
 pub const ROW_CAPACITY: usize = 128;
@@ -180,8 +180,24 @@ impl<'a> RecordRun<'a> {
         }
     }
 
+    /// Like `AttributesKey::pack_record`.
     #[inline(always)]
-    fn get_text(&self, TextSpan { offset, length }: TextSpan) -> &'a [u8] {
+    pub(crate) fn pack_attributes(&self, row: SelectedRow) -> Option<AttributesKey> {
+        let record = Self { text: &[], ..*self }.get_record(row);
+        if self.text.is_empty() {
+            return AttributesKey::pack_record(&record);
+        }
+        if self.columns.content_types[row.index()].length > 0 {
+            return None;
+        }
+        let [protocol, tcp_flags, enumerations] = Attributes::pack_scalars(&record);
+        let TextSpan { offset, length } = self.columns.app_protocols[row.index()];
+        let prefix = self.text.get(offset as usize..offset as usize + 4)?.try_into().ok()?;
+        AttributesKey::pack_prefix([protocol, tcp_flags, enumerations, length.try_into().ok()?], prefix)
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_text(&self, TextSpan { offset, length }: TextSpan) -> &'a [u8] {
         match self.text {
             [] => &[],
             text => &text[offset as usize..offset as usize + length as usize],
