@@ -55,7 +55,7 @@ impl HalfLookups {
         });
         let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals);
         let is_tracked = filter.find_tracked_rows(records, &end_reasons, chunk.row_count());
-        if is_tracked == [false; _] {
+        if !is_tracked[..chunk.row_count()].contains(&true) {
             return;
         }
         let mut selection = RowSelection::default();
