@@ -68,22 +68,36 @@ impl FileGaps {
         false
     }
 
-    /// Returns the gap between `last`, which ends a file, and a later file of its sequence that was delivered earlier.
-    pub fn find_following_gap(
-        &self,
-        domain: u32,
-        last: MessageSummary,
-        sequence: &SequenceTracker,
-    ) -> Option<SequenceGap> {
-        let ranges = self.received_ranges.iter().filter(|range| range.domain == domain);
-        let later = ranges
-            .map(|range| range.first)
-            .filter(|&first| last.precedes(first) && last.time.unix_ms < first.time.unix_ms);
-        let next = later.min_by_key(|first| (first.time.unix_ms, first.sequence.wrapping_sub(last.sequence)))?;
-        let mut gaps = self.marked_gaps.iter();
-        let is_marked =
-            gaps.any(|(gap, _)| gap.domain == domain && gap.first.precedes(last) && next.precedes(gap.last));
-        (!is_marked).then(|| sequence.describe_gap(last, next))
+    /// Returns the unmarked gaps between the latest messages of `domain` and the nearest other ones of their sequence.
+    pub fn find_adjacent_gaps(&self, domain: u32, sequence: &SequenceTracker) -> Vec<SequenceGap> {
+        let mut ranges = self.received_ranges.iter().filter(|range| range.domain == domain);
+        let Some(latest) = ranges.next() else {
+            return Vec::new();
+        };
+        let find_nearest = |create_bounds: &dyn Fn(&MessageRange) -> [MessageSummary; 2]| {
+            let bounds = ranges
+                .clone()
+                .map(create_bounds)
+                .filter(|[first, last]| first.precedes(*last));
+            bounds.min_by_key(|[first, last]| {
+                (
+                    last.time.unix_ms - first.time.unix_ms,
+                    last.sequence.wrapping_sub(first.sequence),
+                )
+            })
+        };
+        let is_new_gap = |&[first, last]: &[MessageSummary; 2]| {
+            let mut gaps = self.marked_gaps.iter().filter(|(gap, _)| gap.domain == domain);
+            first.time.unix_ms < last.time.unix_ms
+                && !sequence.is_consecutive(first, last)
+                && !gaps.any(|(gap, _)| gap.first.precedes(first) && last.precedes(gap.last))
+        };
+        let nearest = [
+            find_nearest(&|range| [range.last, latest.first]),
+            find_nearest(&|range| [latest.last, range.first]),
+        ];
+        let gaps = nearest.into_iter().flatten().filter(is_new_gap);
+        gaps.map(|[first, last]| sequence.describe_gap(first, last)).collect()
     }
 
     pub fn add_gap(&mut self, domain: u32, [first, last]: [MessageSummary; 2], mark: DatedQuality) {

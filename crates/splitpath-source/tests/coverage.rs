@@ -243,6 +243,20 @@ fn files_in_any_order_leave_marks_only_while_one_is_missing() {
 }
 
 #[test]
+fn files_that_are_sent_again_after_a_withdrawal_mark_their_gap_again() {
+    let router = &mut create_router(1);
+    let files = [0..7, 7..9, 9..20].map(|minutes| encode_minutes(router, minutes, &[INBOUND_FLOW]));
+    let mut fixture = LinkFixture::default();
+    for (index, expected_intervals) in [(0, 0..0), (2, 1..2), (1, 0..0)] {
+        // Such a file does not continue the session of the one before it.
+        let previous = std::mem::take(&mut fixture.collector);
+        fixture.collector.inherit_marks(Some(previous), 1);
+        fixture.send_file(&files[index]);
+        fixture.assert_marks(expected_intervals, None);
+    }
+}
+
+#[test]
 fn invalid_row_has_its_own_times() {
     let content =
         b"start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n1800000000,1800000009,6,::1,::2,1,2,12k\n";

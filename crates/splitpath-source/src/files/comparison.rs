@@ -53,7 +53,9 @@ pub(super) async fn plan_file(
     let mut matches = match_content(path, &entries)?;
     let mut plan = FilePlan::default();
     if has_exporter_state && let Some(time_ms) = find_resent_time(&times, &entries, &matches, &ledger) {
-        round.exporter_states.prepare_resent_state(time_ms.get_bounds());
+        round
+            .exporter_states
+            .prepare_resent_state(time_ms.get_bounds(), ledger.count_withdrawals());
         plan.resent_until_ms = Some(time_ms.get_bounds().end);
         times = Arc::new(FileReader::open(path, options, round.exporter_states.get_state(true), false)?.scan_times()?);
         entries = round.find_entries(&times.time_ms.union(&time_ms)).await?;

@@ -57,7 +57,7 @@ pub(super) struct ExporterStates {
 
 impl ExporterStates {
     /// Makes `resent` fit a file of `time_ms`. It keeps its history only if that file follows the last one.
-    pub fn prepare_resent_state(&mut self, time_ms: Range<u64>) {
+    pub fn prepare_resent_state(&mut self, time_ms: Range<u64>, withdrawal_count: usize) {
         if self.resent.as_ref().is_none_or(|(end_ms, _)| !time_ms.contains(end_ms)) {
             let mut collector = self.current.clone();
             let mut output = CollectorOutput {
@@ -66,6 +66,7 @@ impl ExporterStates {
                 source: &"",
             };
             collector.mark_history_incomplete(time_ms.start - 1, &mut output);
+            collector.inherit_marks(self.resent.take().map(|(_, previous)| previous), withdrawal_count);
             self.resent = Some((0, collector));
         }
     }

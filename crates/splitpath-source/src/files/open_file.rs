@@ -32,6 +32,7 @@ impl OpenFile {
         let previous_count = tally.record_count;
         let mut skipped_count = 0;
         let mut has_more = Ok(true);
+        let is_file_saved = plan.repeats.is_file_saved;
         let has_repeats = plan.repeats.has_effect();
         let mut filter_record = |record: &Record, builder: &mut BatchBuilder| {
             skipped_count += u64::from(!plan.repeats.push_unsaved_pieces(record, builder));
@@ -43,7 +44,7 @@ impl OpenFile {
                 break;
             }
             // A run has no defects, so it can cross the end of the reported part.
-            let is_reported = reader.records.input.consumed_length() < plan.reported_length;
+            let is_reported = is_file_saved || reader.records.input.consumed_length() < plan.reported_length;
             has_more = reader.read_units(&mut sink);
             if is_reported {
                 drop((reader.records.take_defects(), std::mem::take(&mut reader.defects)));

@@ -367,6 +367,11 @@ impl FileSender {
                 digests: std::mem::take(&mut file.tally.digests),
             });
         }
+        // The operator's declarations take effect even if the file is only sent again.
+        let monitor = &mut round.exporter_states.current.coverage_monitor;
+        for dated in self.options.decode.link.apply_coverage(monitor, <_>::default()) {
+            builder.add_quality(dated.time_ms, dated.quality);
+        }
         let state = match (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
             (Some((end_ms, state)), Some(resent_until_ms)) => {
                 *end_ms = resent_until_ms;
