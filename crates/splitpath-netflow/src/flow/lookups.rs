@@ -4,7 +4,7 @@
 //! So each step is a short loop over the whole chunk, in which those waits overlap. See journal/decoder-speed.md.
 
 use super::columns::FlowColumns;
-use crate::continuation::{HalfLookup, InterimRules, may_be_interim};
+use crate::continuation::{HalfLookup, InterimRules, may_be_interim, may_leave_open};
 use crate::counters::CounterKind;
 use crate::element::Target;
 use crate::interim::{DirectedKey, InterimTable, encode_directed_key};
@@ -53,7 +53,9 @@ impl HalfLookups {
         chunk.read_integers(Target::EndReason, &mut end_reasons, |reason| {
             reason.min(u8::MAX.into()) as u8
         });
-        let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals);
+        let lacks_predecessors =
+            table.deltas.is_empty() && !end_reasons[..chunk.row_count()].iter().copied().any(may_leave_open);
+        let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals, lacks_predecessors);
         let is_tracked = filter.find_tracked_rows(records, &end_reasons, chunk.row_count());
         if !is_tracked[..chunk.row_count()].contains(&true) {
             return;
