@@ -72,14 +72,17 @@ pub(super) fn parse_addresses<S: Simd>(
 ) {
     let location = group.columns[column as usize];
     // Every row is tried as IPv4 first, because a branch on the family would mispredict.
-    let mut other_rows = [0; MAX_ROW_COUNT];
-    let mut other_count = 0;
+    let mut are_other = [0; MAX_ROW_COUNT];
     for (row, address) in addresses[..is_usual.len()].iter_mut().enumerate() {
-        other_rows[other_count % MAX_ROW_COUNT] = row as u8;
-        other_count += usize::from(!parse_ipv4(simd, group, group.get_bounds(location, row), address));
+        are_other[row] = u8::from(!parse_ipv4(simd, group, group.get_bounds(location, row), address));
     }
-    for &row in &other_rows[..other_count] {
-        let row = usize::from(row) % MAX_ROW_COUNT;
+    let mut other_rows = 0u128;
+    for chunk in are_other.as_chunks::<VECTOR_BYTES>().0.iter().rev() {
+        other_rows = other_rows << VECTOR_BYTES | u128::from(match_byte(u8x64::from_slice(simd, chunk), 1));
+    }
+    while other_rows != 0 {
+        let row = other_rows.trailing_zeros() as usize;
+        other_rows &= other_rows - 1;
         if !parse_ipv6(simd, group, group.get_bounds(location, row), &mut addresses[row]) {
             is_usual[row] = false;
         }

@@ -1,8 +1,8 @@
 //! Finds the fields of CSV rows whose quotes only enclose whole fields without separators.
 
-use super::attributes::ATTRIBUTE_COLUMNS;
+use super::attributes::{ATTRIBUTE_COLUMNS, SHORT_COLUMN_COUNT};
 use super::group::{FieldBounds, FieldLocation, GroupSplitter, MAX_FIELD_COUNT, MAX_ROW_COUNT, RowGroup};
-use crate::text::column::STANDARD_COLUMN_COUNT;
+use crate::text::column::{Column, STANDARD_COLUMN_COUNT};
 use fearless_simd::Simd;
 
 pub(in crate::text) struct CsvSplitter {
@@ -20,21 +20,25 @@ impl CsvSplitter {
     /// Returns `None` if there are too many fields.
     pub fn new(delimiter: u8, terminator: u8, field_count: usize, field_indexes: &[u16]) -> Option<Self> {
         let mut column_indexes = vec![None; field_count];
-        let mut columns = [FieldLocation::ABSENT; _];
+        let mut columns = [FieldLocation::ABSENT; STANDARD_COLUMN_COUNT];
         for (column_index, &field_index) in field_indexes[..STANDARD_COLUMN_COUNT].iter().enumerate() {
             if let Some(entry) = column_indexes.get_mut(usize::from(field_index)) {
                 *entry = Some(column_index);
                 columns[column_index] = FieldLocation::new(field_index.into(), field_count);
             }
         }
-        let mut attribute_spans = ATTRIBUTE_COLUMNS.map(|column| (columns[column as usize], 1)).to_vec();
-        attribute_spans.retain(|(location, _)| location.row_stride > 0);
+        let list_spans = |attributes: &[Column]| {
+            let spans = attributes.iter().map(|&column| (columns[column as usize], 1));
+            Vec::from_iter(spans.filter(|(location, _)| location.row_stride > 0))
+        };
+        let mut attribute_spans = list_spans(&ATTRIBUTE_COLUMNS[..SHORT_COLUMN_COUNT]);
         attribute_spans.sort_by_key(|(location, _)| location.first_index);
         attribute_spans.dedup_by(|(next, _), (first, field_count)| {
             let is_adjacent = next.first_index == first.first_index + u16::from(*field_count);
             *field_count += u8::from(is_adjacent);
             is_adjacent
         });
+        attribute_spans.extend(list_spans(&ATTRIBUTE_COLUMNS[SHORT_COLUMN_COUNT..]));
         (field_count <= MAX_FIELD_COUNT).then_some(Self {
             delimiter,
             terminator,

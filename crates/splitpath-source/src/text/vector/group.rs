@@ -31,16 +31,6 @@ static BIT_INDEXES: [[u16; 8]; 256] = {
     table
 };
 
-static BIT_COUNTS: [u8; 256] = {
-    let mut counts = [0; _];
-    let mut byte = 0usize;
-    while byte < 256 {
-        counts[byte] = byte.count_ones() as u8;
-        byte += 1;
-    }
-    counts
-};
-
 /// The offsets of the bytes before and after a field.
 #[derive(Clone, Copy)]
 pub(super) struct FieldBounds {
@@ -130,7 +120,7 @@ impl RowGroup {
     /// Lists the offsets of both kinds of separator.
     #[inline(always)]
     pub(super) fn find_separators<S: Simd>(&mut self, simd: S, delimiter: u8, terminator: u8) -> Separators {
-        let mut masks = [[0; 8]; MAX_GROUP_BYTES / VECTOR_BYTES];
+        let mut masks = [0; MAX_GROUP_BYTES / VECTOR_BYTES];
         let masks = &mut masks[..self.text_length.div_ceil(VECTOR_BYTES)];
         let mut terminator_counts = u8x64::splat(simd, 0);
         let mut quote_counts = u8x64::splat(simd, 0);
@@ -142,7 +132,7 @@ impl RowGroup {
         {
             let chunk = u8x64::from_slice(simd, chunk);
             let terminators = chunk.simd_eq(terminator);
-            *mask = (chunk.simd_eq(delimiter) | terminators).to_bitmask().to_le_bytes();
+            *mask = (chunk.simd_eq(delimiter) | terminators).to_bitmask();
             terminator_counts += terminators.select(u8x64::splat(simd, 1), u8x64::splat(simd, 0));
             quote_counts += chunk.simd_eq(b'"').select(u8x64::splat(simd, 1), u8x64::splat(simd, 0));
         }
@@ -254,15 +244,15 @@ fn has_fast_compression<S: Simd>(_simd: S) -> bool {
 
 /// Stores the number of each set bit of `masks`, counted from 1, after `offsets[0]`. Returns how many there are.
 #[inline(always)]
-fn look_up_offsets<S: Simd>(simd: S, masks: &[[u8; 8]], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
+fn look_up_offsets<S: Simd>(simd: S, masks: &[u64], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
     let mut count = 0;
     let mut base_offsets = u16x8::splat(simd, 1);
     for mask in masks {
         count &= usize::from(u16::MAX);
-        for &byte in mask {
+        for byte in mask.to_le_bytes() {
             (base_offsets + u16x8::from_slice(simd, &BIT_INDEXES[usize::from(byte)]))
                 .store_slice(&mut offsets[1 + count..][..8]);
-            count += usize::from(BIT_COUNTS[usize::from(byte)]);
+            count += byte.count_ones() as usize;
             base_offsets += 8;
         }
     }
@@ -271,14 +261,13 @@ fn look_up_offsets<S: Simd>(simd: S, masks: &[[u8; 8]], offsets: &mut [u16; ARRA
 
 /// Like `look_up_offsets`, in a fifth of the instructions where the processor can compress bytes.
 #[inline(always)]
-fn compress_offsets<S: Simd>(simd: S, masks: &[[u8; 8]], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
+fn compress_offsets<S: Simd>(simd: S, masks: &[u64], offsets: &mut [u16; ARRAY_LENGTH]) -> usize {
     let numbers = u8x64::from_slice(
         simd,
         &std::array::from_fn::<u8, VECTOR_BYTES, _>(|index| index as u8 + 1),
     );
     let mut count = 0;
     for (chunk_index, &mask) in masks.iter().enumerate() {
-        let mask = u64::from_le_bytes(mask);
         let base_offset = (chunk_index * VECTOR_BYTES) as u16;
         let (low, high) = numbers.compress(mask8x64::from_bitmask(simd, mask)).widen();
         let output = &mut offsets[1 + usize::from(count as u16)..];
@@ -298,8 +287,8 @@ mod tests {
 
     #[test]
     fn both_methods_list_the_set_bits() {
-        let masks = Vec::from_iter((0..128u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()));
-        let is_set = |number: &u16| masks.as_flattened()[usize::from(number - 1) / 8] >> ((number - 1) % 8) & 1 == 1;
+        let masks = Vec::from_iter((0..128u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let is_set = |number: &u16| masks[usize::from(number - 1) / 64] >> ((number - 1) % 64) & 1 == 1;
         let expected = Vec::from_iter((1..=8192).filter(is_set));
         let [mut first, mut second] = [(); 2].map(|()| RowGroup::new().offsets);
         let first_count = dispatch!(Level::new(), simd => look_up_offsets(simd, &masks, &mut first));
