@@ -178,7 +178,7 @@ impl LiveCheck {
                     None => break,
                 }
             }
-            let conflicts = summary.into_conflicts();
+            let conflicts = summary.into_conflicts(false);
             if conflicts.cause.is_some() {
                 tracing::warn!("received records may repeat saved ones, so their intervals are marked as partial");
             }

@@ -7,9 +7,10 @@ use std::ops::{Range, RangeInclusive};
 
 /// Bounds the search for a similar piece among those of a hot key. Equal pieces are always found.
 const MAX_NEIGHBOUR_COUNT: usize = 128;
-/// A few new records resemble saved ones by chance. They are versions of them only if they, and the equal ones, are
-/// this fraction of the input or of the saved pieces.
-const RELATED_PIECE_DIVISOR: u64 = 8;
+/// Some new records resemble saved ones by chance. They are versions of them only if they, and the equal ones, are this
+/// share of the input or of the saved pieces. Equal times with other bytes are common for a hot key.
+const MIN_COPIED_PERCENT: u64 = 12;
+const MIN_CHANGED_PERCENT: u64 = 90;
 /// Without any equal piece, fewer than this are new.
 pub(super) const MIN_CHANGED_RECORD_COUNT: u64 = 16;
 
@@ -43,22 +44,31 @@ pub(super) struct MatchSummary {
     saved_count: u64,
     compared_count: u64,
     matched_count: u64,
-    similar_count: u64,
-    similar: Conflicts,
+    /// The similar pieces that have the same bytes, and those that have others.
+    copied_count: u64,
+    copied: Conflicts,
+    changed_count: u64,
+    changed: Conflicts,
     /// The conflicts that need no further evidence.
     pub certain: Conflicts,
 }
 
 impl MatchSummary {
-    pub fn into_conflicts(mut self) -> Conflicts {
-        let related_count = self.matched_count + self.similar_count;
-        if let Some(cause) = self.similar.cause
-            && related_count * RELATED_PIECE_DIVISOR >= self.saved_count.min(self.compared_count)
-            && (self.matched_count > 0
-                || related_count >= MIN_CHANGED_RECORD_COUNT
-                || cause == RefusalCause::RoundedTimes)
+    /// `has_sent_prefix` says that the input begins with a sent file, which explains its equal pieces.
+    pub fn into_conflicts(mut self, has_sent_prefix: bool) -> Conflicts {
+        let reaches_share = |similar_count: u64, percent: u64| {
+            (self.matched_count + similar_count) * 100 >= percent * self.saved_count.min(self.compared_count)
+        };
+        if let Some(cause) = self.copied.cause
+            && reaches_share(self.copied_count, MIN_COPIED_PERCENT)
         {
-            self.certain.add_times(cause, &self.similar.intervals_ms);
+            self.certain.add_times(cause, &self.copied.intervals_ms);
+        }
+        if reaches_share(self.changed_count, MIN_CHANGED_PERCENT)
+            && (self.changed_count >= MIN_CHANGED_RECORD_COUNT || self.matched_count > 0 && !has_sent_prefix)
+        {
+            self.certain
+                .add_times(RefusalCause::ChangedRecords, &self.changed.intervals_ms);
         }
         self.certain
     }
@@ -155,9 +165,9 @@ impl<'a> PieceMatcher<'a> {
         match best {
             None => PieceMatch::New,
             Some(SavedPiece { unmatched_count: 0, .. }) => {
-                self.summary.similar_count += 1;
+                self.summary.copied_count += 1;
                 self.summary
-                    .similar
+                    .copied
                     .add_time(RefusalCause::FurtherCopies, piece.get_start_ms());
                 PieceMatch::New
             }
@@ -239,9 +249,13 @@ impl<'a> PieceMatcher<'a> {
                 Some(cause @ (RefusalCause::OtherStart | RefusalCause::RunningTotals)) => {
                     self.summary.certain.add_time(cause, saved.digest.get_start_ms())
                 }
+                Some(cause @ RefusalCause::ChangedRecords) => {
+                    self.summary.changed_count += 1;
+                    self.summary.changed.add_time(cause, saved.digest.get_start_ms());
+                }
                 Some(cause) => {
-                    self.summary.similar_count += 1;
-                    self.summary.similar.add_time(cause, saved.digest.get_start_ms());
+                    self.summary.copied_count += 1;
+                    self.summary.copied.add_time(cause, saved.digest.get_start_ms());
                 }
                 None => {}
             }

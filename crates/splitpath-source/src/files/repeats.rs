@@ -263,11 +263,11 @@ impl RepeatCheck {
         // The equal rows of one file all count, wherever a crash divides them.
         let repeats_only_prefix =
             (self.statuses.iter()).any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count));
-        let is_resumed = self.statuses.iter().any(EntryStatus::is_resumed);
+        let has_sent_prefix = !self.prefix_indexes.is_empty();
         let found = if repeats_only_prefix {
             summary.certain
         } else {
-            summary.into_conflicts()
+            summary.into_conflicts(has_sent_prefix)
         };
         let time_unit_ms = self.tally.get_time_unit_ms();
         self.near_entries.retain(|&index, (distance_ms, _)| {
@@ -286,7 +286,8 @@ impl RepeatCheck {
             let has_most_records = status.intact_ms == entry.time_ms
                 && entry.time_ms.is_subset(&file_ms)
                 && (entry.record_count.div_ceil(2)..entry.record_count).contains(&self.equal_count);
-            if self.new_count > 0 && !is_resumed && (has_most_records || has_same_halves && self.equal_count == 0) {
+            if self.new_count > 0 && !has_sent_prefix && (has_most_records || has_same_halves && self.equal_count == 0)
+            {
                 self.conflicts
                     .add_times(RefusalCause::ChangedRecords, &status.counted_ms);
             }

@@ -50,6 +50,21 @@ fn large_rotated_files_that_overlap_count_once_past_retention() {
 }
 
 #[test]
+fn new_records_of_a_hot_key_are_accepted_although_saved_ones_have_their_times() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut fixture = FileFixture::new(1000);
+    let files = [0..300, 300..700, 700..703].map(|ids| {
+        let rows = ids.map(|id| format_row(HOUR_START_MS + INTERVAL_MS - 200 + random.u64(..400), id));
+        HEADER.to_owned() + &String::from_iter(rows)
+    });
+    files.iter().for_each(|file| fixture.send_file(file));
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..703));
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    files.iter().for_each(|file| fixture.send_file(file));
+}
+
+#[test]
 fn lost_records_are_sent_again_or_refused_past_retention() {
     let mut fixture = FileFixture::new(100);
     [0..300, 300..600]
