@@ -40,6 +40,12 @@ The thresholds are judgements, not measurements: no capture that is available ha
 | unknown interfaces above 2% of the domain's bytes | measured against the link's bytes, a router's discarded packets would mark every quiet link on it |
 | that share uses the median of recent intervals as its least denominator | an interval's first records are short flows, among which discarded scans dominate |
 
+## Files that are sent again
+
+A withdrawal removes marks, and resent files are decoded with a separate exporter state. That state was created anew for each file
+that did not follow the last one, so two resent files around a missing one left no mark. The state's marks now carry over until the
+next withdrawal. A black-box test found this; the decoder's own tests had passed.
+
 ## Relays
 
 NetFlow's uptime tells routers behind one socket apart. IPFIX has only sequence numbers, and a false split would hide a loss. So it

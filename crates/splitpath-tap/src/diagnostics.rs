@@ -29,7 +29,7 @@ impl<'a> DiagnosticsReporter<'a> {
             client,
             tap,
             role,
-            losses: (saved_quality.to_losses(), None),
+            losses: (to_counted_losses(saved_quality), None),
             reported_at: None,
         }
     }
@@ -40,8 +40,8 @@ impl<'a> DiagnosticsReporter<'a> {
     }
 
     pub fn update_losses(&mut self, saved_quality: SourceQuality) {
-        if saved_quality.to_losses() != self.losses.0 {
-            self.losses = (saved_quality.to_losses(), Some(Instant::now()));
+        if to_counted_losses(saved_quality) != self.losses.0 {
+            self.losses = (to_counted_losses(saved_quality), Some(Instant::now()));
         }
     }
 
@@ -70,6 +70,14 @@ impl<'a> DiagnosticsReporter<'a> {
             };
             _ = timeout(REPORT_TIMEOUT, self.client.report_diagnostics(&report)).await;
         }
+    }
+}
+
+/// A mark without a counter has an alarm of its own, which ends when the mark is lifted.
+fn to_counted_losses(quality: SourceQuality) -> SourceQuality {
+    SourceQuality {
+        loss_marks: 0,
+        ..quality.to_losses()
     }
 }
 

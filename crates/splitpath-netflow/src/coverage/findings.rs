@@ -54,6 +54,22 @@ impl CoverageFindings {
         (self.0.len() < MAX_DOMAIN_COUNT || self.0.contains_key(&domain)).then(|| self.0.entry(domain).or_default())
     }
 
+    /// Adds the findings of the input that follows this one's.
+    pub fn append_findings(&mut self, later: Self) {
+        for (domain, added) in later.0 {
+            let Some(findings) = self.open_domain(domain) else {
+                continue;
+            };
+            for (interval, traffic) in added.traffic {
+                *findings.traffic.entry(interval).or_default() += traffic;
+            }
+            findings.continuous_intervals = findings.continuous_intervals.union(&added.continuous_intervals);
+            for (index, names) in added.interface_names {
+                findings.interface_names.entry(index).or_default().extend(names);
+            }
+        }
+    }
+
     pub(crate) fn add_traffic(&mut self, domain: ExportDomain, interval: u64, traffic: IntervalTraffic) {
         if let Some(findings) = self.open_domain(domain) {
             *findings.traffic.entry(interval).or_default() += traffic;

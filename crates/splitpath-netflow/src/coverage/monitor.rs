@@ -186,8 +186,8 @@ impl CoverageMonitor {
         })
     }
 
-    /// Returns the causes that keep marking the link, each with its remedy.
-    pub fn list_alarms(&self) -> Vec<(AlarmKind, String)> {
+    /// Returns the causes that keep marking the link, each with its remedy. A silent domain has `silence_kind`.
+    pub fn list_alarms(&self, silence_kind: AlarmKind) -> Vec<(AlarmKind, String)> {
         let mut alarms = Vec::new();
         for (key, domain) in &self.domains {
             if let Some(interval) = domain.silent_since {
@@ -198,7 +198,7 @@ impl CoverageMonitor {
                     key.exporter.map(|address| address.to_string()).unwrap_or_default(),
                     key.id
                 );
-                alarms.push((AlarmKind::QuietExporter, message));
+                alarms.push((silence_kind, message));
             }
             if domain.recent_intervals.values().any(|recent| recent.is_marked) {
                 let message = format!(

@@ -235,6 +235,7 @@ impl GroupMembership {
     ) -> Result<Option<SourceProgress>> {
         let (group, piece_limit) = (&self.group, builder.record_count().saturating_add(max_record_count));
         let (mut record_count, mut step_count, mut defects, mut may_wait) = (0, 0, Defects::default(), true);
+        let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
             if self.next_step.is_none() {
                 self.next_step = group.lock().take_step(self.member_id)?;
@@ -242,7 +243,7 @@ impl GroupMembership {
             let count = self.next_step.as_ref().map_or(0, |step| step.records.len() as u64);
             if let Some(mut step) = self.next_step.take_if(|step| step.records.move_into_batch(builder)) {
                 cursor.apply_shared_progress(step.progress);
-                cursor.apply_coverage(step.coverage, &mut defects);
+                coverage.append_findings(step.coverage);
                 defects.quality += step.defects.quality;
                 defects.dated_quality.append(&mut step.defects.dated_quality);
                 defects.descriptions.append(&mut step.defects.descriptions);
@@ -262,6 +263,7 @@ impl GroupMembership {
         if let Some((_, filter)) = group.lock().get_member_state(self.member_id) {
             cursor.position.counted_points = filter.selector.list_counted_points();
         }
+        cursor.apply_coverage(coverage, &mut defects);
         cursor.finish_read(builder, record_count, defects).map(Some)
     }
 }

@@ -348,7 +348,9 @@ impl Source for SpoolSource {
             let (collector, filter) = shared_state.unwrap_or((&decoder.collector, &decoder.filter));
             diagnostics.exporters = filter.selector.list_exporters(&filter.options, &self.options.tap_name);
             diagnostics.alarms = collector.list_alarms();
-            diagnostics.alarms.extend(position.coverage_monitor.list_alarms());
+            diagnostics
+                .alarms
+                .extend(position.coverage_monitor.list_alarms(AlarmKind::QuietExporter));
             let rejection = filter
                 .findings
                 .rejection_cause
