@@ -52,19 +52,18 @@ pub(crate) fn split_subranges(ranges: &[(RangeInclusive<u128>, RuleIndex)], max_
 struct FamilyIndex {
     tree: RangeTree,
     rules: Vec<Box<[RuleIndex]>>,
-    /// For each subrange, the first of its `rules` that has no name condition, or `RuleIndex::MAX`.
-    nameless_rules: Vec<RuleIndex>,
+    /// Maps an address to the first of its `rules` that has no name condition, or `RuleIndex::MAX`.
+    nameless_rules: RangeTree,
 }
 
 impl FamilyIndex {
     fn new(subranges: Vec<Subrange>, is_nameless: impl Fn(RuleIndex) -> bool) -> Self {
         let find_nameless = |subrange: &Subrange| subrange.rules.iter().copied().find(|&rule| is_nameless(rule));
+        let nameless_rules = Vec::from_iter(subranges.iter().map(find_nameless));
+        let tree = RangeTree::build(&Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start)));
         Self {
-            tree: RangeTree::build(&Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start))),
-            nameless_rules: subranges
-                .iter()
-                .map(|subrange| find_nameless(subrange).unwrap_or(RuleIndex::MAX))
-                .collect(),
+            nameless_rules: tree.map_subranges(|subrange| nameless_rules[subrange].unwrap_or(RuleIndex::MAX)),
+            tree,
             rules: subranges.into_iter().map(|subrange| subrange.rules).collect(),
         }
     }
@@ -100,24 +99,24 @@ impl PrefixIndex {
     /// Returns the rules with a prefix that contains `address`, ascending.
     #[inline(always)]
     pub fn find_rules(&self, address: Address) -> &[RuleIndex] {
-        let (family, subrange) = self.find_subrange(address);
-        &family.rules[subrange]
+        let (family, number) = self.select_family(address);
+        &family.rules[family.tree.find_subrange(number)]
     }
 
     /// Returns the first rule of `find_rules` that has no name condition, or `RuleIndex::MAX`.
     #[inline(always)]
     pub fn find_nameless_rule(&self, address: Address) -> RuleIndex {
-        let (family, subrange) = self.find_subrange(address);
-        family.nameless_rules[subrange]
+        let (family, number) = self.select_family(address);
+        family.nameless_rules.find_subrange(number) as RuleIndex
     }
 
     #[inline(always)]
-    fn find_subrange(&self, address: Address) -> (&FamilyIndex, usize) {
+    fn select_family(&self, address: Address) -> (&FamilyIndex, u128) {
         let bits = u128::from_be_bytes(address.0);
         if address.is_ipv4() {
-            (&self.ipv4, self.ipv4.tree.find_subrange((bits as u32).into()))
+            (&self.ipv4, (bits as u32).into())
         } else {
-            (&self.ipv6, self.ipv6.tree.find_subrange(bits))
+            (&self.ipv6, bits)
         }
     }
 }

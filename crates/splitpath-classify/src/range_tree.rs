@@ -9,6 +9,7 @@ const MIN_SLOT_COUNT: usize = 16;
 /// Slot flag: the other bits are the index of a node, and not that of a subrange.
 const IS_NODE: u32 = 1 << 31;
 
+#[derive(Clone)]
 struct TreeNode {
     /// The start of the first slot, which also has all lower numbers.
     base: u128,
@@ -19,7 +20,7 @@ struct TreeNode {
     last_slot_offset: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RangeTree {
     root_slot: u32,
     nodes: Vec<TreeNode>,
@@ -67,6 +68,15 @@ impl RangeTree {
             last_slot_offset: last_slot_offset as u32,
         });
         IS_NODE | (self.nodes.len() - 1) as u32
+    }
+
+    /// Returns a tree whose `find_subrange` returns the value of `get_value` for this tree's result.
+    pub fn map_subranges(&self, get_value: impl Fn(usize) -> u16) -> Self {
+        let mut tree = self.clone();
+        for slot in tree.slots.iter_mut().chain([&mut tree.root_slot]).filter(|slot| **slot & IS_NODE == 0) {
+            *slot = get_value(*slot as usize).into();
+        }
+        tree
     }
 
     #[inline(always)]

@@ -40,6 +40,11 @@ impl ColumnBuffer {
         &self.0[..value_count]
     }
 
+    #[inline(always)]
+    pub fn list_values_mut(&mut self, value_count: usize) -> &mut [u32] {
+        &mut self.0[..value_count]
+    }
+
     /// Appends the first `value_count` values to `output`, and leaves arbitrary values in the column.
     pub fn pack_values(&mut self, value_count: usize, encoding: Encoding, output: &mut Vec<u8>) {
         let values = &mut self.0[..value_count];
