@@ -73,7 +73,12 @@ impl RangeTree {
     /// Returns a tree whose `find_subrange` returns the value of `get_value` for this tree's result.
     pub fn map_subranges(&self, get_value: impl Fn(usize) -> u16) -> Self {
         let mut tree = self.clone();
-        for slot in tree.slots.iter_mut().chain([&mut tree.root_slot]).filter(|slot| **slot & IS_NODE == 0) {
+        for slot in tree
+            .slots
+            .iter_mut()
+            .chain([&mut tree.root_slot])
+            .filter(|slot| **slot & IS_NODE == 0)
+        {
             *slot = get_value(*slot as usize).into();
         }
         tree

@@ -13,12 +13,25 @@ pub enum WorkClass {
     Io,
     /// A short computation that must wait neither for a join nor for a hung disk. At normal priority.
     Urgent,
-    /// Scatter, join and classification. One thread per core, at reduced priority.
+    /// Join and classification. One thread per core, at reduced priority.
     Compute,
+    /// Like `Compute`, for work that stays on one thread, such as scatter. It runs on few threads, which saves memory.
+    SerialCompute,
     /// Computing and rendering the results of queries. Below joins in priority.
     Query,
     /// Repair, scrubbing and corrections. One thread per core, at the lowest priority.
     Background,
+}
+
+impl WorkClass {
+    /// Returns the class with this priority for work that stays on one thread.
+    pub fn to_serial(self) -> Self {
+        if self == Self::Compute {
+            Self::SerialCompute
+        } else {
+            self
+        }
+    }
 }
 
 /// The clocks, randomness and threads of a process.
@@ -39,6 +52,12 @@ pub trait Host: Send + Sync {
     /// The number of threads that run [`WorkClass::Compute`].
     fn get_compute_thread_count(&self) -> usize {
         1
+    }
+
+    /// The number of threads that run [`WorkClass::SerialCompute`]: up to four, or an eighth of many cores.
+    fn get_serial_thread_count(&self) -> usize {
+        let thread_count = self.get_compute_thread_count();
+        thread_count.min(4).max(thread_count / 8)
     }
 
     /// The memory that the process may use.

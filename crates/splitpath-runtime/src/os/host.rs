@@ -1,5 +1,6 @@
 //! Real clocks, randomness and prioritized thread pools.
 
+use super::serial_pool::SerialPool;
 use crate::{Host, WorkClass, WorkSender};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +20,7 @@ pub struct OsHost {
     core_count: Option<usize>,
     urgent_pool: OnceLock<ThreadPool>,
     compute_pool: OnceLock<ThreadPool>,
+    serial_pool: SerialPool,
     query_pool: OnceLock<ThreadPool>,
     background_pool: OnceLock<ThreadPool>,
 }
@@ -36,14 +38,16 @@ impl OsHost {
         ThreadPoolBuilder::new()
             .num_threads(thread_count)
             .thread_name(move |_| name.to_owned())
-            .start_handler(move |_| {
-                // On Linux, niceness is an attribute of the calling thread.
-                if let Err(error) = rustix::process::nice(niceness) {
-                    tracing::warn!(%error, niceness, "cannot lower the thread priority");
-                }
-            })
+            .start_handler(move |_| lower_priority(niceness))
             .build()
             .expect("cannot start a thread pool")
+    }
+}
+
+/// On Linux, niceness is an attribute of the calling thread.
+fn lower_priority(niceness: i32) {
+    if let Err(error) = rustix::process::nice(niceness) {
+        tracing::warn!(%error, niceness, "cannot lower the thread priority");
     }
 }
 
@@ -63,6 +67,11 @@ impl Host for OsHost {
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>) {
         let (pool, name, niceness) = match class {
             WorkClass::Io => return drop(tokio::task::spawn_blocking(work)),
+            WorkClass::SerialCompute => {
+                return self.serial_pool.spawn_work(work, self.get_serial_thread_count(), || {
+                    lower_priority(COMPUTE_NICENESS)
+                });
+            }
             WorkClass::Urgent => (&self.urgent_pool, "urgent", 0),
             WorkClass::Compute => (&self.compute_pool, "compute", COMPUTE_NICENESS),
             WorkClass::Query => (&self.query_pool, "query", QUERY_NICENESS),

@@ -4,6 +4,7 @@ mod direct_io;
 mod disk;
 mod event_loops;
 mod host;
+mod serial_pool;
 
 pub use disk::OsDisk;
 pub use event_loops::{build_event_loop, list_longest_polls, start_event_loop, start_lane_threads};
