@@ -1,5 +1,7 @@
 # Repeated input: the ledger
 
+The first sections describe 0.2.0, whose sampling is gone. "Asking the log" describes 0.3.0.
+
 ## Problem
 
 a523f5e identified a file by a digest of its bytes, in two lists in the source position: 128 files for commands, and 48
@@ -77,3 +79,58 @@ Its files have up to 6,000 records, so it does not test the sampling of large on
   forgot their files for good, and refused 17 new ones. The budget now follows only `disk_budget_bytes`, below 128 MiB per tap.
 - A lock holder's commit restored references to lost blobs, so a tap that restarted at once failed again. The tap now removes
   them, which costs one more read of the state per commit. Next: remove them in `commit_content`, which needs no read.
+
+## Asking the log
+
+### Problem
+
+A sample cannot prove that a record is new. Nine of 24 files that repeated live input counted twice, and so did extracts
+of a large file, a spool after a file, and a corrected file after a partial withdrawal. After a restore, the ledger
+listed files whose records were gone.
+
+### Decision
+
+Nodes return a digest of each saved piece that passes a filter on slice, end and key hash. The tap matches them as a
+multiset (`files/matcher.rs`), and `files/repeats.rs` combines that with the ledger for the time past retention. Neither
+does I/O. Above 4M pieces the range of key hashes narrows and the file is read again, so memory is bounded.
+
+| question | options | choice |
+|---|---|---|
+| who compares | the tap sends digests to the holders; the holders send theirs | the holders: a multiset match needs all copies in one place, and they lie on several nodes |
+| which slices | those of the file's starts; only pieces whose end occurs in the file | the ends. Rotated files overlap by the active timeout in start, but only by the idle timeout in end. The first pass now reads both times |
+| live input past retention | a summary in Raft; the published counters; times in the position | the position: it needs no new command, so it also works at cluster version 2. The counters lag behind corrections |
+| a spool after a file | filter each record; check each finished batch | the batch, and only if it shares a slice with a stream of files. Ordinary live input pays two range tests per batch |
+| blocking on the cluster | a thread per source; an explicit state machine; an `async fn` that the source polls | the last (`files/task.rs`). The code stays sequential, and the single-threaded simulator can run it |
+
+A loss of data, and a withdrawal that the bounded list has dropped, make older entries *doubtful*: within retention the
+log decides, and past it the file is refused. The ledger has at most 12 pages and 32 withdrawals in the control state;
+a test keeps it below 2,500 bytes through 400 files, withdrawals and repeated crashes.
+
+### Wrong guesses
+
+- **"Overlapping records of one key are repeats."** ICMP types, tunnels and LAG members overlap in healthy files. The rule
+  holds only for running totals against live input.
+- **"The same key and times with other bytes is a correction."** The differential tests have hot keys with several
+  records per millisecond, and four cases were refused. Such pieces now count only if they, with the equal ones, are 90%
+  of the file or of the saved pieces. The check for corrected files is thus a heuristic; the one for equal records is exact.
+- **"A file beside a live tap can wait for its watermark."** That takes up to `--max-delay`. It now waits only while the
+  watermark advances faster than the clock, which means a backlog. A tap whose backlog *grows* is not detected.
+- **"Past retention, refuse whatever overlaps a large file."** That refuses every second rotated file of a withdrawn day.
+  Such a file keeps the digests of its last 2M records.
+- **"It will be less code."** The same files had about 2,830 lines, and with the new ones they have 4,045. The sampling was
+  about 500. The log query, the live check and the exporter state of resent files are new, and the ledger is still
+  needed past retention.
+
+### Cost
+
+Two CSV files of 21M records, rotated by export time, with all but TCP records 15 s behind, on three nodes. `perf` samples of
+the second file, one run on a busy Zen 5 guest. Parsing and block decoding share their functions with other work, so
+their parts are estimates.
+
+| CPU-seconds | total | comparison |
+|---|---|---|
+| tap | 8.5 | 0.35 to receive, sort and match; about 0.3 to parse the overlap |
+| nodes | 11.0, of which about 5 correct 1.6M late pieces | about 0.45 |
+
+That is 6% of the total, or 8% without the correction. A 32-bit key filter per bucket, with a bound on the end, cut the
+look-ups from 0.73 to 0.16 s. Next: decode only the time columns of row groups that have no selected end.

@@ -397,6 +397,10 @@ impl FileSender {
             }
         }
         self.complete_file(&tally);
+        anyhow::ensure!(
+            self.read_options.is_live || version.is_current() || !version.path.exists(),
+            "the file has changed while it was sent; run the command again once it is complete"
+        );
         Ok(())
     }
 

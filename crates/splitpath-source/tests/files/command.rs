@@ -105,6 +105,18 @@ fn later_commands_send_only_new_files_and_appended_rows() {
 }
 
 #[test]
+fn a_file_that_grows_during_its_command_is_an_error_until_it_is_sent_again() {
+    let mut fixture = FileFixture::new(3);
+    let paths = [fixture.write_file("a.csv", format_file(0..5))];
+    let source = FileSource::open(&paths, FileOptions::default()).unwrap();
+    fixture.write_file("a.csv", format_file(0..7));
+    let message = format!("{:#}", fixture.run_source(source, usize::MAX).unwrap_err());
+    assert!(message.contains("changed while it was sent"), "{message}");
+    fixture.run_command(&[fixture.write_file("a.csv", format_file(0..9))]);
+    fixture.assert_saved_once_on_time(0..9);
+}
+
+#[test]
 fn an_original_stays_known_after_its_copy_was_extended() {
     let mut fixture = FileFixture::new(3);
     for (name, ids) in [("a.csv", 0..5), ("b.csv", 0..7), ("a.csv", 0..5)] {

@@ -118,7 +118,7 @@ impl FileFixture {
         self.ledger.withdraw_records(time_ms);
     }
 
-    fn run_source(&mut self, mut source: impl Source, max_batch_count: usize) -> Result<bool> {
+    pub fn run_source(&mut self, mut source: impl Source, max_batch_count: usize) -> Result<bool> {
         let watermark_ms = self.watermarks.last().copied().unwrap_or(0);
         let mut builder = BatchBuilder::new(watermark_ms);
         self.ledger.resume_source(&mut source, &self.position, watermark_ms)?;

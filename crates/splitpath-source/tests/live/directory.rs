@@ -93,3 +93,35 @@ fn extended_copied_and_unreadable_files_repeat_nothing() {
     );
     assert!(fixture.read_reject_file().contains("broken.csv.gz"));
 }
+
+#[test]
+fn a_refused_file_marks_its_interval_across_restarts_until_it_is_deleted() {
+    let mut fixture = LiveFixture::new();
+    let content = format!("{CSV_HEADER}{}", format_rows(0..5));
+    for (name, copy_count) in [("a.csv", 1), ("doubled.csv", 2), ("b.csv", 1)] {
+        append_to_file(&fixture, name, content.repeat(copy_count));
+        let source = open_directory(&mut fixture);
+        fixture.save_all(source);
+        assert_eq!(fixture.quality.loss_marks > 0, name != "a.csv");
+    }
+    fs::remove_file(fixture.directory.path().join("refused/doubled.csv")).unwrap();
+    let source = open_directory(&mut fixture);
+    fixture.save_all(source);
+    assert_eq!(fixture.quality.loss_marks, 0);
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..5));
+}
+
+#[test]
+fn a_file_that_grows_after_it_was_moved_is_completed() {
+    let mut fixture = LiveFixture::new();
+    append_to_file(&fixture, "a.csv", format!("{CSV_HEADER}{}", format_rows(0..5)));
+    let path = fixture.directory.path().join("a.csv");
+    let mut writer = File::options().append(true).open(&path).unwrap();
+    let source = open_directory(&mut fixture);
+    fixture.save_all(source);
+    assert!(!path.exists());
+    writer.write_all(format_rows(5..9).as_bytes()).unwrap();
+    let source = open_directory(&mut fixture);
+    fixture.save_all(source);
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..9));
+}
