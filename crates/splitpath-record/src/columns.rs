@@ -54,6 +54,46 @@ impl Default for RecordColumns {
 }
 
 impl RecordColumns {
+    /// Stores the records of `run` as the rows from `first_index` on, and appends their evidence to `text`.
+    pub fn copy_rows(&mut self, first_index: usize, run: RecordRun, text: &mut Vec<u8>) {
+        macro_rules! copy_columns {
+            ($($column:ident $([$side:literal])?),*) => {$(
+                for (value, row) in self.$column$([$side])?[first_index..].iter_mut().zip(run.rows) {
+                    *value = run.columns.$column$([$side])?[row.index()];
+                }
+            )*};
+        }
+        copy_columns!(
+            start_ms,
+            end_ms,
+            byte_counts,
+            packet_counts,
+            addresses[0],
+            addresses[1],
+            ports[0],
+            ports[1]
+        );
+        copy_columns!(protocols, tcp_flags, roles, is_bypassed, is_estimate);
+        for (spans, run_spans) in [
+            (&mut self.app_protocols, &run.columns.app_protocols),
+            (&mut self.server_names, &run.columns.server_names),
+            (&mut self.content_types, &run.columns.content_types),
+        ] {
+            let spans = &mut spans[first_index..][..run.rows.len()];
+            if run.text.is_empty() {
+                spans.fill(TextSpan::default());
+                continue;
+            }
+            for (span, row) in spans.iter_mut().zip(run.rows) {
+                *span = TextSpan {
+                    offset: text.len() as u32,
+                    ..run_spans[row.index()]
+                };
+                text.extend_from_slice(run.get_text(run_spans[row.index()]));
+            }
+        }
+    }
+
     /// Stores `record` as row `index`, and appends its evidence to `text`.
     pub fn set_record(&mut self, index: usize, record: &Record, text: &mut Vec<u8>) -> SelectedRow {
         self.start_ms[index] = record.start_ms;

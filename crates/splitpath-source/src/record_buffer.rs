@@ -1,7 +1,7 @@
 //! Owned copies of records, for those that a decoder emits before their destination can take them.
 
 use splitpath_netflow::RecordOutput;
-use splitpath_record::{BatchBuilder, Record};
+use splitpath_record::Record;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -30,37 +30,6 @@ impl RecordBuffer {
         times_ms
             .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
             .unwrap_or_default()
-    }
-
-    /// Returns all records, and leaves space for as many.
-    pub fn take_records(&mut self) -> Self {
-        let (records, text) = (
-            VecDeque::with_capacity(self.len() * 9 / 8),
-            Vec::with_capacity(self.text.len() * 9 / 8),
-        );
-        std::mem::replace(
-            self,
-            Self {
-                records,
-                text,
-                text_offset: 0,
-            },
-        )
-    }
-
-    /// Pushes all records into `builder`, or returns false and pushes none if they may not fit.
-    pub fn move_into_batch(&mut self, builder: &mut BatchBuilder) -> bool {
-        let sizes = self
-            .records
-            .iter()
-            .map(|(record, lengths)| (record.start_ms..record.end_ms, lengths.iter().sum()));
-        if !builder.reserve_space(sizes) {
-            return false;
-        }
-        while let Some(record) = self.pop_record() {
-            builder.push(&record);
-        }
-        true
     }
 
     pub fn push_record(&mut self, record: &Record) {

@@ -4,11 +4,11 @@
 //! the group once none of those matters any more. Whichever member needs input then decodes it, and queues every
 //! member's records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
 
+use super::run_queue::RunQueue;
 use super::spool_cursor::{SharedProgress, SpoolCursor};
 use super::spool_position::SpoolOffset;
 use crate::Defects;
 use crate::link_decoder::{LinkFilter, LinkOutput};
-use crate::record_buffer::RecordBuffer;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_netflow::{Collector, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, RecordOutput};
@@ -27,7 +27,7 @@ const MAX_QUEUED_STEP_COUNT: usize = 1024;
 
 /// What some consecutive frames hold for one link.
 struct DecodedStep {
-    records: RecordBuffer,
+    records: RunQueue,
     defects: Defects,
     coverage: CoverageFindings,
     progress: SharedProgress,
@@ -36,7 +36,7 @@ struct DecodedStep {
 struct GroupMember {
     filter: LinkFilter,
     /// Those of the step that is being decoded.
-    records: RecordBuffer,
+    records: RunQueue,
     steps: VecDeque<DecodedStep>,
     queued_record_count: usize,
 }
@@ -170,7 +170,7 @@ impl LinkGroup {
             };
             member.queued_record_count += member.records.len();
             member.steps.push_back(DecodedStep {
-                records: member.records.take_records(),
+                records: std::mem::take(&mut member.records),
                 defects,
                 coverage: std::mem::take(&mut member.filter.findings.coverage),
                 progress: progress.clone(),

@@ -12,6 +12,7 @@ mod link_group;
 mod link_runs;
 mod receiver;
 mod reject_file;
+mod run_queue;
 mod snapshot_queue;
 mod spool_cursor;
 mod spool_decoder;
