@@ -80,3 +80,11 @@ once per interval.
 
 On btrfs, a store to the mapped staging file raised SIGBUS although its blocks were written before. `chattr +C` does not hold
 after a snapshot, and ZFS lacks it. The file is now mapped only on ext4, XFS and tmpfs, and written elsewhere.
+
+## Found afterwards
+
+- A router that meters both interfaces of a pair sends each packet twice, and a tap counts the copy that it saw first. A new
+  standby could choose the other one. The position now lists that choice for the pairs that have copies.
+- The missed ranges differ between links that take over at different messages, so their progress never became equal, and each
+  would have decoded the spool alone. Joining a link group now drops the ranges on which they differ.
+- A filled range retracts its sequence gap. A listening gap that was reported before the exporter's next message stays.

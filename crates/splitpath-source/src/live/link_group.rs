@@ -19,6 +19,8 @@ use std::sync::Arc;
 /// The records of one step are still in the L2 cache when they are queued.
 const STEP_RECORD_COUNT: usize = 4096;
 const MAX_STEP_FRAME_COUNT: usize = 1024;
+/// One thread decodes this many steps in a row, so that the decoder's state does not move between cores.
+const DECODED_STEP_COUNT: usize = 16;
 /// Bounds the time of a read that finds few records.
 const MAX_READ_STEP_COUNT: usize = 64;
 /// About 40 MB, or two seconds of a busy link.
@@ -134,7 +136,11 @@ impl LinkGroup {
             .is_some_and(|member| member.steps.is_empty())
         {
             self.output.members.retain(|_, member| !member.is_queue_full());
-            self.decode_step(None)?;
+            for _ in 0..DECODED_STEP_COUNT {
+                if !self.decode_step(None)? {
+                    break;
+                }
+            }
         }
         Ok(self.output.members.get_mut(&member_id).and_then(|member| {
             member
