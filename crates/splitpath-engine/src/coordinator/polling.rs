@@ -8,6 +8,7 @@ use splitpath_control::{ClusterState, Member};
 use splitpath_record::{NodeId, SequenceSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 /// Limits the rate of polls while taps replay files faster than real time.
@@ -42,13 +43,13 @@ impl Coordinator {
     async fn poll_node(self: Arc<Self>, node: NodeId) {
         let mut known_version = None;
         loop {
+            let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
             known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
-            tokio::time::sleep(if known_version.is_some() {
-                MIN_POLL_INTERVAL
-            } else {
-                FAILED_POLL_DELAY
-            })
-            .await;
+            if known_version.is_none() {
+                sleep(FAILED_POLL_DELAY).await;
+            } else if next_poll_at > Instant::now() {
+                sleep_until(next_poll_at).await;
+            }
         }
     }
 
