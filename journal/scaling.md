@@ -86,7 +86,7 @@ The load is 62,500 flows/s per node, with one tap each. Unit costs, both ends to
 - A fetch, with its smaller dictionaries: 0.21 ms. That is the extra CPU of 240 nodes at 15M flows/s, divided by the extra
   fetches, so it also absorbs every other cost that grows with N.
 
-Everything else is arithmetic on message sizes. Nothing was run above 240.
+Everything else is arithmetic on message sizes. Nothing had been run above 240; `overload.md` and `two-level-routing.md` have the later runs.
 
 | limit | at 240 | at 1,000 | remedy |
 |---|---|---|---|

@@ -51,5 +51,39 @@ An idle node with its tap's empty batches takes 8 ms per second, and the leader 
 Two thirds are 35 wake-ups a second of the network thread, at 150 µs each with cold caches. That profile is flat, and no poll
 is faster than Raft's heartbeat, so only fewer batches or a slower failure detector would lower it.
 
-Not tried: bulk transfers share the network thread with saving. If save latency suffers during a correction, give them their
-own thread at a lower priority.
+## Threads, wake-ups and the unbuffered interface in 0.3.0
+
+Raft, saves and handshakes now have their own threads (`overload.md`). One `quick` build ran with and without them at the same time: live
+IPFIX, the carrier preset, 250,000 flows/s on four nodes.
+
+| | node CPU per flow (ns) | wake-ups per second | save p99 (ms) |
+|---|---|---|---|
+| one thread | 645, 550, 595 | 450, 457, 475 | 110, 45, 42 |
+| **a thread per lane** | 632, 524, 580 | 463, 473, 492 | 100, 32, 34 |
+
+The threads of the third run:
+
+| thread | ns per flow | wake-ups per second | cause |
+|---|---|---|---|
+| compute | 223 | 30 | |
+| main | 111 | 81 | fetches, with their TLS |
+| save | 99 | 103 | three for each of 32 appends |
+| save-io | 74 | 156 | five for each append: the handover, the write and the sync |
+| main-io | 38 | 62 | reading the log back |
+| consensus | 36 | 59 | heartbeats, polls and plans |
+
+**The floor of 15 ns for wake-ups, polls and timers is missed.** Over half of the wake-ups belong to appends, so only fewer batches would remove
+them. Three timers are gone: that of the zone meter, that of the search for moved voters, and the pause after a node's report. With the first two, an
+idle cluster of four nodes had 80 wake-ups a second and took 9.3 ms per second, against 78 and 7.8 for the release build of 0.2.0: no gain. Raft's heartbeats
+and the polls are 46 of those wake-ups. A heartbeat every 400 ms instead of 250 would save an estimated 6 ns per flow, for less margin against
+elections, so we left it.
+
+**The unbuffered interface of rustls 0.23 is rejected.** It still copies each decrypted record into a vector. It saves one copy on
+receipt, and adds one on sending. `experiments/unbuffered-tls` measures both in memory, in ns per byte:
+
+| | buffered | unbuffered |
+|---|---|---|
+| send | 0.243, 0.245, 0.236 | 0.261, 0.265, 0.237 |
+| receive | 0.286, 0.289, 0.273 | 0.254, 0.262, 0.248 |
+
+A node receives about 120 bytes per flow and sends 50, so it would gain 3 ns per flow, for an own replacement of tokio-rustls.

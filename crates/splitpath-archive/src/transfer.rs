@@ -75,11 +75,11 @@ impl Archive {
         let state = self.control.get_state();
         let holders = &state.archive.holders;
         let parent = state.membership.find_tree_parent(holders, self.control.node_id())?;
-        let is_relayed = state.archive.latest_id == Some(id) && !holders.contains(&parent);
+        let is_indirect = state.archive.latest_id == Some(id) && !holders.contains(&parent);
         state
             .membership
             .get_address(parent)
-            .filter(|_| is_relayed)
+            .filter(|_| is_indirect)
             .map(str::to_owned)
     }
 

@@ -6,7 +6,7 @@ use crate::follower::PollResult;
 use crate::identity::Identity;
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::paging::PageServer;
-use crate::protocol::{Propose, ReadVersion, RelayProposal};
+use crate::protocol::{GroupProposal, Propose, ReadVersion};
 use crate::raft::ApplyOutcome;
 use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
@@ -16,7 +16,9 @@ use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
 use crate::state::processing::{ProcessingCommand, TrackChange};
-use crate::{ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, standby, upgrade};
+use crate::{
+    ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, standby_leader, upgrade,
+};
 use anyhow::{Context, anyhow, ensure};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Lane, Router};
@@ -205,7 +207,7 @@ impl Control {
             change: TrackChange::Commit { .. },
             ..
         }) = command
-            && let Some(outcome) = locator.call_standby(&node.name, &RelayProposal(command.clone())).await
+            && let Some(outcome) = locator.call_standby(&node.name, &GroupProposal(command.clone())).await
         {
             return Ok(outcome);
         }
@@ -250,8 +252,8 @@ async fn run_consensus_tasks(
         recovery::force::complete_restore(&service),
         recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
-        standby::start_proposal_relay(&service, &router),
-        standby::forward_heartbeats(&service),
+        standby_leader::start_proposal_forwarding(&service, &router),
+        standby_leader::forward_heartbeats(&service),
         follower::follow_leader(&service, &polls),
     )
     .map(drop)

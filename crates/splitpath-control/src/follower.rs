@@ -213,7 +213,7 @@ fn apply_update(service: &ControlService, update: StateChange) -> Result<()> {
     }
     service
         .locator
-        .relay_client
+        .standby_client
         .update_addresses(&service.state.borrow().membership);
     if service.state.borrow().membership.is_up(service.node.id) {
         service

@@ -18,9 +18,9 @@ mod protocol;
 mod raft;
 mod recovery;
 mod registrations;
-mod relay_client;
 mod service;
-mod standby;
+mod standby_client;
+mod standby_leader;
 pub mod state;
 mod upgrade;
 

@@ -1,7 +1,7 @@
 //! Finds the leader, and sends requests to it.
 
 use crate::protocol::{Announcement, LeaderResult, NotLeader, ReadWallClock};
-use crate::relay_client::RelayClient;
+use crate::standby_client::StandbyLeaderClient;
 use crate::{ControlError, MembershipState, Rejection};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -43,7 +43,7 @@ impl Candidates {
 
 pub struct Locator {
     pub environment: Environment,
-    pub relay_client: RelayClient,
+    pub standby_client: StandbyLeaderClient,
     seeds: Vec<String>,
     candidates: Mutex<Candidates>,
     /// The highest announced term. A rise interrupts the attempts that wait for an earlier leader.
@@ -58,7 +58,7 @@ impl Locator {
         });
         Self {
             environment,
-            relay_client: RelayClient::default(),
+            standby_client: StandbyLeaderClient::default(),
             seeds,
             candidates,
             term: watch::Sender::default(),
@@ -72,7 +72,7 @@ impl Locator {
     /// Replaces the candidates after the first by the members that are up, the other members, and the seeds.
     /// In a large cluster, they are the dedicated voters and a few others.
     pub fn update_addresses(&self, membership: &MembershipState) {
-        self.relay_client.update_addresses(membership);
+        self.standby_client.update_addresses(membership);
         let mut members: Vec<_> = membership.members.iter().collect();
         members.sort_by_key(|(node, member)| (!member.is_up(), !membership.dedicated_voters.contains(node)));
         let max_count = if membership.dedicated_voters.is_empty() {
@@ -102,7 +102,7 @@ impl Locator {
             self.candidates.lock().move_to_front(address);
             // Within a term, the leader announces itself again only to a node whose heartbeats do not arrive.
             if term == *highest_term {
-                self.relay_client.bypass_standbys();
+                self.standby_client.bypass_standbys();
             }
             term > std::mem::replace(highest_term, term)
         });
@@ -139,7 +139,7 @@ impl Locator {
         request: &R,
     ) -> Option<T> {
         let leader_address = self.candidates.lock().addresses.front().cloned()?;
-        self.relay_client
+        self.standby_client
             .call_standby(&self.environment, &leader_address, caller_name, request)
             .await
     }
@@ -202,7 +202,7 @@ impl Locator {
             Err(error) => {
                 candidates.skip_address(&address);
                 // A node that cannot reach the leader cannot propose, so a standby must not keep it up.
-                self.relay_client.bypass_standbys();
+                self.standby_client.bypass_standbys();
                 candidates.last_failure = Some((address, Instant::now()));
                 error.to_string()
             }

@@ -23,7 +23,7 @@ define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
 define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);
 define_rpc!(ForwardHeartbeats => LeaderResult<(NodeId, u64)>, method = 1702, lane = Consensus, access = Node);
-define_rpc!(RelayProposal => LeaderResult<ApplyOutcome>, method = 1705, lane = Consensus, access = Node);
+define_rpc!(GroupProposal => LeaderResult<ApplyOutcome>, method = 1705, lane = Consensus, access = Node);
 define_rpc!(ForwardProposals => LeaderResult<Vec<ApplyOutcome>>, method = 1706, lane = Consensus, access = Node);
 define_rpc!(ReadWallClock => u64, method = 130, lane = Control, access = Read);
 
@@ -91,7 +91,7 @@ pub struct Propose(pub Command);
 
 /// Asks a standby leader to propose an owner's commit, together with those of the other nodes of its group.
 #[derive(Serialize, Deserialize)]
-pub struct RelayProposal(pub Command);
+pub struct GroupProposal(pub Command);
 
 #[derive(Serialize, Deserialize)]
 pub struct ForwardProposals(pub Vec<Command>);

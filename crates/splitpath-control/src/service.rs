@@ -62,7 +62,7 @@ impl ControlService {
     }
 
     /// Returns the leader if this node is a standby that is in contact with it.
-    pub fn find_relayed_leader(&self) -> Option<NodeId> {
+    pub fn find_represented_leader(&self) -> Option<NodeId> {
         let (leader, deadline) = (*self.standby_lease.lock())?;
         (Instant::now() < deadline && !self.raft.is_leader()).then_some(leader)
     }

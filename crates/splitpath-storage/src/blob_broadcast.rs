@@ -13,13 +13,13 @@ const CACHE_DURATION: Duration = Duration::from_secs(20);
 
 /// Returns a blob as the body. The node first fetches it from its own parent, unless it has it.
 #[derive(Serialize, Deserialize)]
-struct RelayBlob(BlobRef);
+struct ReadBroadcastBlob(BlobRef);
 
-define_rpc!(RelayBlob => (), method = 1700, lane = Bulk, access = Node);
+define_rpc!(ReadBroadcastBlob => (), method = 1700, lane = Bulk, access = Node);
 
 pub(crate) fn register_handler(storage: &Storage, router: &Router) {
     let storage = storage.clone();
-    router.register_body_handler(move |request: Request<RelayBlob>| {
+    router.register_body_handler(move |request: Request<ReadBroadcastBlob>| {
         let storage = storage.clone();
         async move { Ok(((), vec![storage.get_broadcast_blob(&request.header.0).await?])) }
     });
@@ -60,7 +60,7 @@ impl Storage {
             .get_state()
             .membership
             .find_tree_parent(&blob.holders, own_id)?;
-        let request = RelayBlob(blob.clone());
+        let request = ReadBroadcastBlob(blob.clone());
         let mut states = self.control.subscribe();
         let ((), content) = tokio::select! {
             biased;

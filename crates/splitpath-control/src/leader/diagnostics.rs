@@ -110,7 +110,7 @@ impl DiagnosticsService {
             length <= MAX_REPORT_BYTES,
             "diagnostics of {length} bytes exceed the limit of {MAX_REPORT_BYTES}"
         );
-        if service.find_relayed_leader().is_none() {
+        if service.find_represented_leader().is_none() {
             return Ok(self.insert_reports(&service, vec![report]));
         }
         let mut unforwarded = self.unforwarded.lock();

@@ -217,8 +217,8 @@ fn check_follower(applied: &AppliedState, request: &Follow) -> Result<(), Reject
 }
 
 /// Answers a poll on a standby leader. Returns `None` if only the leader can answer it.
-async fn relay_poll(service: &ControlService, request: &Follow) -> Option<FollowResponse> {
-    let leader = service.find_relayed_leader()?;
+async fn serve_group_poll(service: &ControlService, request: &Follow) -> Option<FollowResponse> {
+    let leader = service.find_represented_leader()?;
     if !request.is_connected || !service.get_applied_state().membership.is_registered(&request.node) {
         return None;
     }
@@ -231,7 +231,7 @@ async fn relay_poll(service: &ControlService, request: &Follow) -> Option<Follow
 }
 
 async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
-    if let Some(response) = relay_poll(service, &request).await {
+    if let Some(response) = serve_group_poll(service, &request).await {
         return Ok(Ok(response));
     }
     let policy = if request.is_connected {

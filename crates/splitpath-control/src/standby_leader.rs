@@ -2,7 +2,7 @@
 //! forwards their heartbeats and commits. The leader's request rate then does not grow with the cluster.
 
 use crate::Command;
-use crate::protocol::{ForwardHeartbeats, ForwardProposals, POLL_DURATION, RelayProposal};
+use crate::protocol::{ForwardHeartbeats, ForwardProposals, GroupProposal, POLL_DURATION};
 use crate::raft::ApplyOutcome;
 use crate::service::ControlService;
 use anyhow::{Result, ensure};
@@ -19,17 +19,17 @@ const MAX_FORWARDED_COMMAND_COUNT: usize = 256;
 
 type Proposal = (Command, oneshot::Sender<ApplyOutcome>);
 
-/// Registers the handler of [`RelayProposal`], and returns the task that forwards those proposals.
-pub fn start_proposal_relay(
+/// Registers the handler of [`GroupProposal`], and returns the task that forwards those proposals.
+pub fn start_proposal_forwarding(
     service: &Arc<ControlService>,
     router: &Router,
 ) -> impl Future<Output = Result<()>> + use<> {
     let (sender, proposals) = mpsc::channel(MAX_FORWARDED_COMMAND_COUNT);
-    service.register_handler(router, move |service, request: Request<RelayProposal>| {
+    service.register_handler(router, move |service, request: Request<GroupProposal>| {
         let sender = sender.clone();
         async move {
             ensure!(
-                service.find_relayed_leader().is_some(),
+                service.find_represented_leader().is_some(),
                 "this node is not a standby leader"
             );
             let (responder, outcome) = oneshot::channel();

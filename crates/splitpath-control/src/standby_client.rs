@@ -1,4 +1,4 @@
-//! Sends a process's periodic requests to a standby leader, which relays them. Only a large cluster has standbys.
+//! Sends a process's periodic requests to a standby leader, which forwards them. Only a large cluster has standbys.
 
 use crate::MembershipState;
 use crate::protocol::LeaderResult;
@@ -8,18 +8,18 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// After a long poll and this timeout, a heartbeat still reaches the leader before the node is marked as down.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long requests go straight to the leader after a standby has failed.
 const BYPASS_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct RelayClient {
+pub struct StandbyLeaderClient {
     /// Of the dedicated voters that are up, the leader included.
     addresses: Mutex<Vec<String>>,
     bypassed_until: Mutex<Option<Instant>>,
 }
 
-impl RelayClient {
+impl StandbyLeaderClient {
     pub fn update_addresses(&self, membership: &MembershipState) {
         let members = membership
             .dedicated_voters
@@ -44,7 +44,7 @@ impl RelayClient {
         request: &R,
     ) -> Option<T> {
         let address = self.choose_address(leader_address, caller_name)?;
-        let Ok(Ok(response)) = environment.call(&address, request, RELAY_TIMEOUT).await else {
+        let Ok(Ok(response)) = environment.call(&address, request, CALL_TIMEOUT).await else {
             self.bypass_standbys();
             return None;
         };
