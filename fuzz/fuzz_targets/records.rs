@@ -20,7 +20,7 @@ fn decode_in_parts(input: &[u8], part_length: usize, is_scan: bool) -> Vec<u8> {
     for end in (part_length..input.len()).step_by(part_length).chain([input.len()]) {
         while let Some(window) = input.get(offset..end) {
             let result = if is_scan {
-                decoder.scan_unit(window, end == input.len(), &mut 0)
+                decoder.scan_unit(window, end == input.len(), &mut Vec::new())
             } else {
                 decoder.decode_unit(window, end == input.len(), &mut |record: &Record| {
                     assert_valid_record(record);
