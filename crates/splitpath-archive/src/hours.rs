@@ -170,8 +170,9 @@ impl Archive {
         }
         let published_until_ms = state.archive.published_until_ms;
         let catalog = self.catalog.read();
+        let hour = HourQuery::for_hour(query.from_ms, query.versions);
         let is_published_hour =
-            query == HourQuery::for_hour(query.from_ms, query.versions) && query.from_ms < published_until_ms;
+            (query.from_ms..query.to_ms) == (hour.from_ms..hour.to_ms) && query.from_ms < published_until_ms;
         if is_published_hour && catalog.get_latest_version(query.from_ms).is_none() {
             return Ok(query
                 .versions
