@@ -1,11 +1,13 @@
-//! The result does not depend on the number of threads.
+//! The result of large slices depends neither on the number of threads nor on how their frames are cut.
 
-use crate::harness::{END_MS, POLICY, START_MS, TestRecord, create_joiner, process_records};
+use crate::harness::{
+    END_MS, POLICY, START_MS, TestRecord, build_blocks, create_joiner, process_records, scatter_blocks,
+};
 use crate::strategies::parse_endpoint;
 use splitpath_join::reference_model::compute_totals;
 use splitpath_record::protocol::{TCP, UDP};
 use splitpath_record::tcp_flags::{FIN, PSH, SYN};
-use splitpath_record::{Endpoint, JoinSettings, Record};
+use splitpath_record::{Endpoint, JoinSettings, PARTITION_COUNT, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Returns one of many records on 100,000 keys, in two intervals.
@@ -52,5 +54,35 @@ fn every_thread_count_gives_the_totals_of_the_reference_model() {
             joiner.take_totals()
         });
         assert!(totals == expected, "{thread_count} threads give other totals");
+    }
+}
+
+#[test]
+fn frames_of_large_chunks_give_the_totals_of_the_reference_model() {
+    let names = Vec::from_iter((0..5000).map(|index| format!("{index}.{}.test", ["a", "b"][index % 2])));
+    // With two names, a frame gets the whole dictionaries.
+    for name_count in [2, names.len()] {
+        let records = Vec::from_iter((0..60_000).map(|index| {
+            let (tap, mut record) = create_record(index);
+            record.start_ms = START_MS + record.start_ms % 60_000;
+            record.end_ms = record.start_ms + record.end_ms % 90_000;
+            record.server_name = names[index as usize % name_count].as_bytes();
+            if index % 101 == 0 {
+                record.byte_count <<= 45;
+                record.packet_count = index << 10;
+            }
+            (tap, record)
+        }));
+        let slices = build_blocks(&records, 4000).into_iter().map(|(start_ms, blocks)| {
+            let chunk = scatter_blocks(&blocks);
+            let select_partitions = |owner| (0..PARTITION_COUNT).filter(move |partition| partition / 50 % 3 == owner);
+            let frames = (0..3).flat_map(|owner| chunk.extract(&select_partitions(owner).collect()));
+            (start_ms, frames.collect())
+        });
+        let mut joiner = create_joiner(START_MS);
+        joiner.process_slices(slices.collect(), &POLICY).unwrap();
+        joiner.advance_to(END_MS, &POLICY);
+        let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
+        assert!(joiner.take_totals() == expected, "{name_count} names give other totals");
     }
 }
