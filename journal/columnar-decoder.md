@@ -16,7 +16,8 @@ measure_decoding router.ipfix --interface 11 --verify
 
 Both are examples, of `splitpath-generator` and `splitpath-netflow`. Each style has 15.9M records, a 60 s active timeout and one
 interval boundary. The probe is read with `--subscriber-prefix`. Every variant that was verified gave 437620a's digest.
-`experiments/decoder-speed/compare_decoders.rs` compares the two decoders on 20,000 random templates.
+`experiments/decoder-speed/compare_decoders.rs` compares the two decoders on 20,000 random templates. All 966,309 records
+are equal. For five templates, a row with two faults is rejected for the other one.
 
 On an idle Zen 3 guest, in ns per record. Each figure is the best of three simultaneous processes, and each row includes those above.
 
