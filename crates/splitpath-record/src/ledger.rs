@@ -159,6 +159,8 @@ pub type LedgerRequest<T> = Pin<Box<dyn Future<Output = Result<T>> + Send>>;
 pub trait LedgerStore: Send + Sync {
     fn get_run_start(&self) -> RunStart;
 
+    fn count_saved_batches(&self) -> u64;
+
     /// Waits until no other process of the tap is sending files. Returns the ledger's version and the ledger.
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)>;
 

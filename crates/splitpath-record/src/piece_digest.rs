@@ -80,6 +80,8 @@ pub struct PieceQuery {
     pub filter: PieceFilter,
     /// The epochs of the streams to read.
     pub epochs: SequenceSet,
+    /// Later batches of the caller's own stream are not read.
+    pub own_batch_count: u64,
     /// If another process is writing one of these streams, the answer waits until it has saved its backlog.
     pub awaited_epochs: SequenceSet,
     /// Whether the query fails after a while, instead of waiting for nodes that are down.

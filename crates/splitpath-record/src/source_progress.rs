@@ -19,5 +19,7 @@ pub struct SourceProgress {
     pub completed_fraction: Option<f64>,
     /// The source cannot continue until everything that it has read is saved.
     pub is_awaiting_save: bool,
+    /// This read has ended at the last input of an earlier process, some of whose records this source has pushed.
+    pub is_at_restart: bool,
     pub is_finished: bool,
 }

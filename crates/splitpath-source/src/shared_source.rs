@@ -18,6 +18,8 @@ pub struct SharedPositionSource {
     positions: BTreeMap<SourceKind, Bytes>,
     resumed_watermark_ms: u64,
     is_repeatable: bool,
+    /// The last read has ended the repeatable input of an earlier process.
+    is_at_restart: bool,
     /// These are set for a spool.
     store: Option<Arc<dyn LedgerStore>>,
     live_check: Option<LiveCheck>,
@@ -31,6 +33,7 @@ impl SharedPositionSource {
             positions: BTreeMap::new(),
             resumed_watermark_ms: 0,
             is_repeatable: false,
+            is_at_restart: false,
             store: None,
             live_check: None,
         }
@@ -93,7 +96,12 @@ impl Source for SharedPositionSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        let progress = self.source.read_records(builder, max_record_count)?;
+        if self.is_at_restart {
+            self.live_check.iter_mut().for_each(LiveCheck::include_saved_batches);
+        }
+        let mut progress = self.source.read_records(builder, max_record_count)?;
+        self.is_at_restart = self.is_repeatable && progress.is_at_restart;
+        progress.is_awaiting_save |= self.is_at_restart;
         if self.kind != SourceKind::Spool && progress.watermark_ms > self.resumed_watermark_ms {
             self.report_open_losses(builder)?;
         }

@@ -98,6 +98,11 @@ impl LedgerStore for MemoryLedger {
         self.0.lock().run_start.clone()
     }
 
+    /// Counts each block of the log as a batch.
+    fn count_saved_batches(&self) -> u64 {
+        self.0.lock().blocks.len() as u64
+    }
+
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)> {
         let mut stored = self.0.lock();
         stored.version += 1;
@@ -141,8 +146,9 @@ impl LedgerStore for MemoryLedger {
     fn read_pieces(&self, query: PieceQuery) -> LedgerRequest<SavedPieces> {
         let stored = self.0.lock();
         let mut saved = SavedPieces::new(query.filter, stored.retained_from_ms);
-        for &(epoch, slice_ms, ref block) in &stored.blocks {
-            if query.epochs.contains(epoch.into()) && saved.filter.slices_ms.contains(slice_ms) {
+        for (&(epoch, slice_ms, ref block), index) in stored.blocks.iter().zip(0..) {
+            let is_read = epoch != stored.run_start.epoch || index < query.own_batch_count;
+            if is_read && query.epochs.contains(epoch.into()) && saved.filter.slices_ms.contains(slice_ms) {
                 let mut pieces = Vec::new();
                 saved
                     .filter

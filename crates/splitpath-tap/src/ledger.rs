@@ -137,6 +137,10 @@ impl LedgerStore for ClusterLedgerStore {
         self.run_start.clone()
     }
 
+    fn count_saved_batches(&self) -> u64 {
+        self.saved_prefix.borrow().batch_count
+    }
+
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)> {
         let stream = self.stream;
         let client = self.client.clone();

@@ -37,7 +37,10 @@ pub(crate) async fn read_saved_pieces(
             && entry.status != StreamStatus::Sealed
             && query.awaited_epochs.contains(stream.epoch.into());
         let prefix = if stream == own_stream {
-            own_prefix.clone()
+            SavedPrefix {
+                batch_count: own_prefix.batch_count.min(query.own_batch_count),
+                ..own_prefix.clone()
+            }
         } else if is_receiving {
             let watermark_ms = saved.filter.ends_ms.get_bounds().end;
             retry_operation(ACTIVITY, timeout, || {

@@ -89,6 +89,7 @@ pub(super) async fn plan_file(
         filter: times.build_filter(saved_length.unwrap_or(0).saturating_sub(1)),
         epochs: (0..u64::MAX).into(),
         awaited_epochs: round.live_history.epochs.clone(),
+        own_batch_count: u64::MAX,
         has_timeout: false,
     };
     let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);

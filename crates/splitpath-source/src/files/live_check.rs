@@ -44,6 +44,8 @@ pub(crate) struct LiveCheck {
     history: LiveHistory,
     /// The streams whose records the input can repeat.
     compared_epochs: SequenceSet,
+    /// This many batches of the tap's own stream have input of earlier processes.
+    own_batch_count: u64,
     /// The slices of those that are retained, and the times of all such records.
     retained_ms: SequenceSet,
     counted_ms: SequenceSet,
@@ -75,8 +77,16 @@ impl LiveCheck {
             retained_ms: streams.map(|(_, time_ms)| time_ms).collect(),
             counted_ms,
             compared_epochs,
+            own_batch_count: 0,
             pending_batch: None,
         })
+    }
+
+    /// States that later input can repeat the records so far, all of which must be saved.
+    pub fn include_saved_batches(&mut self) {
+        self.compared_epochs = (0..u64::MAX).into();
+        self.own_batch_count = self.store.count_saved_batches();
+        self.counted_ms = self.counted_ms.union(&self.history.entries[0].summary.time_ms);
     }
 
     /// Returns the part of the position that describes the live input, up to the records in `builder`.
@@ -139,6 +149,7 @@ impl LiveCheck {
             },
             epochs: self.compared_epochs.clone(),
             awaited_epochs: SequenceSet::default(),
+            own_batch_count: self.own_batch_count,
             has_timeout: true,
         };
         Task::new(async move {

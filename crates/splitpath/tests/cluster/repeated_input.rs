@@ -58,6 +58,39 @@ fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
 }
 
 #[test]
+fn input_that_is_piped_in_again_counts_once_beside_unsaved_copies_in_the_spool() {
+    let (trace, cluster) = start_cluster();
+    let tap = &trace.taps[0];
+    let start_pipe = || {
+        let mut command = cluster.build_tap_command(tap, &format!("--stdin --until {FINAL_WATERMARK}"));
+        Process::spawn(command.stdin(fs::File::open(trace.get_tap_path(tap)).unwrap()))
+    };
+    let input_bytes = trace.get_tap_path(tap).metadata().unwrap().len();
+    cluster.stop_nodes();
+    for copy_count in 1..=2 {
+        let _killed_on_drop = start_pipe();
+        wait_until(|| {
+            let entries = fs::read_dir(cluster.directory.path().join(format!("spool-{tap}")))
+                .into_iter()
+                .flatten()
+                .flatten();
+            let segments = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(char::is_numeric));
+            let spooled_count = segments
+                .flat_map(|entry| entry.metadata())
+                .filter(|file| file.len() > input_bytes / 4)
+                .count();
+            (spooled_count >= copy_count)
+                .then_some(())
+                .ok_or(format!("{spooled_count} copies are spooled"))
+        });
+    }
+    expect_success(&mut cluster.build_up_command(3));
+    start_pipe().wait_for_success();
+    cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
+    cluster.wait_for_truth(&trace);
+}
+
+#[test]
 fn a_final_watermark_after_the_cluster_clock_is_refused() {
     let (trace, cluster) = start_cluster();
     for options in ["", "--stdin"] {
