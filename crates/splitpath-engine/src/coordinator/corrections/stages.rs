@@ -19,7 +19,7 @@ const MAX_FINAL_STEP_COUNT: usize = 2;
 
 /// A replay costs less than a correction once the late blocks are this fraction of the replayed input. See
 /// `journal/late-records.md`.
-const REPLAY_SHARE_DIVISOR: u64 = 5;
+const REPLAY_SHARE_DIVISOR: u64 = 20;
 
 /// Returns how many changed keys one owner joins in a filtered stage. The default is a million.
 pub(super) fn get_max_key_count(config: &EngineConfig) -> u64 {
