@@ -99,7 +99,8 @@ fn full_disk_is_freed_while_the_watermarks_stand_inside_an_hour() {
     wait_until(|| {
         let status = cluster.fetch_status();
         // An offset is known once the owners have joined some steps.
-        status["taps"][0]["clock_offset_ms"].is_number()
+        status["taps"][0]["clock_offset_ms"]
+            .is_number()
             .then_some(())
             .ok_or(status.to_string())
     });

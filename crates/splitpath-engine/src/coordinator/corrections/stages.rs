@@ -237,6 +237,7 @@ mod tests {
 
     fn create_late_fixture() -> StateFixture {
         let mut fixture = StateFixture::with_hours(3);
+        fixture.state.cluster_version = 3;
         fixture.add_late_slice(0);
         fixture.start_late_correction();
         fixture
@@ -315,6 +316,7 @@ mod tests {
             (open_ms - HOUR_MS, 100 * STEP_BYTES, 5000, false),
         ] {
             let mut fixture = StateFixture::with_hours(3);
+            fixture.state.cluster_version = 3;
             fixture.process_until(open_ms + INTERVAL_MS);
             fixture.add_late_slice(slice_ms);
             let id = fixture.start_late_correction();
