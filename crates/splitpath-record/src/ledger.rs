@@ -164,7 +164,8 @@ pub trait LedgerStore: Send + Sync {
     /// Waits until no other process of the tap is sending files. Returns the ledger's version and the ledger.
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)>;
 
-    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes>;
+    /// Returns `None` if one of `blobs` was lost since the ledger was locked.
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Option<Bytes>>;
 
     /// Requires the lock. Also returns the size that the nodes' disks allow the pages.
     fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)>;

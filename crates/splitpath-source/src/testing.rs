@@ -110,7 +110,7 @@ impl LedgerStore for MemoryLedger {
         Box::pin(ready(Ok((stored.version, Arc::new(stored.ledger.clone())))))
     }
 
-    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes> {
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Option<Bytes>> {
         let stored = self.0.lock();
         let read_blob = |blob: &BlobRef| {
             ensure!(
@@ -119,7 +119,7 @@ impl LedgerStore for MemoryLedger {
             );
             Ok(stored.blobs[&blob.digest].clone())
         };
-        Box::pin(ready(blobs.first().map_or(Ok(Bytes::new()), read_blob)))
+        Box::pin(ready(blobs.first().map_or(Ok(Bytes::new()), read_blob).map(Some)))
     }
 
     fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)> {

@@ -155,7 +155,7 @@ impl LedgerStore for ClusterLedgerStore {
         })
     }
 
-    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Bytes> {
+    fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Option<Bytes>> {
         let tap = self.stream.tap;
         let client = self.client.clone();
         let version = self.locked.lock().version;
@@ -164,9 +164,21 @@ impl LedgerStore for ClusterLedgerStore {
             for BlobRef { digest, .. } in blobs {
                 let request = ReadLedgerBlob { tap, version, digest };
                 let read_blob = || client.call_any_with_body(&request, BLOB_TIMEOUT);
-                value.extend_from_slice(&retry_operation("read the ledger", None, read_blob).await?.1);
+                match retry_operation("read the ledger", None, read_blob).await {
+                    Ok(((), content)) => value.extend_from_slice(&content),
+                    Err(error) => {
+                        let state = retry_operation("read the ledger", None, || client.fetch_state()).await?;
+                        let is_listed = state.streams.taps[&tap]
+                            .ledger
+                            .value
+                            .content
+                            .collect_digests()
+                            .contains(&digest);
+                        return if is_listed { Err(error) } else { Ok(None) };
+                    }
+                }
             }
-            Ok(value.into())
+            Ok(Some(value.into()))
         })
     }
 

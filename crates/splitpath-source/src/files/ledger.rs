@@ -136,8 +136,9 @@ impl LedgerRound {
                 round.commit_entries().await?;
                 continue;
             }
-            if let Some(blobs) = &ledger.content.exporter_state {
-                let encoded = store.read_value(blobs.clone()).await?;
+            if let Some(blobs) = &ledger.content.exporter_state
+                && let Some(encoded) = store.read_value(blobs.clone()).await?
+            {
                 round.exporter_states = ExporterStates::decode(&encoded).context("cannot decode the exporter state")?;
             } else {
                 let ends_ms = ledger.content.pages.iter().map(|page| page.time_ms.get_bounds().end);
@@ -158,7 +159,7 @@ impl LedgerRound {
         entries.extend(self.live_history.entries.iter().cloned().map(Arc::new));
         for page in &self.ledger.content.pages {
             if !page.time_ms.is_disjoint(time_ms) {
-                entries.extend_from_slice(self.pages.read_page(page).await?);
+                entries.extend_from_slice(self.pages.read_page(page, &self.ledger).await?);
             }
         }
         entries.retain(|entry| !entry.summary.time_ms.is_disjoint(time_ms));

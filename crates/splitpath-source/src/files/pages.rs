@@ -43,13 +43,14 @@ impl PageStore {
     }
 
     /// Repeated calls return the same allocations.
-    pub async fn read_page(&mut self, page: &LedgerPage) -> Result<&Entries> {
+    pub async fn read_page(&mut self, page: &LedgerPage, ledger: &Ledger) -> Result<&Entries> {
         let blobs = page.entries.clone().unwrap_or_default();
         let index = self.cache.iter().take_while(|(cached, _)| *cached != blobs).count();
         if index == self.cache.len() {
-            let encoded = self.store.read_value(blobs.clone()).await?;
-            let entries: Vec<FileEntry> =
-                decode_position(PAGE_TAG, &encoded).context("cannot decode a page of the ledger")?;
+            let entries = match self.store.read_value(blobs.clone()).await? {
+                Some(encoded) => decode_position(PAGE_TAG, &encoded).context("cannot decode a page of the ledger")?,
+                None => vec![FileEntry::from_time(EntryKind::Unidentified, &page.time_ms, ledger)],
+            };
             self.cache.push((blobs, entries.into_iter().map(Arc::new).collect()));
         }
         Ok(&self.cache[index].1)
@@ -80,7 +81,7 @@ impl PageStore {
         while let Some((indexes, reduction)) = choose_reduction(&pages, self.budget_bytes) {
             let mut entries = Entries::new();
             for page in &pages[indexes.clone()] {
-                entries.extend_from_slice(self.read_page(page).await?);
+                entries.extend_from_slice(self.read_page(page, ledger).await?);
             }
             match reduction {
                 Reduction::Merge => {}

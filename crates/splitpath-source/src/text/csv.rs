@@ -13,7 +13,6 @@ use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, RecordOutput};
-use splitpath_record::Record;
 use std::ops::Range;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -290,9 +289,7 @@ impl Decoder for CsvDecoder {
         }
         self.read_row(input, is_last, |parser, nfdump, fields| match fields.header.dialect {
             Dialect::Standard => parser.parse_times(fields).map(|time_ms| times_ms.push(time_ms)),
-            Dialect::Nfdump => nfdump.decode_row(parser, fields, &mut |record: &Record| {
-                times_ms.push(record.start_ms..record.end_ms)
-            }),
+            Dialect::Nfdump => nfdump.scan_row(parser, fields, times_ms),
         })
     }
 }

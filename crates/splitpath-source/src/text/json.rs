@@ -9,7 +9,6 @@ use super::vector::{JsonSplitter, VectorReader};
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
 use splitpath_netflow::{Collector, RecordOutput};
-use splitpath_record::Record;
 use std::ops::Range;
 
 pub(crate) struct JsonDecoder {
@@ -171,9 +170,7 @@ impl Decoder for JsonDecoder {
     fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
         self.read_object(input, is_last, |parser, nfdump, object| match object.dialect() {
             Dialect::Standard => parser.parse_times(object).map(|time_ms| times_ms.push(time_ms)),
-            Dialect::Nfdump => nfdump.decode_row(parser, object, &mut |record: &Record| {
-                times_ms.push(record.start_ms..record.end_ms)
-            }),
+            Dialect::Nfdump => nfdump.scan_row(parser, object, times_ms),
         })
     }
 }

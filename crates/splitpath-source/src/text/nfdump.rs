@@ -109,6 +109,7 @@ pub(super) struct NfdumpReader {
     /// Replaces the `FieldError` of the latest row if that row is invalid as a whole.
     pub rejection_cause: Option<String>,
     row: CollectedRow,
+    has_running_totals: bool,
     unusable_mapping: Option<FieldMapping>,
 }
 
@@ -127,8 +128,26 @@ impl NfdumpReader {
             defects: Defects::default(),
             rejection_cause: None,
             row: CollectedRow::default(),
+            has_running_totals: options.has_running_totals,
             unusable_mapping: options.find_unusable_mapping(&Vec::from_iter(ids)),
         }
+    }
+
+    /// Appends times that include those of the row's records. Only running totals need the collector for that.
+    pub fn scan_row<'a>(
+        &mut self,
+        parser: &mut RecordParser,
+        fields: &impl Fields<'a>,
+        times_ms: &mut Vec<std::ops::Range<u64>>,
+    ) -> Result<(), FieldError> {
+        let is_event = !matches!(fields.get_field(Column::FirewallEvent).trim_whitespace(), b"" | b"0");
+        if self.has_running_totals || is_event {
+            return self.decode_row(parser, fields, &mut |record: &Record| {
+                times_ms.push(record.start_ms..record.end_ms)
+            });
+        }
+        times_ms.push(parser.parse_time(&StandardFields(fields), Column::Start)?..parse_end(parser, fields)?);
+        Ok(())
     }
 
     /// Emits one record for each direction of `fields` that has traffic.

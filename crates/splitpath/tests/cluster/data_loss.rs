@@ -161,8 +161,6 @@ fn the_files_of_a_lost_ledger_page_are_found_in_the_log() {
     });
     let mut command = cluster.build_tap_command(&trace.taps[0], "");
     command.arg(trace.get_tap_path(&trace.taps[0]));
-    // A command that has locked the ledger before the nodes find the loss fails with another message.
-    expect_failure(&mut command, &["ledger"]);
     expect_success(&mut command);
     close_all_hours(&trace, &cluster);
     cluster.wait_for_truth(&trace);
