@@ -1,7 +1,9 @@
 """The command line: `python3 -m audit COMMAND --help`."""
 
 import argparse
+import logging
 import os
+import signal
 import ssl
 import sys
 import threading
@@ -10,10 +12,13 @@ from pathlib import Path
 
 from audit.analysis import Audit
 from audit.checks import CHECKS_BY_PROMISE
+from audit.deployment import write_deployment
 from audit.history import append_event, get_time_ms, load_history, record_command
+from audit.machine import Machine
 from audit.probe_tap import ProbeTap
 from audit.probes import PROBE_RULES, PROBE_TAPS, Probes
 from audit.reader import CommandEndpoint, Endpoint, HttpEndpoint, Reader
+from audit.scenarios import SCENARIOS
 from audit.summary import describe_history
 from audit.totals import parse_time_ms
 from audit.workload import read_schedule, write_live_workload, write_workload
@@ -32,10 +37,34 @@ def prepare_workload(arguments: argparse.Namespace) -> None:
     print(",".join([*schedule.bulk_taps, *schedule.live_taps, *PROBE_TAPS]))
 
 
+def prepare_scenario(arguments: argparse.Namespace) -> None:
+    """Write the workload, configuration and credentials of a scenario, and print the faults to inject from outside."""
+    settings = (arguments.scenario, arguments.hosts, arguments.rate_per_node, arguments.seed)
+    write_deployment(arguments.binary, arguments.workload_dir, *settings)
+    print(*SCENARIOS[arguments.scenario].external_faults, sep="\n")
+
+
+def run_machine(arguments: argparse.Namespace) -> None:
+    """Run one machine's part of a scenario. After a power loss, run it again."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    binary, data_directory, output_directory, previous_binary = (
+        path.absolute()
+        for path in (arguments.binary, arguments.data_dir, arguments.output_dir, arguments.previous_binary)
+    )
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
+    os.chdir(arguments.workload_dir)
+    machine = Machine(
+        arguments.index, binary, data_directory, output_directory, arguments.start_time, not arguments.dedicated
+    )
+    machine.run_scenario(previous_binary if machine.deployment.scenario.starts_with_previous_release else binary)
+
+
 def run_probe(arguments: argparse.Namespace) -> None:
     """Run one probe tap. After a crash, run it again."""
     probes = Probes(read_schedule(arguments.workload_dir))
     tap = ProbeTap(probes, arguments.name, arguments.binary, arguments.cluster, arguments.data_dir, arguments.history)
+    tap.repeats_input = arguments.repeat_input
     tap.send_rounds(arguments.start_time, arguments.close_delay)
 
 
@@ -79,6 +108,8 @@ def build_parser() -> argparse.ArgumentParser:
     commands = {}
     for name, function, path_options in [
         ("prepare", prepare_workload, ["--binary", "--workload-dir"]),
+        ("prepare-scenario", prepare_scenario, ["--binary", "--workload-dir"]),
+        ("run", run_machine, ["--binary", "--previous-binary", "--workload-dir", "--data-dir", "--output-dir"]),
         ("probe", run_probe, ["--binary", "--workload-dir", "--cluster", "--history", "--data-dir"]),
         ("read", read_reports, ["--binary", "--cluster", "--history"]),
         ("isolation", record_isolation, ["--history"]),
@@ -97,6 +128,16 @@ def build_parser() -> argparse.ArgumentParser:
     commands["prepare"].add_argument(
         "--live-watermark-delay", type=int, metavar="SECONDS", help="use live taps, and `splitpath bench prepare`"
     )
+    commands["prepare-scenario"].add_argument("--rate-per-node", type=int, default=62_500, help="new flows per second")
+    commands["prepare-scenario"].add_argument("--seed", type=int, default=1)
+    commands["prepare-scenario"].add_argument("scenario", choices=SCENARIOS)
+    commands["prepare-scenario"].add_argument("hosts", nargs="+", help="the gateways, then the client machine")
+    commands["run"].add_argument("--index", type=int, required=True, help="this machine's index among the hosts")
+    commands["run"].add_argument("--start-time", type=int, required=True, help="Unix time of the workload's start")
+    commands["run"].add_argument(
+        "--dedicated", action="store_true", help="also step this machine's clock, fill its disk and saturate its CPU"
+    )
+    commands["probe"].add_argument("--repeat-input", action="store_true", help="send earlier records again")
     commands["record"].add_argument("command", nargs="+", help="after --: the command, with options as --NAME VALUE")
     commands["check"].add_argument(
         "--lossy-hour", action="append", default=[], type=parse_time_ms, help="an hour in which input was destroyed"

@@ -3,13 +3,14 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import combinations
 from pathlib import Path
 
 from audit.history import Batch, History, Stream
 from audit.probes import LATE_TAP, PROBE_TAPS, Probes
+from audit.router import TOTALS_TAP, Routers
 from audit.totals import (
     HOUR_MS,
     INTERVAL_MS,
@@ -75,6 +76,12 @@ class Audit:
         for export in self.exports.values():
             for hour_ms, hour in json.loads(export.output)["hours"].items():
                 self.on_time_totals[int(hour_ms)].update(parse_ground_truth(hour))
+        if TOTALS_TAP in self.schedule.live_taps:
+            for hour_ms, totals in Routers(self.schedule).totals.items():
+                self.on_time_totals[hour_ms].update(totals)
+        # A restore loses what was published between these times. Nothing may be published while the backup runs.
+        self.backup_ms = min((command.finished_ms for command in history.list_commands("backup")), default=math.inf)
+        self.restore_ms = min((command.started_ms for command in history.list_commands("restore")), default=math.inf)
 
         first_reads = {key: read.received_ms for read in reversed(history.reads) for key in read.report_hashes}
         self.versions = [Version(history.reports[key], time_ms) for key, time_ms in first_reads.items()]
@@ -88,6 +95,19 @@ class Audit:
             for stream, successor in zip(streams, [*streams[1:], None], strict=True):
                 count = find_resume_index(stream, successor) if successor else stream.count_dropped_batches()
                 self.saved_batches[tap][stream.epoch] = stream.batches[:count]
+
+    def is_lost(self, version: Version, time_ms: int) -> bool:
+        """Says whether a restore has lost `version` by `time_ms`."""
+        return self.backup_ms < version.first_read_ms < self.restore_ms < time_ms
+
+    def list_successions(self) -> Iterator[tuple[Version | None, Version]]:
+        """Yields each version, after the version of its hour that it replaced."""
+        for index, version in enumerate(self.versions):
+            earlier_versions = (other for other in reversed(self.versions[:index]) if other.hour_ms == version.hour_ms)
+            yield (
+                next((other for other in earlier_versions if not self.is_lost(other, version.first_read_ms)), None),
+                version,
+            )
 
     def find_close(self, hour_ms: int) -> tuple[float, str]:
         """Returns a lower bound of the time at which the last watermark that closes the hour was saved, and its tap."""

@@ -1,15 +1,18 @@
 """The promises as checks of a history. Each check yields one sentence per violation."""
 
+import json
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from audit.analysis import Audit, find_resume_index, sum_batches
-from audit.probes import LATE_TAP
+from audit.probes import LATE_TAP, PROBE_TAPS
 from audit.totals import (
     ONE_SIDED_LABEL,
     OVERLOAD_LABEL,
     CounterKey,
+    Json,
     list_differences,
     parse_time_ms,
     sum_field,
@@ -117,21 +120,36 @@ def check_late_records(audit: Audit) -> Iterator[str]:
             entry = audit.history.probe_rounds[LATE_TAP].get(index)
             if entry and entry.saved_ms and entry.saved_ms + CLOCK_TOLERANCE_MS < close_ms:
                 yield f"{version.name} lacks late round {index}, which was saved before the hour closed"
-    for previous, version in pairwise(audit.versions):
-        missing = audit.find_accounted_rounds(previous) - audit.find_accounted_rounds(version)
-        if previous.hour_ms == version.hour_ms and missing:
+    for previous, version in audit.list_successions():
+        if previous and (missing := audit.find_accounted_rounds(previous) - audit.find_accounted_rounds(version)):
             yield f"{version.name} lacks the late rounds {missing}, which {previous.name} has"
 
 
 def check_version_chain(audit: Audit) -> Iterator[str]:
-    for previous, version in zip([None, *audit.versions], audit.versions, strict=False):
-        expected = (1, None)
-        if previous and previous.hour_ms == version.hour_ms:
-            expected = (previous.report["version"] + 1, previous.report["digest"])
-        if previous and previous.name == version.name:
-            yield f"{version.name} was read with two different contents"
-        elif (version.report["version"], version.report["previous_digest"]) != expected:
-            yield f"{version.name}: expected the number and previous digest {expected}"
+    """Numbers are consecutive, except that an hour's first version after a restore may skip some."""
+    for name, count in Counter(version.name for version in audit.versions).items():
+        if count > 1:
+            yield f"{name} was read with {count} different contents"
+    for previous, version in audit.list_successions():
+        number = previous.report["version"] + 1 if previous else 1
+        digest = previous.report["digest"] if previous else None
+        if (previous.first_read_ms if previous else 0) < audit.restore_ms < version.first_read_ms:
+            number = max(number, version.report["version"])
+        if (version.report["version"], version.report["previous_digest"]) != (number, digest):
+            yield f"{version.name}: expected the number {number} and the previous digest {digest}"
+
+
+def check_bills(audit: Audit) -> Iterator[str]:
+    """A bill's number always names the same charges, also after a correction or a restore."""
+    commands = [*audit.history.list_commands("bills", "issue"), *audit.history.list_commands("bills", "show")]
+    bills: dict[int, Json] = {}
+    for command in sorted(commands, key=lambda command: command.started_ms):
+        output = json.loads(command.output)
+        bill = {field: output[field] for field in ("link", "month", "issued_at", "charges")}
+        if command.arguments[1] == "issue":
+            bills.setdefault(output["number"], bill)
+        if bills.get(output["number"]) != bill:
+            yield f"{command.arguments} gave bill {output['number']}, which was not issued with that content"
 
 
 def check_read_order(audit: Audit) -> Iterator[str]:
@@ -140,6 +158,8 @@ def check_read_order(audit: Audit) -> Iterator[str]:
         reports = [audit.history.reports[key] for key in read.report_hashes]
         numbers = {report["hour"]: report["version"] for report in reports}
         for version in (version for version in audit.versions if version.first_read_ms < read.requested_ms):
+            if audit.is_lost(version, read.received_ms):
+                continue
             hour, number = version.report["hour"], version.report["version"]
             is_stale = read.query is None and numbers.get(hour, 0) < number
             if is_stale or (read.query == (hour, number) and numbers != {hour: number}):
@@ -190,8 +210,8 @@ def check_declared_losses(audit: Audit) -> Iterator[str]:
 
 def check_correction_causes(audit: Audit) -> Iterator[str]:
     """A fault alone causes no further version, and a version's reason names each change that it has."""
-    for previous, version in pairwise(audit.exact_versions):
-        if previous.hour_ms != version.hour_ms:
+    for previous, version in audit.list_successions():
+        if not previous or version.hour_ms in audit.lossy_hours:
             continue
         changes = {
             "late records": bool(audit.find_included_rounds(version) - audit.find_included_rounds(previous)),
@@ -234,10 +254,18 @@ def check_reclassification(audit: Audit) -> Iterator[str]:
             yield f"{version.name} is the last, and has the old labels"
 
 
+def check_processes(audit: Audit) -> Iterator[str]:
+    """No node or live tap exits by itself, and every command succeeds. A restore fences the taps that keep running."""
+    for name, count in audit.history.failure_counts.items():
+        is_fenced = name.startswith("tap-") and count == 1 and audit.restore_ms < math.inf
+        if name not in (*PROBE_TAPS, "reader") and not is_fenced:
+            yield f"{name} failed {count} times"
+
+
 Check = Callable[[Audit], Iterator[str]]
 
 CHECKS_BY_PROMISE: dict[int, list[Check]] = {
-    1: [check_two_acknowledgements, check_isolated_taps, check_resume_points, check_input_saved_once],
+    1: [check_two_acknowledgements, check_isolated_taps, check_resume_points, check_input_saved_once, check_processes],
     2: [
         check_rows_equal_taps,
         check_taps_equal_input,
@@ -248,6 +276,13 @@ CHECKS_BY_PROMISE: dict[int, list[Check]] = {
         check_withdrawals,
     ],
     3: [check_labels, check_reclassification],
-    4: [check_watermarks, check_late_records, check_version_chain, check_read_order, check_correction_causes],
+    4: [
+        check_watermarks,
+        check_late_records,
+        check_version_chain,
+        check_read_order,
+        check_correction_causes,
+        check_bills,
+    ],
     5: [check_shed_bytes, check_restored_labels],
 }

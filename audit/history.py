@@ -4,7 +4,7 @@ import gzip
 import json
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -126,6 +126,8 @@ class History:
     # By process, which is named TAP@HOST.
     live_saves: dict[str, list[LiveSave]] = field(default_factory=lambda: defaultdict(list))
     commands: list[Command] = field(default_factory=list)
+    # The processes that exited with an error, and the commands that never succeeded.
+    failure_counts: Counter[str] = field(default_factory=Counter)
 
     def list_commands(self, *prefix: str) -> list[Command]:
         return [command for command in self.commands if tuple(command.arguments[: len(prefix)]) == prefix]
@@ -173,6 +175,8 @@ def load_history(paths: Iterable[Path]) -> History:
                 history.live_saves[event["process"]].append(LiveSave(time_ms - event["latency_us"] // 1000, time_ms))
             case "Command":
                 history.commands.append(Command(event["arguments"], event["started_ms"], time_ms, event["output"]))
+            case "ProcessFailed":
+                history.failure_counts[event["name"]] += 1
             case "Isolation":
                 history.isolations.append(Isolation(event["taps"], event["start_ms"], time_ms))
     for tap_streams in history.streams.values():

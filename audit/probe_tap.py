@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from audit.history import append_event, load_history
-from audit.probes import STDIN_TAP, WATCH_TAP, Probes
+from audit.probes import CSV_HEADER, FILE_TAP, LATE_TAP, STDIN_TAP, WATCH_TAP, Probes
 from audit.totals import HOUR_MS, JOIN_WINDOW_MS
 
 KILL_PROBABILITY = 0.3
@@ -35,6 +35,8 @@ class ProbeTap:
     cluster_path: Path
     data_directory: Path
     history_path: Path
+    # Each round also delivers records of earlier rounds, which must count once.
+    repeats_input: bool = False
 
     def send_rounds(self, start_time_s: float, close_delay_s: float) -> None:
         """Sends the rounds that `history_path` does not list as saved. `close_delay_s` delays each hour's close."""
@@ -56,18 +58,27 @@ class ProbeTap:
         command = [str(self.binary), "tap", "--cluster", str(self.cluster_path), "--name", self.name]
         command += ["--spool-dir", str(self.data_directory / "spool")]
         command += ["--allow-future", "--until", str(self.probes.schedule.get_watermark_ms(round_index))]
-        if self.name == STDIN_TAP:
-            # Records that are piped in twice count twice, so this command cannot be repeated.
-            subprocess.run([*command, "--stdin"], input=text, text=True, check=True)
-            return
+        if self.repeats_input and self.name != LATE_TAP:
+            rows = [*text.splitlines()[1:], *self.probes.format_round(self.name, round_index - 1).splitlines()[1:]]
+            text = CSV_HEADER + "".join(f"{row}\n" for row in random.sample(rows, len(rows)))
         path = self.data_directory / "input" / f"round-{round_index}.csv"
         path.parent.mkdir(parents=True, exist_ok=True)
         write_file_durably(path, text)
-        command += ["--watch", str(path.parent), "--max-delay", "1s"] if self.name == WATCH_TAP else [str(path)]
+        if self.name == STDIN_TAP:
+            command += ["--stdin"]
+            if not self.repeats_input:
+                subprocess.run(command, input=text, text=True, check=True)
+                return
+        elif self.name == WATCH_TAP:
+            command += ["--watch", str(path.parent), "--max-delay", "1s"]
+        elif self.name == FILE_TAP and self.repeats_input:
+            command += map(str, path.parent.glob("*.csv"))
+        else:
+            command += [str(path)]
         while True:
             timeout_s = random.uniform(0, MAX_KILL_DELAY_S) if random.random() < KILL_PROBABILITY else None
             try:
-                subprocess.run(command, timeout=timeout_s, check=True)
+                subprocess.run(command, input=text, text=True, timeout=timeout_s, check=True)
                 return
             except subprocess.TimeoutExpired:
                 append_event(self.history_path, "ProbeKilled", tap=self.name, round=round_index)

@@ -16,6 +16,7 @@ def describe_live_taps(audit: Audit, start_ms: int) -> Iterator[str]:
     for tap, export in sorted(audit.exports.items()):
         record_count = json.loads(export.output)["record_count"]
         yield f"{tap}: {record_count} records, {record_count * 1000 // audit.schedule.duration_ms} per second"
+    for tap in audit.schedule.live_taps:
         processes = [process for process in audit.history.live_saves if process.partition("@")[0] == tap]
         saves = sorted((save.saved_ms, process) for process in processes for save in audit.history.live_saves[process])
         for (previous_ms, previous_process), (saved_ms, process) in pairwise(saves):
@@ -59,6 +60,8 @@ def describe_history(audit: Audit) -> Iterator[str]:
     yield from describe_losses(audit)
     round_count = sum(len(rounds) for rounds in history.probe_rounds.values())
     yield f"{round_count} probe rounds; {len(history.isolations)} recorded isolations"
+    yield f"failed processes and commands: {dict(history.failure_counts)}"
+    yield f"successful commands: {dict(Counter(' '.join(command.arguments[:2]) for command in history.commands))}"
     yield f"successful reads: {dict(sorted(Counter(read.endpoint for read in history.reads).items()))}"
     for version in audit.versions:
         close_ms, tap = audit.find_close(version.hour_ms)

@@ -16,7 +16,7 @@ from pathlib import Path
 from audit import checks, test_checks
 from audit.analysis import Audit
 from audit.checks import Check
-from audit.history import History, Isolation, get_time_ms, load_history, read_events, record_command
+from audit.history import Command, History, Isolation, get_time_ms, load_history, read_events, record_command
 from audit.probe_tap import ProbeTap
 from audit.probes import LATE_TAP, PROBE_RULES, PROBE_TAPS, Probes
 from audit.reader import CommandEndpoint, Reader
@@ -92,12 +92,16 @@ def record_history(directory: Path, cleanup: ExitStack) -> History:
     wait_until(lambda: any(save["watermark_ms"] > drained_ms for save in read_events(Path(saves_file.name))))
     run_recorded("tap", cluster_option, "--name", LIVE_TAP, "--until", schedule.get_watermark_ms(LATE_ROUND))
     wait_until(lambda: read_latest_version() == 1)
+    run_recorded("contracts", "set", cluster_option, LIVE_TAP, "--currency=USD", "--price=1", "--direction-rule=sum")
+    bill_options = [cluster_option, LIVE_TAP, "--month=2024-01", "--format=json"]
+    run_recorded("bills", "issue", *bill_options, "--allow-incomplete")
     hour_options = [cluster_option, "--from", FIRST_HOUR_MS, "--to", FIRST_HOUR_MS + HOUR_MS]
     run_recorded("records", "withdraw", *hour_options, "--tap", LATE_TAP, "--reason", "audit", "--confirm")
     wait_until(lambda: read_latest_version() == 2)
     run_recorded("rules", "reclassify", cluster_option, directory / RENAMED_RULES_FILE_NAME)
     wait_until(lambda: read_latest_version() == 3)
     run_recorded("statement", *hour_options, "--format", "json")
+    run_recorded("bills", "show", *bill_options)
     return load_history(directory.glob("*.jsonl"))
 
 
@@ -171,6 +175,39 @@ def publish_unchanged_version(history: History) -> None:
     history.reads.append(replace(history.reads[-1], report_hashes=["unchanged"]))
 
 
+def reuse_bill_number(history: History) -> None:
+    command = history.list_commands("bills", "issue")[0]
+    history.commands.append(replace(command, output=command.output.replace(LIVE_TAP, LATE_TAP)))
+
+
+def edit_bill(history: History) -> None:
+    command = history.list_commands("bills", "show")[0]
+    command.output = command.output.replace("USD", "EUR")
+
+
+def crash_node(history: History) -> None:
+    history.failure_counts["node"] += 1
+
+
+def lose_second_version(history: History) -> None:
+    """Inserts a backup before version 2 is first read, and a restore after that."""
+    read_ms = min(
+        read.received_ms for read in history.reads for key in read.report_hashes if history.reports[key]["version"] == 2
+    )
+    history.commands += [Command(["backup"], 0, read_ms - 1, ""), Command(["restore"], read_ms + 1, 2**60, "")]
+
+
+def continue_from_backup(history: History) -> None:
+    lose_second_version(history)
+    first_report = min(history.reports.values(), key=lambda report: report["version"])
+    get_report(history).update(version=1000, previous_digest=first_report["digest"])
+
+
+def reuse_lost_version_number(history: History) -> None:
+    continue_from_backup(history)
+    get_report(history)["version"] = 2
+
+
 MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
     checks.check_isolated_taps: [save_during_isolation],
     checks.check_taps_equal_input: [lose_exported_byte],
@@ -183,6 +220,9 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
         miscount_withdrawn_bytes,
     ],
     checks.check_reclassification: [remove_administrator_commands, remove_corrections, keep_old_rules],
+    checks.check_bills: [reuse_bill_number, edit_bill],
+    checks.check_processes: [crash_node],
+    checks.check_version_chain: [lose_second_version, reuse_lost_version_number],
     checks.check_labels: [keep_undeclared_old_label],
     checks.check_watermarks: [delay_closing_command],
     checks.check_correction_causes: [replace_reason, publish_unchanged_version],
@@ -217,3 +257,6 @@ class LiveChecksTest(unittest.TestCase):
 
     def test_declared_loss_is_allowed(self) -> None:
         self.assertEqual(self.list_violations(checks.check_declared_losses, lose_declared_byte), [])
+
+    def test_restore_may_skip_version_numbers(self) -> None:
+        self.assertEqual(self.list_violations(checks.check_version_chain, continue_from_backup), [])

@@ -82,10 +82,11 @@ def write_live_workload(
     probe_rules: str,
     options: list[str],
     watermark_delay_ms: int,
+    extra_taps: tuple[str, ...] = (),
 ) -> Schedule:
     """`options` are those of `splitpath bench prepare`."""
     command = [str(binary), "bench", "prepare", "--output-dir", str(directory), *options]
-    taps = subprocess.check_output(command, text=True).strip().split(",")
+    taps = [*subprocess.check_output(command, text=True).strip().split(","), *extra_taps]
     trace = tomllib.loads((directory / LIVE_WORKLOAD_FILE_NAME).read_text())["trace"]
     seed, start_ms, duration_ms = (trace[key] for key in ("seed", "start_ms", "duration_ms"))
     schedule = Schedule(
