@@ -52,7 +52,7 @@ pub struct NodeFile {
     /// The node only votes, so that either of two other zones can keep a majority.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub vote_only: bool,
-    /// Also weighs the node's share of the partitions. Default: one per core. At most two are used.
+    /// Also weighs the node's share of the partitions. Default: one per core.
     pub compute_threads: Option<std::num::NonZeroUsize>,
     /// Present on the founding nodes, and used only to create the cluster.
     pub bootstrap: Option<BootstrapSection>,

@@ -8,6 +8,7 @@
 mod breakdown;
 mod breakdown_protocol;
 mod catalog;
+mod closing;
 mod config;
 mod coordinator;
 mod corrector;

@@ -1,9 +1,10 @@
 //! Loads stored live flows: checkpoints and patches, whole or for some keys.
 
-use crate::services::Services;
+use crate::services::{Services, spawn_task};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::{Part, Patch, Revision};
 use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
@@ -16,6 +17,8 @@ use tokio::sync::Semaphore;
 
 /// Two corrections can run at once.
 const CACHED_FILTER_COUNT: usize = 2;
+/// The parts of a checkpoint are on different nodes.
+const CONCURRENT_READ_COUNT: usize = 4;
 const CONCURRENT_FILTERS_PER_HOLDER: usize = 4;
 /// After this long, the caller reads a part and filters it itself.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -122,11 +125,18 @@ impl FlowLoader<'_> {
     pub async fn restore_parts(&self, mut joiner: Joiner, parts: &[Part]) -> Result<Joiner> {
         let (time_ms, parts) = (joiner.time_ms(), self.select_parts(&joiner, parts));
         // Filtered parts are small, so all holders can work at once.
-        for parts in parts.chunks(if self.filter.is_some() { usize::MAX } else { 1 }) {
-            let contents = match self.filter {
-                Some(filter) => self.filter_parts(parts, filter, time_ms).await?,
-                None => vec![self.services.storage.get_blob(&parts[0].blob).await?],
-            };
+        let groups = parts.chunks(if self.filter.is_some() { usize::MAX } else { 1 });
+        let reads = Vec::from_iter(groups.map(async |parts| match self.filter {
+            Some(filter) => self.filter_parts(parts, filter, time_ms).await,
+            None => {
+                let storage = self.services.storage.clone();
+                let blob = parts[0].blob.clone();
+                // As a task, the download continues while an earlier part is restored.
+                Ok(vec![spawn_task(async move { storage.get_blob(&blob).await }).await??])
+            }
+        }));
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_READ_COUNT);
+        while let Some(contents) = reads.try_next().await? {
             let restore = move || {
                 contents
                     .iter()

@@ -248,6 +248,13 @@ impl Accumulator {
         std::mem::take(&mut self.totals).totals
     }
 
+    /// Like `take_totals`, but continues from `totals`.
+    pub fn replace_totals(&mut self, classes: &ClassTable, totals: Totals) -> Totals {
+        let previous = self.take_totals(classes);
+        self.totals.totals = totals;
+        previous
+    }
+
     pub fn add_totals(&mut self, other: &Totals) {
         self.totals.totals.merge(other);
     }

@@ -18,6 +18,8 @@ use std::ops::Range;
 
 /// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
 const FORMAT_VERSION: u8 = 2;
+/// Each range of partitions repeats the common values of a frame's dictionaries.
+const MAX_FRAME_RANGE_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum CheckpointSectionKind {
@@ -36,12 +38,15 @@ enum SectionContent {
 }
 
 impl SectionContent {
-    /// Returns an upper bound of the encoded size.
+    /// Returns about the encoded size.
     fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
         const MAX_HEADER_BYTES: usize = 48;
         let content_bytes = match self {
             Self::Run(run) => run.flows.encoded.len(),
-            Self::Frame(frame) => frame.encoded.len(),
+            Self::Frame(frame) => {
+                let read_count: usize = frame.partitions.iter().map(|(_, entries)| entries.len()).sum();
+                frame.encoded.len() * read_count / frame.entry_count()
+            }
             Self::MeasuredHead(head, _) => head.key.len() + size_of::<(HeadRange, HeadVolumes)>(),
         };
         MAX_HEADER_BYTES + size_of_val(partitions.ranges()) + content_bytes
@@ -194,9 +199,9 @@ impl Joiner {
             )
         });
         let frames = self
-            .frames
-            .iter()
-            .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame.clone())));
+            .divide_frames()
+            .into_iter()
+            .map(|frame| (frame.owned_partitions.clone(), SectionContent::Frame(frame)));
         let heads = self.measured_heads.0.iter().map(|(head, volumes)| {
             (
                 PartitionSet::from_iter([head.hash.partition]),
@@ -206,8 +211,25 @@ impl Joiner {
         CheckpointParts {
             header,
             unlisted_partitions: self.partitions.clone(),
-            sections: runs.chain(frames).chain(heads).collect(),
+            // The joiner drops the frames with its next step, so they are the first to be released here.
+            sections: frames.chain(runs).chain(heads).collect(),
         }
+    }
+
+    /// Divides the frames into ranges of partitions of about one part each. After a failure, each successor would
+    /// otherwise read all frames from the one node that has their other copy.
+    fn divide_frames(&self) -> Vec<IndexedFrame> {
+        let size_bytes: usize = self.frames.iter().map(|frame| frame.encoded.len()).sum();
+        let range_count = (size_bytes / get_limits().target_page_bytes).clamp(1, MAX_FRAME_RANGE_COUNT);
+        let partitions = Vec::from_iter(self.partitions.iter());
+        let mut divided = Vec::new();
+        for range in partitions.chunks(partitions.len().div_ceil(range_count).max(1)) {
+            let range = PartitionSet::from_iter(range.iter().copied());
+            let mut frames = self.frames.clone();
+            frames.retain_mut(|frame| frame.retain_partitions(&range));
+            divided.append(&mut frames);
+        }
+        divided
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each

@@ -10,6 +10,7 @@ use crate::label::{ClassTable, Labeller, SlicePolicy};
 use crate::live_flows::{FlowRun, RunBuilder};
 use crate::parallel::{choose_thread_count, map_in_parallel};
 use crate::slice_join::{MAX_TILE_ENTRY_COUNT, SliceJoin};
+use crate::tile_join::TileOutput;
 use crate::{JoinError, JoinInput, KeyHash};
 use bytes::Bytes;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
@@ -140,13 +141,17 @@ impl Joiner {
         self.free_dead_flows(joined_until_ms);
     }
 
-    fn join_slice(&mut self, slice_ms: Range<u64>, policy: &SlicePolicy) {
+    /// Counts the entries of `slice_ms` in `frames`, which are sorted by slice. Changes no live flow.
+    fn count_slice(
+        &mut self,
+        frames: &mut [IndexedFrame],
+        slice_ms: Range<u64>,
+        policy: &SlicePolicy,
+    ) -> Vec<(u16, TileOutput)> {
         let (settings, hash_seed, slice_end_ms) = (self.settings, self.hash_seed, slice_ms.end);
         let lookahead_end_ms = slice_end_ms + settings.get_lookahead_ms();
-        let frame_count = self
-            .frames
-            .partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
-        let frames = &mut self.frames[..frame_count];
+        let frame_count = frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
+        let frames = &mut frames[..frame_count];
         let slice_frames = frames.iter().filter(|frame| frame.slice_start_ms < slice_end_ms);
         let thread_count = choose_thread_count(
             slice_frames.map(IndexedFrame::entry_count).sum(),
@@ -158,7 +163,7 @@ impl Joiner {
         });
         self.accumulator.start_slice(slice_ms.start, &self.classes);
         let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
-        let outputs = SliceJoin {
+        SliceJoin {
             settings,
             hash_seed,
             slice_ms,
@@ -166,9 +171,35 @@ impl Joiner {
             measured_heads,
             live_flows,
         }
-        .join_tiles(labellers, &mut self.accumulator);
-        self.frames.retain(|frame| frame.slice_start_ms >= slice_end_ms);
-        map_in_parallel(labellers, self.live_flows.iter_mut(), |_, (group, runs)| {
+        .join_tiles(labellers, &mut self.accumulator)
+    }
+
+    /// Returns the totals of the next slice that is not joined yet, if it and its lookahead had only `frames`.
+    pub(crate) fn preview_slice(&mut self, frames: &mut [IndexedFrame], policy: &SlicePolicy) -> Totals {
+        let slice_ms = self.get_joined_until_ms()..self.get_joined_until_ms() + SLICE_MS;
+        let untaken_totals = self.take_totals();
+        frames.sort_by_key(|frame| frame.slice_start_ms);
+        if frames.first().is_some_and(|frame| frame.slice_start_ms < slice_ms.end) {
+            self.count_slice(frames, slice_ms, policy);
+        }
+        self.accumulator.replace_totals(&self.classes, untaken_totals)
+    }
+
+    /// Returns what [`take_totals`](Self::take_totals) would.
+    pub(crate) fn peek_totals(&mut self) -> Totals {
+        let totals = self.take_totals();
+        self.accumulator.replace_totals(&self.classes, totals.clone());
+        totals
+    }
+
+    fn join_slice(&mut self, slice_ms: Range<u64>, policy: &SlicePolicy) {
+        let slice_end_ms = slice_ms.end;
+        let mut frames = std::mem::take(&mut self.frames);
+        let outputs = self.count_slice(&mut frames, slice_ms, policy);
+        let joined_frames = frames.extract_if(.., |frame| frame.slice_start_ms < slice_end_ms);
+        let threads = &mut vec![(); choose_thread_count(joined_frames.map(|frame| frame.entry_count()).sum(), 0)];
+        self.frames = frames;
+        map_in_parallel(threads, self.live_flows.iter_mut(), |_, (group, runs)| {
             let later_outputs = outputs[outputs.partition_point(|(other, _)| other < group)..].iter();
             for (_, output) in later_outputs.take_while(|(other, _)| other == group) {
                 for &(run_index, flow_index) in &output.removals {

@@ -2,9 +2,10 @@
 
 use super::Coordinator;
 use super::inventories::SavedInput;
-use super::reads::{PlanContext, is_closing_slice};
+use super::reads::PlanContext;
 use super::steps::StepBuilder;
 use crate::catalog::SliceCatalog;
+use crate::closing::is_closing_slice;
 use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
 use crate::services::{Retry, log_durations};
 use anyhow::{Context, Result};
@@ -302,8 +303,9 @@ impl Planner {
         let (state, track) = (context.state, &context.state.processing.live);
         let step = self.steps.create_step(context, &mut self.catalog);
         let ready_until_ms = self.steps.get_ready_until_ms();
-        let is_waiting_for_watermarks = step.is_none() && !self.catalog.has_input_before(ready_until_ms);
-        let prefetch = is_waiting_for_watermarks.then(|| self.steps.reads.extend_prefetch(context, &self.catalog));
+        let may_prefetch =
+            step.is_none() && !self.catalog.has_input_before(ready_until_ms) && !self.steps.is_closing_hour(context);
+        let prefetch = may_prefetch.then(|| self.steps.reads.extend_prefetch(context, &self.catalog));
         let prefetch = prefetch
             .flatten()
             .map(|prefetch| PrefetchChange::new(track.prefetch.as_deref(), prefetch));

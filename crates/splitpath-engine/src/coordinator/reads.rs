@@ -5,8 +5,9 @@
 use super::inventories::Inventories;
 use crate::EngineConfig;
 use crate::catalog::{SliceCatalog, StreamInput};
+use crate::closing::is_closing_slice;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Prefetch, StreamRead, get_closed_until_ms};
+use splitpath_control::state::processing::{Prefetch, StreamRead};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use std::cmp::Reverse;
@@ -15,12 +16,6 @@ use tokio::time::Instant;
 
 /// A prefetched read has at least a chunk. In the slice that a report waits for, this much per owner is enough.
 const MIN_CLOSING_BYTES_PER_OWNER: u64 = 32 << 10;
-
-/// Whether an hour closes once the slice at `slice_ms` is ready.
-pub(super) fn is_closing_slice(state: &ClusterState, slice_ms: u64) -> bool {
-    let settings = &state.settings.join;
-    get_closed_until_ms(slice_ms + SLICE_MS, settings) > get_closed_until_ms(slice_ms, settings)
-}
 
 /// Everything outside the planner that its decisions depend on.
 pub(super) struct PlanContext<'a> {

@@ -5,11 +5,13 @@ use super::overload::LagMeter;
 use super::reads::{PlanContext, ReadPlanner};
 use crate::EngineConfig;
 use crate::catalog::{MAX_COUNTER_COUNT, SliceCatalog, StepContent};
+use crate::closing::{CLOSING_TIMEOUT, is_report_due};
 use splitpath_control::state::processing::{
     BlockStatuses, InputCounters, PlanStep, StepBoundary, Track, TrackState, get_closed_until_ms, get_next_step_policy,
 };
 use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_record::time::HOUR_MS;
+use splitpath_record::time::{HOUR_MS, SLICE_MS};
+use splitpath_runtime::get_limits;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -17,15 +19,19 @@ use tokio::time::Instant;
 const MAX_ENDED_SPAN_COUNT: usize = 2;
 /// Steps stay in the Raft state until a checkpoint follows them.
 const MAX_STEPS_PER_CHECKPOINT: usize = 256;
+/// A read of a step takes an eighth of this in the Raft state.
+const STATE_BUDGET_PER_READ_BYTES: usize = 192;
 /// The log is deleted from checkpoint to checkpoint, so a disk budget must hold several of those distances.
 const CHECKPOINTS_PER_DISK_BUDGET: u64 = 16;
 /// A checkpoint is complete before the log that follows the previous one has used its space on the disk.
 const MIN_CHECKPOINTS_PER_LOG_ROOM: u64 = 2;
 /// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
 const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
-/// Checkpoints this long before an hour's end leave little to repeat if an owner fails as the hour closes. The first
-/// covers a failure before the second is stored. See `journal/failover.md`.
-const CHECKPOINT_LEADS_MS: [u64; 2] = [120_000, 0];
+/// A checkpoint shortly before an hour's end leaves little to repeat if an owner fails as the hour closes. One this much
+/// earlier covers a failure before it is stored. See `journal/failover.md`.
+const SAFETY_CHECKPOINT_LEAD_MS: u64 = 120_000;
+/// The last checkpoint may be stored during this much of the slice that closes the hour.
+const CLOSING_OVERLAP: Duration = Duration::from_secs(20);
 /// Those checkpoints are skipped below `checkpoint_bytes` divided by this, which takes about 5 s to repeat.
 const CLOSING_CHECKPOINT_DIVISOR: u64 = 16;
 /// They are also skipped this soon after the last checkpoint or the planner's start, as in a replay of files.
@@ -40,6 +46,8 @@ pub(super) struct StepBuilder {
     pub reads: ReadPlanner,
     commit_planned_at: Instant,
     checkpoint_planned_at: Instant,
+    /// How long the owners have needed, or needed so far, to store the last checkpoint.
+    checkpoint_duration: Duration,
 }
 
 impl StepBuilder {
@@ -54,6 +62,7 @@ impl StepBuilder {
             reads,
             commit_planned_at: now,
             checkpoint_planned_at: now,
+            checkpoint_duration: Duration::ZERO,
         }
     }
 
@@ -69,6 +78,11 @@ impl StepBuilder {
         }
     }
 
+    /// Whether a prefetch would take CPU and network from a report.
+    pub fn is_closing_hour(&self, context: &PlanContext) -> bool {
+        is_report_due(context.state) && context.now - self.commit_planned_at < CLOSING_TIMEOUT
+    }
+
     /// Takes the input of the next step from `catalog`. Returns `None` if no step is due.
     pub fn create_step(
         &mut self,
@@ -77,6 +91,9 @@ impl StepBuilder {
     ) -> Option<(PlanStep, InputCounters)> {
         let (state, processing, track) = (context.state, &context.state.processing, &context.state.processing.live);
         let (start_ms, commit_time_ms) = (track.planned_until_ms, self.find_required_commit(context));
+        if count_unfinished_checkpoints(track) > 0 {
+            self.checkpoint_duration = context.now - self.checkpoint_planned_at;
+        }
         let has_unstored_input = list_unstored_steps(track).any(|step| step.size_bytes > 0);
         // An empty step stores a checkpoint that had no space when the last input was planned.
         let is_due = commit_time_ms.is_some()
@@ -175,17 +192,36 @@ impl StepBuilder {
         is_justified && (context.inventories.get_excess_bytes() == 0 || count_unfinished_checkpoints(track) == 0)
     }
 
+    /// Like `is_checkpoint_due`. While the steps follow live taps, it also keeps uploads apart from each other and from
+    /// the close of the hour.
+    fn needs_checkpoint(&self, context: &PlanContext, step: &StepContent) -> bool {
+        let track = &context.state.processing.live;
+        // During a backlog the hour has closed already, so its report gains nothing.
+        let is_live = step.end_ms == self.ready_until_ms
+            && step.end_ms - track.planned_until_ms <= SAFETY_CHECKPOINT_LEAD_MS
+            && context.now - self.checkpoint_planned_at >= MIN_CLOSING_CHECKPOINT_INTERVAL;
+        if !is_live || context.inventories.get_excess_bytes() > 0 {
+            return self.is_checkpoint_due(context, step.size_bytes, false);
+        }
+        let lookahead_ms = context.state.settings.join.get_lookahead_ms();
+        let hour_end_ms = step.end_ms.saturating_sub(lookahead_ms).next_multiple_of(HOUR_MS);
+        let lead_ms = (self.checkpoint_duration.saturating_sub(CLOSING_OVERLAP).as_millis() as u64)
+            .min(context.config.checkpoint_interval_ms)
+            .next_multiple_of(SLICE_MS);
+        let last_ms = (hour_end_ms + lookahead_ms).saturating_sub(SLICE_MS + lead_ms);
+        // An owner joins no further step while it has a second checkpoint to store.
+        if step.end_ms > last_ms || count_unfinished_checkpoints(track) > 0 {
+            return false;
+        }
+        let safety_ms = last_ms.saturating_sub(SAFETY_CHECKPOINT_LEAD_MS);
+        let is_before_close = step.end_ms == last_ms
+            || (lead_ms < SAFETY_CHECKPOINT_LEAD_MS && (track.planned_until_ms + 1..=step.end_ms).contains(&safety_ms));
+        self.is_checkpoint_due(context, step.size_bytes, is_before_close)
+    }
+
     fn choose_boundary(&mut self, context: &PlanContext, step: &StepContent, must_commit: bool) -> StepBoundary {
         let (track, now) = (&context.state.processing.live, context.now);
-        // During a backlog the hour has closed already, so its report gains nothing.
-        let hour_end_ms = self.ready_until_ms.next_multiple_of(HOUR_MS);
-        let is_before_close = now - self.checkpoint_planned_at >= MIN_CLOSING_CHECKPOINT_INTERVAL
-            && CHECKPOINT_LEADS_MS.iter().any(|lead_ms| {
-                (track.planned_until_ms + 1..=step.end_ms).contains(&hour_end_ms.saturating_sub(*lead_ms))
-            });
-        if self.is_checkpoint_due(context, step.size_bytes, is_before_close)
-            || list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
-        {
+        if self.needs_checkpoint(context, step) || has_excess_steps(track) {
             (self.commit_planned_at, self.checkpoint_planned_at) = (now, now);
             return StepBoundary::Checkpoint;
         }
@@ -262,6 +298,13 @@ fn list_unstored_steps(track: &Track) -> impl Iterator<Item = &PlanStep> {
         .take_while(|step| step.boundary != StepBoundary::Checkpoint)
 }
 
+/// Whether the steps since the last planned checkpoint have used their share of the control state.
+fn has_excess_steps(track: &Track) -> bool {
+    let read_count: usize = list_unstored_steps(track).map(|step| step.reads.len()).sum();
+    list_unstored_steps(track).count() + 1 >= MAX_STEPS_PER_CHECKPOINT
+        || read_count * STATE_BUDGET_PER_READ_BYTES >= get_limits().max_state_bytes
+}
+
 fn count_unfinished_checkpoints(track: &Track) -> usize {
     track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count()
 }
@@ -277,7 +320,7 @@ mod tests {
     use super::*;
     use crate::protocol::SliceExtent;
     use splitpath_control::state::processing::testing::{STREAM, StateFixture, get_close_ms};
-    use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
+    use splitpath_record::time::INTERVAL_MS;
 
     /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
     fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {
@@ -325,6 +368,46 @@ mod tests {
         ] {
             let step = create_step(&fixture, ready_until_ms, elapsed_seconds).unwrap();
             assert_eq!((step.time_ms.end, step.boundary), expected);
+        }
+    }
+
+    #[test]
+    fn live_checkpoint_is_stored_before_the_hour_closes() {
+        let config = &EngineConfig::default();
+        let inventories = &Inventories::default();
+        let started_at = Instant::now();
+        for (upload_seconds, elapsed_seconds, expected_seconds) in [
+            (10, 20, &[-120, 0][..]),
+            (45, 20, &[-150, -30]),
+            (200, 20, &[-180]),
+            (200, 600, &[-240, -210, -180, 60]),
+        ] {
+            let has_checkpoint = |offset_seconds: &i64| {
+                let end_ms = HOUR_MS.strict_add_signed(offset_seconds * 1000);
+                let mut fixture = StateFixture::default();
+                fixture.process_until(end_ms - SLICE_MS);
+                let mut builder = StepBuilder::new(config, started_at);
+                builder.ready_until_ms = end_ms;
+                builder.checkpoint_duration = Duration::from_secs(upload_seconds);
+                let context = PlanContext {
+                    state: &fixture.state,
+                    config,
+                    inventories,
+                    now: started_at + Duration::from_secs(elapsed_seconds),
+                };
+                builder.needs_checkpoint(
+                    &context,
+                    &StepContent {
+                        end_ms,
+                        size_bytes: config.checkpoint_bytes,
+                        ..StepContent::default()
+                    },
+                )
+            };
+            assert_eq!(
+                Vec::from_iter((-240..=60).step_by(30).filter(has_checkpoint)),
+                expected_seconds
+            );
         }
     }
 

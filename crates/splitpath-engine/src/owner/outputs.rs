@@ -1,5 +1,6 @@
 //! Stores and commits an owner's outputs, and loads live flows from a checkpoint.
 
+use crate::closing::is_report_due;
 use crate::live_flows::FlowLoader;
 use crate::services::Services;
 use anyhow::{Context, Result};
@@ -39,7 +40,12 @@ pub(super) async fn commit_output(
         time_ms: output.time_ms,
     };
     let (mut parts, mut transfer_time) = (Vec::new(), Duration::ZERO);
+    let mut may_wait = output.kind == OutputKind::LiveFlows;
     loop {
+        if may_wait && is_report_due(&services.control.get_state()) {
+            may_wait = false;
+            services.wait_for_report(|_| true).await;
+        }
         // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
         let encode_part = move || (contents.next(), contents);
         let (part, remaining) = services

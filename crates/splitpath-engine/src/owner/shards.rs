@@ -87,6 +87,10 @@ impl Shards {
         self.0.remove(self.find_earliest_index(task))
     }
 
+    pub fn take_at(&mut self, time_ms: u64) -> Option<Shard> {
+        self.0.extract_if(.., |shard| shard.joiner.time_ms() == time_ms).next()
+    }
+
     fn find_earliest_index(&self, task: &Task) -> usize {
         let index = self
             .0

@@ -4,6 +4,7 @@ mod differences;
 mod examples;
 mod harness;
 mod invalid_input;
+mod previews;
 mod properties;
 mod strategies;
 mod threads;

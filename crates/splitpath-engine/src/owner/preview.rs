@@ -1,0 +1,99 @@
+//! Counts the last slice of an hour before its last watermark, so that the report waits only for the keys that change.
+
+use crate::closing::is_closing_slice;
+use crate::services::{Services, log_durations};
+use anyhow::Result;
+use splitpath_control::ClusterState;
+use splitpath_control::state::processing::{PlanStep, Revision};
+use splitpath_join::{JoinInput, Joiner, PartialTotals, SlicePolicy, StepPreview};
+use splitpath_record::time::SLICE_MS;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A preview should end this many eighths into the expected time between two steps.
+const PREVIEW_END_EIGHTHS: u32 = 7;
+/// It may take this many times as long as the last join.
+const DURATION_FACTOR: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Previewer {
+    /// When the input of the last step was complete.
+    fetched_at: Option<Instant>,
+    /// The start of the next step, and when its preview is due.
+    schedule: Option<(u64, Instant)>,
+    preview: Option<StepPreview>,
+}
+
+impl Previewer {
+    /// Schedules the preview of the step after the one that ends at `end_ms`. The later it runs, the fewer keys change.
+    pub fn record_step(&mut self, end_ms: u64, fetched_at: Instant, join_duration: Duration) {
+        let step_interval = self
+            .fetched_at
+            .replace(fetched_at)
+            .map(|previous| fetched_at - previous);
+        let step_interval = step_interval
+            .unwrap_or(Duration::MAX)
+            .min(Duration::from_millis(SLICE_MS));
+        let delay = (step_interval * PREVIEW_END_EIGHTHS / 8).saturating_sub(join_duration * DURATION_FACTOR);
+        self.schedule = Some((end_ms, fetched_at + delay));
+        self.preview = None;
+    }
+
+    /// Returns when to preview the next step, if that closes an hour and waits for its watermarks.
+    pub fn find_due_time(&self, state: &ClusterState) -> Option<Instant> {
+        let (start_ms, due_at) = self.schedule?;
+        (start_ms == state.processing.live.ready_until_ms && is_closing_slice(state, start_ms)).then_some(due_at)
+    }
+
+    pub fn cancel_schedule(&mut self) {
+        self.schedule = None;
+    }
+
+    pub async fn preview_step(
+        &mut self,
+        services: &Services,
+        revision: Revision,
+        mut joiner: Joiner,
+        input: JoinInput,
+        policy: SlicePolicy,
+    ) -> Joiner {
+        let started_at = Instant::now();
+        let time_ms = joiner.time_ms()..joiner.time_ms() + SLICE_MS;
+        let preview_step = move || (joiner.preview_step(input, &policy), joiner);
+        (self.preview, joiner) = services.run_computation(revision, preview_step).await;
+        log_durations!(services, time_ms, elapsed = ?started_at.elapsed(), "previewed a step");
+        joiner
+    }
+
+    /// Returns the totals of the keys for which `step` agrees with its preview, if it had one.
+    pub async fn subtract_changes(
+        &mut self,
+        services: &Services,
+        revision: Revision,
+        step: &PlanStep,
+        policy: SlicePolicy,
+        mut joiner: Joiner,
+        mut input: JoinInput,
+    ) -> Result<(Option<PartialTotals>, Joiner, JoinInput)> {
+        let Some(preview) = self.preview.take() else {
+            return Ok((None, joiner, input));
+        };
+        let key_parts = step
+            .patches
+            .iter()
+            .flat_map(|patch| &patch.keys)
+            .filter(|part| !part.partitions.is_disjoint(joiner.partitions()));
+        let patched_keys = services
+            .load_keys(&Vec::from_iter(key_parts.map(|part| part.blob.clone())))
+            .await?;
+        let end_ms = step.time_ms.end;
+        let subtract_changes = move || {
+            (
+                joiner.subtract_changes(preview, &mut input, end_ms, &policy, patched_keys),
+                joiner,
+                input,
+            )
+        };
+        Ok(services.run_computation(revision, subtract_changes).await)
+    }
+}
