@@ -1,6 +1,6 @@
 //! Stores the sums of the open hours without rewriting the intervals that have ended (journal/totals.md).
 
-use super::sums::HourSums;
+use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::Services;
 use anyhow::Result;
 use futures::future::{try_join_all, try_join3};
@@ -33,6 +33,33 @@ impl OpenSums {
             recent: HourSums::load_blobs(services, stored).await?,
             ..Self::default()
         })
+    }
+
+    /// Returns a future for the complete sums of the hours before `until_ms`, which does not wait until they are stored.
+    pub fn read_hours<'a>(
+        &self,
+        services: &'a Services,
+        until_ms: u64,
+    ) -> impl Future<Output = Result<HourSums>> + use<'a> {
+        let blobs = Vec::from_iter(self.ended_parts.range(..until_ms).flat_map(|(_, blobs)| blobs).cloned());
+        let recent = self
+            .recent
+            .0
+            .range(..until_ms)
+            .map(|(&hour_start_ms, hour)| (hour_start_ms, hour.clone()));
+        let mut hours = HourSums(recent.collect());
+        async move {
+            let ended = HourSums::load_blobs(services, &blobs).await?;
+            let add_ended = move || {
+                for (hour_start_ms, mut part) in ended.0 {
+                    let totals = &mut hours.get_hour_mut(hour_start_ms).totals;
+                    part.totals.merge(totals);
+                    *totals = part.totals;
+                }
+                hours
+            };
+            Ok(services.environment.run_blocking(SUM_WORK_CLASS, add_ended).await)
+        }
     }
 
     /// Stores the sums of the input before `purpose.time_ms`. Also returns the hours that are still open.

@@ -7,8 +7,10 @@ use super::reduction::sum_totals;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use futures::future::try_join;
 use splitpath_archive::Archive;
+use splitpath_control::ArchiveCommand;
 
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
@@ -23,6 +25,7 @@ use tokio::time::Instant;
 const MAX_NOTED_HOUR_COUNT: usize = 31 * 24;
 const INCOMPLETE_NOTE: &str =
     "Late records in the covered batches may be missing from this version, and await a correction.";
+const CLOSING_REASON: &str = "hour closed";
 
 impl Coordinator {
     pub(super) async fn publish_track(&self, revision: Revision) {
@@ -96,17 +99,44 @@ impl Coordinator {
             revision: track.revision,
             time_ms: span.time_ms.end,
         };
-        let sum;
-        (sum, *open_sums) = sums.store_span(services, purpose, &state.settings.join).await?;
-        let stored_at = Instant::now();
-        let change = TrackChange::Sum {
-            sum,
-            sums_version: state.processing.sums_version,
+        // The publication is built and copied while the sums are stored. If it fails, it is built again from those.
+        let closing =
+            find_closing_hours(state, span).map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
+        let prepare_publication = async {
+            let (closed_sums, hours_ms) = closing?;
+            let mut draft = services
+                .archive
+                .begin_publication(state, CLOSING_REASON, hours_ms.end)
+                .await
+                .ok()?;
+            let hours = complete_hours(services, state, closed_sums.await.ok()?, hours_ms)
+                .await
+                .ok()?;
+            draft.add_hours(hours).await.ok()?;
+            let built_at = Instant::now();
+            Some((draft.finish().await.ok()?, built_at))
         };
-        services.change_track(track.revision, change).await??;
-        let (reduce, store, commit) = (reduced_at - started_at, stored_at - reduced_at, stored_at.elapsed());
-        log_durations!(services, span.time_ms, ?reduce, ?store, ?commit, "summed a span");
-        Ok(())
+        let commit_sum = async {
+            let sum;
+            (sum, *open_sums) = sums.store_span(services, purpose, &state.settings.join).await?;
+            let stored_at = Instant::now();
+            let change = TrackChange::Sum {
+                sum,
+                sums_version: state.processing.sums_version,
+            };
+            services.change_track(track.revision, change).await??;
+            let (reduce, store, commit) = (reduced_at - started_at, stored_at - reduced_at, stored_at.elapsed());
+            log_durations!(services, span.time_ms, ?reduce, ?store, ?commit, "summed a span");
+            anyhow::Ok(())
+        };
+        let ((), prepared) = try_join(commit_sum, prepare_publication.map(Ok)).await?;
+        match prepared {
+            Some((publication, built_at)) => {
+                self.commit_publication(state, publication, CLOSING_REASON, reduced_at..built_at)
+                    .await
+            }
+            None => Ok(()),
+        }
     }
 
     async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
@@ -122,7 +152,7 @@ impl Coordinator {
         let reason = if processing.republished_from_ms.is_some() {
             "corrections pending at the upgrade"
         } else {
-            "hour closed"
+            CLOSING_REASON
         };
         let mut draft = self
             .services
@@ -135,21 +165,30 @@ impl Coordinator {
                 .await?;
         }
         let built_at = Instant::now();
+        self.commit_publication(state, draft.finish().await?, reason, started_at..built_at)
+            .await
+    }
+
+    /// `publication` was built from `state` during `build_time`.
+    async fn commit_publication(
+        &self,
+        state: &ClusterState,
+        publication: ArchiveCommand,
+        reason: &str,
+        build_time: Range<Instant>,
+    ) -> Result<()> {
+        let until = format_time(publication.next.published_until_ms);
         let change = TrackChange::Publish {
-            publication: draft.finish().await?,
-            sums_version: processing.sums_version,
+            publication,
+            sums_version: state.processing.sums_version,
         };
         let replicated_at = Instant::now();
-        self.services.change_track(processing.live.revision, change).await??;
-        let (build, replicate, commit) = (built_at - started_at, replicated_at - built_at, replicated_at.elapsed());
-        tracing::info!(
-            until = format_time(hours_ms.end),
-            reason,
-            ?build,
-            ?replicate,
-            ?commit,
-            "published"
-        );
+        self.services
+            .change_track(state.processing.live.revision, change)
+            .await??;
+        let build = build_time.end - build_time.start;
+        let replicate = replicated_at - build_time.end;
+        tracing::info!(until, reason, ?build, ?replicate, commit = ?replicated_at.elapsed(), "published");
         Ok(())
     }
 }
@@ -218,15 +257,31 @@ async fn load_closed_hours(
     track: &Track,
     hours_ms: Range<u64>,
 ) -> Result<Vec<HourContent>> {
-    let mut hours = HourSums::default();
-    if let Some(closed) = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end) {
-        let sums = HourSums::load_blobs(services, &closed.sums).await?;
-        hours.0.extend(
-            sums.0
-                .into_iter()
-                .filter(|(hour_start_ms, _)| hours_ms.contains(hour_start_ms)),
-        );
-    }
+    let closed = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end);
+    let sums = HourSums::load_blobs(services, closed.map_or(&[], |closed| &closed.sums)).await?;
+    complete_hours(services, state, sums, hours_ms).await
+}
+
+/// Returns the hours that can be published as soon as `span` is summed, unless any hour waits for something else.
+fn find_closing_hours(state: &ClusterState, span: &Span) -> Option<Range<u64>> {
+    let processing = &state.processing;
+    let [start_ms, end_ms] =
+        [span.time_ms.start, span.time_ms.end].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
+    let is_unobstructed = start_ms == state.archive.published_until_ms
+        && processing.republished_from_ms.is_none()
+        && processing.find_withheld_hour().is_none_or(|hour_ms| hour_ms >= end_ms)
+        && processing.losses.list_noted_hours(&(start_ms..end_ms)).len() <= MAX_NOTED_HOUR_COUNT;
+    (start_ms < end_ms && is_unobstructed).then_some(start_ms..end_ms)
+}
+
+/// Returns the content of `hours_ms`, from the live track's sums `hours`.
+async fn complete_hours(
+    services: &Services,
+    state: &ClusterState,
+    mut hours: HourSums,
+    hours_ms: Range<u64>,
+) -> Result<Vec<HourContent>> {
+    hours.0.retain(|hour_start_ms, _| hours_ms.contains(hour_start_ms));
     for hour_start_ms in state.processing.losses.list_noted_hours(&hours_ms) {
         hours.get_hour_mut(hour_start_ms);
     }
