@@ -18,8 +18,6 @@ use std::ops::Range;
 
 /// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
 const FORMAT_VERSION: u8 = 2;
-/// Each range of partitions repeats the common values of a frame's dictionaries.
-const MAX_FRAME_RANGE_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum CheckpointSectionKind {
@@ -192,7 +190,12 @@ impl Joiner {
     pub fn start_checkpoint(&self) -> CheckpointParts {
         let mut header = vec![FORMAT_VERSION];
         append_value(&mut header, &(self.time_ms, self.classes.names()));
-        let runs = self.live_flows.values().flatten().map(|run| {
+        let mut runs = Vec::from_iter(self.live_flows.values().flatten());
+        // If there are several parts, each gets the runs of few partitions. A reader accepts any order.
+        if self.memory_bytes() > get_limits().target_page_bytes {
+            runs.sort_by_key(|run| run.partitions.start);
+        }
+        let runs = runs.into_iter().map(|run| {
             (
                 self.partitions.intersection(&run.partitions.clone().into()),
                 SectionContent::Run(run.clone()),
@@ -211,25 +214,8 @@ impl Joiner {
         CheckpointParts {
             header,
             unlisted_partitions: self.partitions.clone(),
-            // The joiner drops the frames with its next step, so they are the first to be released here.
-            sections: frames.chain(runs).chain(heads).collect(),
+            sections: runs.chain(frames).chain(heads).collect(),
         }
-    }
-
-    /// Divides the frames into ranges of partitions of about one part each. After a failure, each successor would
-    /// otherwise read all frames from the one node that has their other copy.
-    fn divide_frames(&self) -> Vec<IndexedFrame> {
-        let size_bytes: usize = self.frames.iter().map(|frame| frame.encoded.len()).sum();
-        let range_count = (size_bytes / get_limits().target_page_bytes).clamp(1, MAX_FRAME_RANGE_COUNT);
-        let partitions = Vec::from_iter(self.partitions.iter());
-        let mut divided = Vec::new();
-        for range in partitions.chunks(partitions.len().div_ceil(range_count).max(1)) {
-            let range = PartitionSet::from_iter(range.iter().copied());
-            let mut frames = self.frames.clone();
-            frames.retain_mut(|frame| frame.retain_partitions(&range));
-            divided.append(&mut frames);
-        }
-        divided
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each
