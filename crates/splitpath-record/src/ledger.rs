@@ -124,6 +124,12 @@ impl Ledger {
         }
     }
 
+    /// States that a live tap has saved late records in `slices_ms`.
+    pub fn add_late_live_records(&mut self, slices_ms: &SequenceSet) {
+        let refilled_ms = self.get_withdrawn_ms(0).intersection(slices_ms);
+        self.refilled_ms = self.refilled_ms.union(&refilled_ms).limit_range_count(MAX_RANGE_COUNT);
+    }
+
     /// States that any record in `time_ms` that was saved so far may be lost.
     pub fn add_loss(&mut self, time_ms: Range<u64>) {
         self.add_withdrawal(0..0, u64::MAX);

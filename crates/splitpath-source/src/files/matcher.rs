@@ -246,7 +246,7 @@ impl<'a> PieceMatcher<'a> {
     pub fn finish(self) {
         for saved in self.pieces.iter().filter(|saved| saved.unmatched_count > 0) {
             match saved.resemblance {
-                Some(cause @ (RefusalCause::OtherStart | RefusalCause::RunningTotals)) => {
+                Some(cause @ RefusalCause::RunningTotals) => {
                     self.summary.certain.add_time(cause, saved.digest.get_start_ms())
                 }
                 Some(cause @ RefusalCause::ChangedRecords) => {

@@ -65,6 +65,24 @@ fn new_records_of_a_hot_key_are_accepted_although_saved_ones_have_their_times() 
 }
 
 #[test]
+fn another_start_refuses_a_file_only_if_it_concerns_many_of_its_records() {
+    let format_rows = |ids: std::ops::Range<u64>, start_ms: u64| {
+        let rows = ids.map(|id| {
+            format!(
+                "{start_ms},{},udp,192.0.2.1,192.0.2.2,1,2,{id}\n",
+                HOUR_START_MS + 9 + id
+            )
+        });
+        HEADER.to_owned() + &String::from_iter(rows)
+    };
+    let mut fixture = FileFixture::new(1000);
+    fixture.send_file(format_rows(1..200, HOUR_START_MS));
+    fixture.assert_file_refused(format_rows(100..400, HOUR_START_MS + 1), "only by their start");
+    fixture.send_file(format_rows(197..400, HOUR_START_MS + 1));
+    assert_eq!(fixture.saved_ids.len(), 402);
+}
+
+#[test]
 fn lost_records_are_sent_again_or_refused_past_retention() {
     let mut fixture = FileFixture::new(100);
     [0..300, 300..600]

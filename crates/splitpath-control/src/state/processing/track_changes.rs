@@ -11,7 +11,7 @@ use super::rule_changes::get_next_step_policy;
 use super::state::TrackState;
 use super::track::{OwnerOutput, Revision, SpanSum, get_closed_until_ms};
 use crate::state::archive::ArchiveCommand;
-use crate::state::streams::StreamStatus;
+use crate::state::streams::{StreamKind, StreamStatus};
 use crate::state::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
@@ -76,6 +76,16 @@ fn record_position(state: &mut ClusterState, plan: &Plan) -> Result<(), Rejectio
         }
         let planned_count = processing.get_planned_batch_count(stream_id);
         if let Some(slices_ms) = plan.late_slices_ms.get(&stream_id) {
+            if state.cluster_version >= 3
+                && state.streams.streams[&stream_id].kind == StreamKind::Live
+                && let Some(tap) = state.streams.taps.get_mut(&stream_id.tap)
+                && !tap.ledger.value.withdrawals_ms.is_empty()
+            {
+                let withdrawals = processing.withdrawals.list_for_tap(stream_id.tap);
+                let later_withdrawals = withdrawals.filter(|entry| entry.get_batch_count(stream_id) >= batch_count);
+                let withdrawn_ms = later_withdrawals.map(|entry| entry.request.time_ms.clone()).collect();
+                Arc::make_mut(&mut tap.ledger.value).add_late_live_records(&slices_ms.difference(&withdrawn_ms));
+            }
             processing.queue_late_blocks(
                 (stream_id, planned_count..batch_count),
                 slices_ms,
