@@ -6,7 +6,7 @@
 use crate::sequence::{MessageSummary, SequenceGap, SequenceTracker};
 use crate::{Defect, DefectKind, Output};
 use serde::{Deserialize, Serialize};
-use splitpath_record::DatedQuality;
+use splitpath_record::{DatedQuality, SequenceSet};
 use std::collections::VecDeque;
 
 /// Of message ranges, and of gaps. Older gaps keep their marks.
@@ -104,6 +104,12 @@ impl FileGaps {
         self.marked_gaps.truncate(MAX_ENTRY_COUNT - 1);
         self.marked_gaps
             .push_front((MessageRange { domain, first, last }, mark));
+    }
+
+    /// Makes the marks final that overlap `withdrawn_ms`. Their retractions would cancel other marks there.
+    pub fn remove_withdrawn_gaps(&mut self, withdrawn_ms: &SequenceSet) {
+        self.marked_gaps
+            .retain(|(_, mark)| withdrawn_ms.is_disjoint(&mark.time_ms.clone().into()));
     }
 
     pub fn retract_filled_gaps(&mut self, domain: u32, sequence: &SequenceTracker, output: &mut dyn Output) {

@@ -190,6 +190,16 @@ impl SequenceTracker {
         is_unrelated && !self.is_restart(message, false)
     }
 
+    /// Returns whether the IPFIX `message`, which is no duplicate, has an earlier number than reordering explains.
+    pub fn is_interleaved(&self, message: &ExportMessage) -> bool {
+        self.version == IPFIX_VERSION
+            && self.settled.is_some_and(|settled| {
+                let distance = settled.sequence.wrapping_sub(message.sequence);
+                distance.cast_signed() > 0
+                    && (distance > MAX_REORDER_DISTANCE || message.time.unix_ms > settled.time.unix_ms)
+            })
+    }
+
     /// With `allows_any_uptime`, a new numbering is a restart even if its uptime is too long for a reboot.
     fn is_restart(&self, message: &ExportMessage, allows_any_uptime: bool) -> bool {
         let Some((settled, newest)) = self.settled.zip(self.get_newest()) else {

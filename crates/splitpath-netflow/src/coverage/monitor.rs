@@ -114,6 +114,32 @@ impl CoverageMonitor {
         changes
     }
 
+    /// Removes the traffic and the marks of `withdrawn_ms`, so that those marks are not retracted, and can be made again.
+    pub(crate) fn remove_withdrawn_intervals(&mut self, withdrawn_ms: &SequenceSet) {
+        let to_intervals = |time_ms: &Range<u64>| time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS);
+        let withdrawn: SequenceSet = withdrawn_ms.ranges().iter().map(to_intervals).collect();
+        for domain in self.domains.values_mut() {
+            domain.carried_intervals = domain.carried_intervals.difference(&withdrawn);
+            domain
+                .recent_intervals
+                .retain(|&interval, _| !withdrawn.contains(interval));
+            let rename_marks = domain.interfaces.values_mut().map(|identity| &mut identity.marks);
+            for marks in rename_marks.chain([&mut domain.silence_marks]) {
+                marks.intervals = marks.intervals.difference(&withdrawn);
+            }
+        }
+    }
+
+    /// Adds the intervals that `resent`, the monitor of files that were sent again, has received.
+    pub fn add_resent_intervals(&mut self, resent: &Self) {
+        for (key, domain) in &mut self.domains {
+            if let Some(resent) = resent.domains.get(key) {
+                domain.received_intervals = domain.received_intervals.union(&resent.received_intervals);
+                domain.carried_intervals = domain.carried_intervals.union(&resent.carried_intervals);
+            }
+        }
+    }
+
     fn add_traffic(&mut self, findings: &CoverageFindings, changes: &mut Vec<DatedQuality>) {
         let mut changed_intervals = SequenceSet::default();
         for (key, findings) in &findings.0 {

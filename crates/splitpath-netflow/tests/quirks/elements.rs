@@ -269,6 +269,16 @@ fn element_23_follows_the_vendor_or_names_the_option() {
 }
 
 #[test]
+fn element_23_beside_a_zero_element_1_is_counted_as_an_estimate() {
+    let mut fixture = CollectorFixture::new(10);
+    assert_eq!(
+        fixture.decode_bytes(&[(1, 0), (2, 0), (23, 900), (24, 3)]),
+        [(900, true)]
+    );
+    assert!(fixture.has_alarm("reverse_bytes=23"));
+}
+
+#[test]
 fn only_host_and_common_name_tags_give_a_server_name() {
     let decode_name = |values: [&[u8]; 2]| {
         CollectorFixture::new(10).decode_flow(&[(1, 7)], &values.map(|value| encode_text(9, 12235, value)))[0]

@@ -349,3 +349,30 @@ fn port_per_datagram_hides_no_loss_and_invents_none() {
         assert_eq!(fixture.results.quality.lost_messages, expected_lost_count);
     }
 }
+
+#[test]
+fn relayed_ipfix_routers_with_near_sequence_numbers_mark_every_minute() {
+    for sequences in [[900_000, 700_000], [700_000, 900_000], [700_000, 701_000], [100, 5000]] {
+        let mut fixture = CollectorFixture::new(10);
+        let mut routers = sequences.map(|sequence| TestExporter {
+            sequence,
+            ..TestExporter::new(10, NOW_MS)
+        });
+        for second in 0..600 {
+            for router in &mut routers {
+                std::mem::swap(&mut fixture.exporter, router);
+                fixture.decode_bytes(&[(1, 7)]);
+                std::mem::swap(&mut fixture.exporter, router);
+                router.export_seconds += 1;
+            }
+            fixture.advance_clock(second * 1000);
+        }
+        for start_ms in (NOW_MS..NOW_MS + 600_000).step_by(60_000) {
+            let mut losses = fixture.results.loss_times_ms.iter();
+            assert!(
+                losses.any(|time_ms| time_ms.start < start_ms + 60_000 && time_ms.end > start_ms),
+                "sequences {sequences:?}, start_ms {start_ms}"
+            );
+        }
+    }
+}

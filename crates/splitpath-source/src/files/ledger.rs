@@ -144,6 +144,10 @@ impl LedgerRound {
                 let ends_ms = ledger.content.pages.iter().map(|page| page.time_ms.get_bounds().end);
                 round.exporter_states.current = Collector::without_history(ends_ms.fold(watermark_ms, u64::max));
             }
+            round.exporter_states.current.apply_withdrawals(&ledger);
+            if let Some((_, resent)) = &mut round.exporter_states.resent {
+                resent.discard_stale_marks(ledger.count_withdrawals());
+            }
             return Ok(round);
         }
     }

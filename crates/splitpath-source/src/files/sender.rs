@@ -13,7 +13,7 @@ use crate::{DecodeOptions, Defects};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use splitpath_netflow::Collector;
-use splitpath_record::{BatchBuilder, LedgerStore, SequenceSet, TapDiagnostics};
+use splitpath_record::{BatchBuilder, Ledger, LedgerStore, SequenceSet, TapDiagnostics};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -148,6 +148,11 @@ impl FileSender {
 
     pub fn enqueue_files(&mut self, files: Vec<FileVersion>) {
         self.unscanned_files.extend(files);
+    }
+
+    /// Returns the ledger while it is locked and no request is outstanding.
+    pub fn get_ledger(&self) -> Option<&Ledger> {
+        self.round.as_ref().map(|round| &*round.ledger)
     }
 
     pub fn has_task(&self) -> bool {
@@ -367,11 +372,6 @@ impl FileSender {
                 digests: std::mem::take(&mut file.tally.digests),
             });
         }
-        // The operator's declarations take effect even if the file is only sent again.
-        let monitor = &mut round.exporter_states.current.coverage_monitor;
-        for dated in self.options.decode.link.apply_coverage(monitor, <_>::default()) {
-            builder.add_quality(dated.time_ms, dated.quality);
-        }
         let state = match (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
             (Some((end_ms, state)), Some(resent_until_ms)) => {
                 *end_ms = resent_until_ms;
@@ -384,6 +384,16 @@ impl FileSender {
             .link_selector
             .list_exporters(&self.options.decode.link, &self.options.tap_name);
         self.diagnostics.alarms = state.list_alarms();
+        // A file that is only sent again can restore withdrawn marks, and the operator's declarations take effect.
+        let monitor = &mut round.exporter_states.current.coverage_monitor;
+        if let Some((_, resent)) = &round.exporter_states.resent
+            && file.plan.resent_until_ms.is_some()
+        {
+            monitor.add_resent_intervals(&resent.coverage_monitor);
+        }
+        for dated in self.options.decode.link.apply_coverage(monitor, <_>::default()) {
+            builder.add_quality(dated.time_ms, dated.quality);
+        }
         let tally = std::mem::take(&mut file.tally);
         let path = version.path.display();
         match tally.record_count - file.pushed_count {

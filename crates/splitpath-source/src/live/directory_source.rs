@@ -110,6 +110,14 @@ impl DirectorySource {
         self.refused_files.push(file.clone());
     }
 
+    fn run_sender_step(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<SenderEvent> {
+        let event = self.sender.run_step(builder, piece_limit)?;
+        if let Some(ledger) = self.sender.get_ledger() {
+            self.marks.apply_withdrawals(ledger);
+        }
+        Ok(event)
+    }
+
     fn finish_files(&self, files: &[FileVersion]) -> Result<()> {
         files
             .iter()
@@ -139,12 +147,12 @@ impl Source for DirectorySource {
         let mut progress = SourceProgress::default();
         let piece_limit = builder.record_count().saturating_add(max_record_count);
         let started_at = Instant::now();
-        let mut event = self.sender.run_step(builder, piece_limit)?;
+        let mut event = self.run_sender_step(builder, piece_limit)?;
         while matches!(event, SenderEvent::Progress)
             && !builder.is_full(piece_limit)
             && started_at.elapsed() < POLL_TIMEOUT
         {
-            event = self.sender.run_step(builder, piece_limit)?;
+            event = self.run_sender_step(builder, piece_limit)?;
         }
         match event {
             SenderEvent::Progress | SenderEvent::AwaitingRequest => {}

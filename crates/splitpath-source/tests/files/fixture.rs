@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{BatchBuilder, Source, decode_block};
+use splitpath_record::{BatchBuilder, Source, SourceQuality, decode_block};
 use splitpath_source::live::{DirectorySource, LiveOptions};
 use splitpath_source::testing::MemoryLedger;
 use splitpath_source::{FileOptions, FileSource, TraceWriter, read_file_records};
@@ -51,6 +51,8 @@ pub struct FileFixture {
     pub watermarks: Vec<u64>,
     pub saved_ids: Vec<u64>,
     pub late_block_count: usize,
+    /// By the start of the slice.
+    pub qualities: Vec<(u64, SourceQuality)>,
 }
 
 impl FileFixture {
@@ -67,6 +69,7 @@ impl FileFixture {
             watermarks: Vec::new(),
             saved_ids: Vec::new(),
             late_block_count: 0,
+            qualities: Vec::new(),
         }
     }
 
@@ -126,6 +129,8 @@ impl FileFixture {
             let progress = source.read_records(&mut builder, self.batch_record_count)?;
             let mut batch = builder.finish(&progress);
             self.ledger.save_batch(&batch);
+            self.qualities
+                .extend(batch.header.quality.iter().flat_map(|dated| dated.iter_slices()));
             for info in batch.header.blocks {
                 self.late_block_count += usize::from(info.is_late);
                 decode_block(&batch.payload.split_to(info.length as usize), |record| {

@@ -3,4 +3,5 @@
 mod command;
 mod deliveries;
 mod fixture;
+mod marks;
 mod repeats;

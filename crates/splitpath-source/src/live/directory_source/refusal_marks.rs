@@ -4,7 +4,7 @@ use crate::position_encoding::{decode_position, encode_position};
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{BatchBuilder, SequenceSet, SourceQuality};
+use splitpath_record::{BatchBuilder, Ledger, SequenceSet, SourceQuality};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MARKS_TAG: &[u8] = b"M\x01";
@@ -17,23 +17,30 @@ const OVERFLOW_INODE: u64 = u64::MAX;
 /// The marked intervals of each file, by inode. They are part of the position, so they change with the batch that
 /// adds or lifts the marks.
 #[derive(Default)]
-pub(super) struct RefusalMarks(BTreeMap<u64, SequenceSet>);
+pub(super) struct RefusalMarks {
+    files: BTreeMap<u64, SequenceSet>,
+    /// The number of withdrawals that `files` reflects.
+    withdrawal_count: usize,
+}
 
 impl RefusalMarks {
     pub fn decode(encoded: &[u8]) -> Result<Self> {
-        decode_position(MARKS_TAG, encoded).map(Self)
+        decode_position(MARKS_TAG, encoded).map(|(files, withdrawal_count)| Self {
+            files,
+            withdrawal_count,
+        })
     }
 
     pub fn encode(&self) -> Bytes {
         if self.is_empty() {
             Bytes::new()
         } else {
-            encode_position(MARKS_TAG, &self.0)
+            encode_position(MARKS_TAG, &(&self.files, self.withdrawal_count))
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.files.is_empty()
     }
 
     pub fn add_file(&mut self, inode: u64, time_ms: &SequenceSet, builder: &mut BatchBuilder) {
@@ -50,6 +57,15 @@ impl RefusalMarks {
         });
     }
 
+    /// Removes the marks that the new withdrawals of `ledger` have removed. Their retractions would cancel other marks.
+    pub fn apply_withdrawals(&mut self, ledger: &Ledger) {
+        let withdrawn_ms = ledger.get_withdrawn_ms(self.withdrawal_count);
+        self.withdrawal_count = ledger.count_withdrawals();
+        for marked_ms in self.files.values_mut() {
+            *marked_ms = marked_ms.difference(&withdrawn_ms);
+        }
+    }
+
     /// Lifts the marks of the files that are not among `inodes`.
     pub fn retain_files(&mut self, inodes: &BTreeSet<u64>, builder: &mut BatchBuilder) {
         self.change_files(builder, |files| {
@@ -59,9 +75,9 @@ impl RefusalMarks {
 
     fn change_files(&mut self, builder: &mut BatchBuilder, change: impl FnOnce(&mut BTreeMap<u64, SequenceSet>)) {
         let collect_times =
-            |marks: &Self| SequenceSet::from_iter(marks.0.values().flat_map(SequenceSet::ranges).cloned());
+            |marks: &Self| SequenceSet::from_iter(marks.files.values().flat_map(SequenceSet::ranges).cloned());
         let previous_ms = collect_times(self);
-        change(&mut self.0);
+        change(&mut self.files);
         let marked_ms = collect_times(self);
         let mark = SourceQuality {
             loss_marks: 1,
