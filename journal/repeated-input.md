@@ -113,6 +113,8 @@ a test keeps it below 2,500 bytes through 400 files, withdrawals and repeated cr
 - **"The same key and times with other bytes is a correction."** The differential tests have hot keys with several
   records per millisecond, and four cases were refused. Such pieces now count only if they, with the equal ones, are 90%
   of the file or of the saved pieces. The check for corrected files is thus a heuristic; the one for equal records is exact.
+- **"One record with the key, end and bytes of a saved one proves an overlap."** With a hot key, most rotated files had
+  one. Such records must now be an eighth of the file or of the saved pieces, with the equal ones.
 - **"A file beside a live tap can wait for its watermark."** That takes up to `--max-delay`. It now waits only while the
   watermark advances faster than the clock, which means a backlog. A tap whose backlog *grows* is not detected.
 - **"Past retention, refuse whatever overlaps a large file."** That refuses every second rotated file of a withdrawn day.
@@ -134,3 +136,7 @@ their parts are estimates.
 
 That is 6% of the total, or 8% without the correction. A 32-bit key filter per bucket, with a bound on the end, cut the
 look-ups from 0.73 to 0.16 s. Next: decode only the time columns of row groups that have no selected end.
+
+The filter selects whole seconds of `end`. Late records that are spread over minutes therefore fetch all pieces of those
+minutes: with 1% of them and a hot key, a watching tap needed 6 s for each file of 3 s. Next: send the key hashes of
+sparse seconds with the filter.
