@@ -43,6 +43,22 @@ Two nodes, 10,000 flows/s for 14 minutes across a close, with records up to 2 mi
 Scatter and join are 62% of the first column by a profile, so replaying the 12.5 corrected minutes would cost 5.1 s. One scan costs
 1.2 s, and 5% of late records add 4.4 s. They are equal at 4.4%, so the threshold is 5%. The replay's cost is derived, not timed.
 
+## End to end
+`scripts/measure_late_records.py` on an idle 32-core EPYC, with `quick` builds and the log on tmpfs: 3 nodes, 6 taps, the carrier preset with
+hot keys at 24,000 flows/s, and 100 minutes at 50 times real time. "Late" is `--late-one-in 100,10000 --lateness 2m,30m`. Whether the taps'
+delay absorbed the first class at that speed was not checked. The three clusters ran at once, three times, and all runs were exact.
+
+| | no late records | late | late, on nodes of 0.2.0 | target |
+|---|---|---|---|---|
+| node CPU-seconds of one hour | 125, 80, 81 | 164, 120, 119 | 170, 124, 122 | **missed**: +30, +50, +47% |
+| largest node, MiB | 444, 447, 457 | 696, 664, 637 | 552, 555, 497 | **missed**: +57, +49, +39% |
+| last watermark to report, s | 0.5, 0.4, 0.4 | 2.1, 2.0, 2.2 | 2.3, 2.0, 2.1 | met, at an eighth of the peak load per node |
+| versions | 1 | 3 | 2 | met |
+| save p99, ms | 19, 12, 12 | 19, 12, 12 | 24, 13, 13 | met |
+
+On three nodes, the new design saves almost no CPU, and its peak memory is higher than that of 0.2.0. The cause of that was not profiled.
+The division is meant for large clusters, which these runs do not cover.
+
 ## Wrong guesses
 - The scan was expected to cost 6% of live work per pass. It costs 12%: 137 ns per flow against about 1,100.
 - The old scan was assumed to be much cheaper than a scatter. After the scatter had been made faster, it was the slower one.
