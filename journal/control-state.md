@@ -41,7 +41,7 @@ Ten years for 240 links and 240 nodes, with positions of 1 KiB and one checkpoin
 
 | | first month | last month |
 |---|---|---|
-| largest state, bytes | 780,404 | 798,948 |
+| largest state, bytes | 781,424 | 801,348 |
 | mean command, bytes | 324 | 325 |
 
 ## What went wrong
