@@ -5,7 +5,7 @@ record files into exact reports. It has no TLS and reads no binary trace. Later 
 
 ## Exactness
 
-`splitpath replay` matched the expected report, counter for counter, on the contract's 22 cases and on the AGH campus
+`splitpath replay` matched the expected report, counter for counter, on 22 small reference cases and on the AGH campus
 hour (3 and 24 nodes), and on the 20M-flow peer trace (4 nodes).
 
 ## Figures

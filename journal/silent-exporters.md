@@ -4,7 +4,7 @@
 
 With one of a link's two routers silent, half the rate was billed as complete. So was a link whose router gave egress
 interface 0, or renumbered its interfaces. A mark blocks a bill, so healthy links must stay unmarked and a mark must be liftable.
-Until now, marks could only be added.
+In 0.2.0, marks could only be added.
 
 ## Lifting a mark
 
@@ -46,8 +46,23 @@ A withdrawal removes marks, and resent files are decoded with a separate exporte
 that did not follow the last one, so two resent files around a missing one left no mark. The state's marks now carry over until the
 next withdrawal. A black-box test found this; the decoder's own tests had passed.
 
+## Retractions after a withdrawal
+
+Clamping was not enough: a retraction of a withdrawn mark cancelled any later mark of its interval. And a resent range alone
+lacks the history that shows a silence, so it came back unmarked. Four tests reproduced this, for silences, gaps and refused files.
+
+| option | result |
+|---|---|
+| a separate counter for each cause | not built. It changes the stored formats, and equal causes would still cancel |
+| the coordinator drops retractions in withdrawn time | not built. It cannot tell whether the mark preceded the withdrawal |
+| **file sources remove the ledger's withdrawals from their marks** | chosen. The intervals of resent files are added to the main state, which marks them again |
+
+A socket tap sees the ledger only at its start, and still retracts withdrawn marks.
+
 ## Relays
 
 NetFlow's uptime tells routers behind one socket apart. IPFIX has only sequence numbers, and a false split would hide a loss. So it
 splits only at a distance that no loss can explain. If one such session announces sampling, the others stop counting as exact.
-Two IPFIX routers with nearby numbers stay one session, and show as gaps and restarts.
+Two IPFIX routers with nearby numbers stay one session. They were expected to show as gaps and restarts, but a test showed that the
+one with the lower numbers passed as reordered, unmarked. A message now counts as a gap if its number is earlier and its export
+time later than those of the sequence, or if it is over 4,096 numbers behind.
