@@ -31,3 +31,9 @@ a reused stream name would mix two writers' batches.
 
 Draining one of three nodes left two voters, which survive no failure, although the drained node was still up. It now
 keeps its vote unless a spare takes it or the number of voters was even.
+
+## A released loss without a start
+Seed 2162 destroyed a tap with all its nodes after the first step was planned. No header survived, so the release's note
+started at 0, and such a note gives no version to an hour without records. The note of the later seal began only where
+planning had arrived by then. The hour between them was closed as empty, without a mark. A release now estimates the start
+as a seal and a restore do: a day before the oldest checkpoint was written.

@@ -106,7 +106,7 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
 }
 
 /// Returns the violations of the history, except for versions that only add a loss mark, which `compare_with_input`
-/// checks.
+/// checks, and those in which a later file makes up for released batches.
 fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     let mut violations = check_history(&world.history, &scenario.expectation);
     let count_marks = |report: &HourReport| report.taps.iter().map(|row| row.source_quality.loss_marks).sum::<u64>();
@@ -116,8 +116,27 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
             let prefix = format!("{} is unexpected", name_version(report));
             violations.retain(|violation| !violation.description.starts_with(&prefix));
         }
+        if world.statistics.contains_key(RELEASE_EVENT) && adds_only_file_records(scenario, previous, report) {
+            let description = format!("{} is unexpected: late records", name_version(report));
+            violations.retain(|violation| violation.description != description);
+        }
     }
     violations
+}
+
+/// Whether `report` has more bytes than `previous`, and all of them come from taps that send files.
+fn adds_only_file_records(scenario: &Scenario, previous: &HourReport, report: &HourReport) -> bool {
+    let is_plausible = |(tap, files): (&TapConfig, &Option<_>)| {
+        let [before, after] = [previous, report].map(|report| {
+            report
+                .taps
+                .iter()
+                .find(|row| row.tap == tap.name)
+                .map_or(0, |row| row.bytes)
+        });
+        before == after || before < after && files.is_some() && !tap.is_live
+    };
+    previous.total_bytes < report.total_bytes && scenario.taps.iter().zip(&scenario.files).all(is_plausible)
 }
 
 /// Flows that lose records can get any label, and a tap whose last batches are lost resumes before them.

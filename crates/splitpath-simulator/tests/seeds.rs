@@ -85,6 +85,11 @@ fn seeds_0_to_99_keep_every_promise_under_every_fault() {
 }
 
 #[test]
+fn hour_whose_only_records_are_lost_with_their_tap_gets_a_marked_version() {
+    assert!(check_seeds(2162..2163).contains("TapSiteLoss"));
+}
+
+#[test]
 fn a_seed_determines_the_history() {
     let outcomes: Vec<_> = (100..106).map(run_seed).collect();
     assert_eq!(outcomes, (100..106).map(run_seed).collect::<Vec<_>>());

@@ -4,7 +4,7 @@
 //! reports cannot be exact, and processing waits until the operator releases the loss.
 
 use super::correction_start::list_stale_policies;
-use super::loss_reporting::report_loss;
+use super::loss_reporting::{report_loss, report_lost_records};
 use super::reported_losses::ReportedLoss;
 use super::retention::advance_floor;
 use super::state::ProcessingState;
@@ -270,7 +270,13 @@ pub(super) fn release_lost_data(
     for (&stream, prefix) in &lost.stream_ends {
         state.streams.extend_saved_prefix(stream, prefix)?;
     }
-    notes.into_iter().for_each(|loss| report_loss(state, loss));
+    for loss in notes {
+        if state.cluster_version >= 3 && !loss.taps.is_empty() {
+            report_lost_records(state, loss, state.archive.published_until_ms);
+        } else {
+            report_loss(state, loss);
+        }
+    }
     state.processing.restart_live_track(start_ms, &state.settings.join);
     state.processing.extend_masks();
     Ok(())

@@ -44,25 +44,34 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
 
 /// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
 fn report_unknown_batches(state: &mut ClusterState, tap: TapId, end_ms: u64, text: &str) {
-    let create_loss = |time_ms| ReportedLoss {
+    let loss = ReportedLoss {
         taps: vec![tap],
-        time_ms,
+        time_ms: get_known_watermark_ms(state, tap)..end_ms,
         text: text.to_owned(),
     };
-    let mut start_ms = get_known_watermark_ms(state, tap);
-    if start_ms == 0 {
-        // Without a watermark nothing is processed, so the floor has the time of the cluster's creation.
-        start_ms = state
-            .processing
-            .live
-            .get_floor()
-            .1
-            .wall_time_ms
+    report_lost_records(state, loss, 0);
+}
+
+/// Like [`report_loss`], but if the start is unknown, the hours from `min_start_ms` on that probably had records
+/// still get a version.
+pub(super) fn report_lost_records(state: &mut ClusterState, mut loss: ReportedLoss, min_start_ms: u64) {
+    if loss.time_ms.start == 0 {
+        // Until the log expires, the floor has the time of the cluster's creation.
+        let floor_wall_time_ms = state.processing.live.get_floor().1.wall_time_ms;
+        let start_ms = floor_wall_time_ms
             .saturating_sub(MAX_EXPORT_DELAY_MS)
-            .min(end_ms);
-        report_loss(state, create_loss(0..start_ms));
+            .max(min_start_ms)
+            .min(loss.time_ms.end);
+        report_loss(
+            state,
+            ReportedLoss {
+                time_ms: 0..start_ms,
+                ..loss.clone()
+            },
+        );
+        loss.time_ms.start = start_ms;
     }
-    report_loss(state, create_loss(start_ms..end_ms));
+    report_loss(state, loss);
 }
 
 impl ClusterState {
