@@ -113,6 +113,10 @@ a test keeps it below 2,500 bytes through 400 files, withdrawals and repeated cr
 - **"The same key and times with other bytes is a correction."** The differential tests have hot keys with several
   records per millisecond, and four cases were refused. Such pieces now count only if they, with the equal ones, are 90%
   of the file or of the saved pieces. The check for corrected files is thus a heuristic; the one for equal records is exact.
+- **"A file's equal pieces show that similar ones are versions of it."** After a partial withdrawal its own pieces fill the
+  90%, so 16 chance resemblances refused it (differential seed 111), while a correction of fewer records went unnoticed.
+  The ledger's digests now decide. If a file that counts at those times shares a record with it, one changed piece is
+  enough. If none does, half of its unmatched pieces must be changed. Without digests the earlier rule applies.
 - **"One record with the key, end and bytes of a saved one proves an overlap."** With a hot key, most rotated files had
   one. Such records must now be an eighth of the file or of the saved pieces, with the equal ones.
 - **"A file beside a live tap can wait for its watermark."** That takes up to `--max-delay`. It now waits only while the

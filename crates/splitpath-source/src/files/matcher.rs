@@ -54,6 +54,20 @@ pub(super) struct MatchSummary {
 }
 
 impl MatchSummary {
+    /// Returns the intervals of the saved pieces that have the time of a new piece, but other bytes.
+    pub fn get_changed_ms(&self) -> &SequenceSet {
+        &self.changed.intervals_ms
+    }
+
+    /// For input whose equal pieces say nothing about the files of the changed ones. Discards the changed pieces if
+    /// they are a minority of the unmatched ones.
+    pub fn discard_chance_changes(&mut self) {
+        if 2 * self.changed_count + self.matched_count < self.saved_count.min(self.compared_count) {
+            self.changed_count = 0;
+            self.changed = Conflicts::default();
+        }
+    }
+
     /// `has_sent_prefix` says that the input begins with a sent file, which explains its equal pieces.
     pub fn into_conflicts(mut self, has_sent_prefix: bool) -> Conflicts {
         let reaches_share = |similar_count: u64, percent: u64| {

@@ -259,15 +259,41 @@ impl RepeatCheck {
         }
     }
 
-    pub fn finish(mut self, summary: MatchSummary) -> (RepeatedPieces, Conflicts) {
+    /// Returns whether another file that counts in `time_ms` has a record of this one, or `None` if digests are missing.
+    fn has_overlapping_entry(&mut self, time_ms: &SequenceSet) -> Option<bool> {
+        self.tally.digests.sort_unstable();
+        let mut has_all_digests = self.tally.digests_from_ms == 0;
+        for status in &self.statuses {
+            if status.prefix_count.is_none() && !status.counted_ms.is_disjoint(time_ms) {
+                if (status.entry.digests.iter()).any(|digest| self.tally.digests.binary_search(digest).is_ok()) {
+                    return Some(true);
+                }
+                has_all_digests &= status.entry.get_digests_from_ms() == 0;
+            }
+        }
+        has_all_digests.then_some(false)
+    }
+
+    pub fn finish(mut self, mut summary: MatchSummary) -> (RepeatedPieces, Conflicts) {
         // The equal rows of one file all count, wherever a crash divides them.
         let repeats_only_prefix =
             (self.statuses.iter()).any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count));
         let has_sent_prefix = !self.prefix_indexes.is_empty();
+        // A file that is sent again after a withdrawal equals its own remaining pieces. Only the ledger tells whether
+        // the changed pieces are from a corrected version of it or from unrelated files.
+        let has_withdrawn_prefix = (self.statuses.iter())
+            .any(|status| status.prefix_count.is_some() && status.counted_ms != status.entry.summary.time_ms);
+        let has_other_version = match has_withdrawn_prefix {
+            true => self.has_overlapping_entry(summary.get_changed_ms()),
+            false => None,
+        };
+        if has_other_version == Some(false) {
+            summary.discard_chance_changes();
+        }
         let found = if repeats_only_prefix {
             summary.certain
         } else {
-            summary.into_conflicts(has_sent_prefix)
+            summary.into_conflicts(has_sent_prefix && has_other_version != Some(true))
         };
         let time_unit_ms = self.tally.get_time_unit_ms();
         self.near_entries.retain(|&index, (distance_ms, _)| {

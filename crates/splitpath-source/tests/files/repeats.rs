@@ -6,6 +6,7 @@ use splitpath_record::Record;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
 use splitpath_runtime::{Limits, set_thread_limits};
 use splitpath_source::SubscriberPrefixes;
+use std::ops::Range;
 
 /// Formats a file with a record in every millisecond.
 fn format_dense_file(ids: impl IntoIterator<Item = u64>) -> String {
@@ -144,6 +145,55 @@ fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
     (0..2).for_each(|_| fixture.send_file(&correct));
     fixture.saved_ids.sort();
     assert!(fixture.saved_ids.iter().copied().eq(0..600));
+}
+
+/// Like `format_file`, but the records of `changed_ids` have 10,000 more bytes.
+fn format_changed_file(ids: impl IntoIterator<Item = u64>, changed_ids: Range<u64>) -> String {
+    ids.into_iter().fold(HEADER.to_owned(), |text, id| {
+        text + &format_row(
+            HOUR_START_MS + id * 1000,
+            id + 10_000 * u64::from(changed_ids.contains(&id)),
+        )
+    })
+}
+
+#[test]
+fn a_partly_withdrawn_file_is_sent_again_although_an_unrelated_file_has_some_of_its_times() {
+    let mut fixture = FileFixture::new(1000);
+    fixture.send_file(format_file(0..3600));
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    fixture.saved_ids.retain(|&id| id >= 300);
+    // Every tenth record has the key and time of a withdrawn one.
+    let rows = (0..300).map(|index| format_row(HOUR_START_MS + index * 900, 3600 + index));
+    fixture.send_file(HEADER.to_owned() + &String::from_iter(rows));
+    (0..2).for_each(|_| fixture.send_file(format_file(0..3600)));
+    fixture.saved_ids.sort();
+    assert!(fixture.saved_ids.iter().copied().eq(0..3900));
+}
+
+#[test]
+fn a_partly_withdrawn_file_is_refused_while_its_correction_counts() {
+    for corrected in [
+        format_changed_file(0..3600, 0..300),
+        format_changed_file(0..3600, 0..20),
+        format_changed_file(280..3600, 0..300),
+        format_changed_file(0..300, 0..300),
+        format_changed_file(0..300, 0..20),
+        format_changed_file(0..3600, 7..8),
+    ] {
+        let mut fixture = FileFixture::new(1000);
+        fixture.send_file(format_file(0..3600));
+        fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+        let unrelated_rows = (0..400).map(|index| format_row(HOUR_START_MS + index * 700 + 1, 3600 + index));
+        fixture.send_file(HEADER.to_owned() + &String::from_iter(unrelated_rows));
+        fixture.send_file(corrected);
+        fixture.assert_file_refused(format_file(0..3600), "saved records of that file have changed");
+        fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+        fixture.saved_ids.retain(|id| (300..3600).contains(id));
+        fixture.send_file(format_file(0..3600));
+        fixture.saved_ids.sort();
+        assert!(fixture.saved_ids.iter().copied().eq(0..3600));
+    }
 }
 
 #[test]
