@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use splitpath_netflow::testing::TestExporter;
-use splitpath_record::{BatchBuilder, Endpoint, Record, Source, SourceQuality, decode_block};
+use splitpath_record::{BatchBuilder, Endpoint, Record, Source, SourceProgress, SourceQuality, decode_block};
 use splitpath_source::live::{LiveInputs, LiveOptions, SpoolSource};
 use splitpath_source::testing::MemoryLedger;
 use std::fs::File;
@@ -126,6 +126,10 @@ impl LiveFixture {
 
     /// Saves one batch without telling the source. Returns whether the source is finished.
     pub fn save_batch(&mut self, source: &mut dyn Source, max_record_count: usize) -> bool {
+        self.save_read(source, max_record_count).is_finished
+    }
+
+    pub fn save_read(&mut self, source: &mut dyn Source, max_record_count: usize) -> SourceProgress {
         let mut builder = BatchBuilder::new(self.watermark_ms);
         let mut progress = source.read_records(&mut builder, max_record_count).unwrap();
         self.quality += std::mem::take(&mut progress.quality);
@@ -140,8 +144,9 @@ impl LiveFixture {
         }
         self.saved_byte_counts.sort();
         self.quality += batch.header.quality.iter().map(|dated| dated.quality).sum();
-        (self.position, self.watermark_ms) = (progress.position, batch.header.watermark_ms);
-        progress.is_finished
+        self.position = progress.position.clone();
+        self.watermark_ms = batch.header.watermark_ms;
+        progress
     }
 
     /// Saves batches until `is_done` holds or the source is finished.

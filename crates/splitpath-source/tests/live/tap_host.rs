@@ -12,9 +12,9 @@ pub fn create_sender(exporter_index: usize, port: u16) -> Exporter {
     Exporter::Udp(([192, 0, 2, exporter_index as u8], port).into())
 }
 
-/// Saves all synced input. Each read has far fewer records than a batch.
+/// Saves all synced input. Each read has far fewer records than a batch, but ends where the tap restarted.
 pub fn save_synced_input(fixture: &mut LiveFixture, source: &mut SpoolSource) {
-    fixture.save_batch(source, 1 << 20);
+    while fixture.save_read(source, 1 << 20).is_at_restart {}
     source.release_saved(&fixture.position).unwrap();
 }
 
