@@ -128,3 +128,16 @@ a further 90 CPU-minutes after the joint configuration fix, without a failure.
 
 Raft snapshots begin after 1,024 entries, which no seed reached. Filling the log with an empty `MarkDown` took about a third
 of all CPU time, because each one recomputes the assignment. Discarding an unknown dry run is as effective and nearly free.
+
+## 10,000 seeds before 0.3.0
+On a2a6178, 9,987 of the seeds 0 to 9,999 passed.
+
+| seeds | failure | state |
+|---|---|---|
+| 2162 | an hour lost all its bytes without a mark | fixed, see [data-loss.md](data-loss.md) |
+| 2971, 3043, 8337 | an unexpected version 2 after a release | a later file had supplied the released records. The check now accepts exactly that |
+| 4374, 6413, 7032, 8020, 8893 | the reports are not final within 180 s | **open.** All five pass in a diagnostic build with 900 s, so they are slow and not stuck. 4374 and 6413 call through relay nodes, which add 30 ms per hop; that this is the cause is a guess |
+| 7164 | the report took 19 s after a single failure, against 15 s | **open**, not examined |
+| 5500 | a version 2 with equal byte counts, after two releases | **open** |
+| 7476 | a standby takes over inside an oversized datagram of the first burst, and 2% of the hour is missing without a mark | **open.** Guess: a reordered datagram with a lower number than any saved one counts as saved |
+| 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | **open.** Its commands were refused past retention, with the cause, and the check does not allow for that |

@@ -124,7 +124,7 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     violations
 }
 
-/// Whether `report` has more bytes than `previous`, and all of them come from taps that send files.
+/// Whether `report` has more bytes than `previous`, and all of them come from file taps whose loss `previous` marks.
 fn adds_only_file_records(scenario: &Scenario, previous: &HourReport, report: &HourReport) -> bool {
     let is_plausible = |(tap, files): (&TapConfig, &Option<_>)| {
         let [before, after] = [previous, report].map(|report| {
@@ -134,7 +134,11 @@ fn adds_only_file_records(scenario: &Scenario, previous: &HourReport, report: &H
                 .find(|row| row.tap == tap.name)
                 .map_or(0, |row| row.bytes)
         });
-        before == after || before < after && files.is_some() && !tap.is_live
+        let has_loss = previous
+            .taps
+            .iter()
+            .any(|row| row.tap == tap.name && row.source_quality.has_loss());
+        before == after || before < after && has_loss && files.is_some() && !tap.is_live
     };
     previous.total_bytes < report.total_bytes && scenario.taps.iter().zip(&scenario.files).all(is_plausible)
 }

@@ -90,6 +90,11 @@ fn hour_whose_only_records_are_lost_with_their_tap_gets_a_marked_version() {
 }
 
 #[test]
+fn later_file_supplies_released_records() {
+    assert!(check_seeds(3043..3044).contains("LogLoss"));
+}
+
+#[test]
 fn a_seed_determines_the_history() {
     let outcomes: Vec<_> = (100..106).map(run_seed).collect();
     assert_eq!(outcomes, (100..106).map(run_seed).collect::<Vec<_>>());
