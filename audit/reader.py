@@ -90,4 +90,6 @@ class Reader:
                 self.recorded_hashes.add(report_hash)
         append_event(self.history_path, "Read", hashes=hashes, **fields)
         for report in reports:
-            self.known_versions.update([(report["hour"], number + 1) for number in range(report["version"])])
+            # Only the direct predecessor, because a restore skips over a billion numbers. Reading it adds the next.
+            numbers = {report["version"], max(1, report["version"] - 1)}
+            self.known_versions.update([(report["hour"], number) for number in numbers])
