@@ -5,6 +5,99 @@ The simulator and the fault harness share one checker, and the same authors wrot
 their reading of a promise would pass both. This audit was made by a model reviewer that wrote none of that code, with
 its own checker ([audit/](../audit/README.md)).
 
+## The third audit: 0.3.0
+
+### Result
+**The last round, round 2 on the release build of `a2a6178`, found four violations** (findings 4 and 6 to 8). All are in the
+comparison of files with saved records, and one loses bytes silently. Later commits were not audited. Every link with live
+IPFIX was exact in all 28 versions, apart from the marked losses that `restore` causes on purpose.
+
+| scenario | faults | result of round 2 |
+|---|---|---|
+| `disks` | Full disks under active taps, also at the close; a slow disk; clock steps of 2 h | exact |
+| `upgrade` | A rolling upgrade from 0.2.0, with an old and a new machine killed | exact |
+| `zone` | Clock steps; a site 80 ms away cut off for 30 s, and lost for good 13 s after the close | exact |
+| `takeover` | Machines stopped, killed, paused, cut off, emptied and powered off; 1% late records | No report until the watched backlog was merged into one file (6); then exact |
+| `corrections` | All disks full, power loss of all nodes, a silent tap, CPU saturation, a withdrawal, a reclassification; 1% late records | The same stall, and the merged file was refused (7). After `--allow-duplicates`, both last versions were exact. Two versions shed |
+| `restore` | A standby without running totals takes over; all data is deleted, and a backup restored | 562 bytes lost silently (8), and files refused (4). All other losses were marked, nothing counted twice, and no number was reused |
+
+A standby's first save followed 1 to 3 s after a restart, and 7 to 13 s after a failure. Without a fault at the close, version 1
+came 4 to 5 s after its watermark was due, and 16 s with a full disk.
+
+Each of the six [scenarios](../audit/scenarios.py) was a cluster of its own, on separate virtual machines with 2 to 6 cores, for
+six minutes across an hour's close: 427M flows per round. The input was the carrier preset at 62,500 flows/s per node, with 10% of
+the records in four keys. Three links came as live IPFIX with standbys, and the fourth, with 200,000 records/s, as IPFIX files
+of 3 s in a watched directory. Beside them ran two exporters of the audit's own, and the probes.
+
+### What is newly promised, and how it was checked
+The second audit's table still applies.
+
+| promise | check |
+|---|---|
+| Templates, sampling rates and running totals continue across a takeover; a total without its predecessor is marked, not repeated | One exporter sends totals, and one samples 1 in 100. Both announce once a minute. Each flow has a half on either. A standby with an empty spool takes over 5 s after its start |
+| Repeated input counts once | Each probe round repeats the previous one, shuffled, and 30% of the commands get a timer that kills them. Every tenth IPFIX file comes twice. A CSV file repeats 160 s of a live link |
+| A tap delays its watermark for steadily late records, so version 1 is complete, also after takeovers | 1% of the records are up to 25 s late, and version 1 must be exact |
+| A correction that is divided among the owners equals a first pass | Every version after late records, a withdrawal and a reclassification is compared with the ground truth |
+| A restore reuses no version or bill number | A version and a bill follow the backup, and are lost. No number may have two contents |
+| An issued bill never changes, and is in the backup | It is read again after corrections, and after the restore |
+| A cluster of 0.2.0 upgrades under load | An hour closes while old and new nodes and taps run together, after an old machine was killed |
+| Nodes and taps survive a full disk | No node or live tap may exit by itself |
+
+### Findings
+Round 0 ran five scenarios on one machine, at 300 flows/s per node. Round 1 ran all six on a `quick` build of `e8e4006`.
+
+| | round | finding | outcome |
+|---|---|---|---|
+| 1 | 0 | `tap --stdin` was killed with unsaved input in its spool, and the pipe was repeated. Both copies counted, in the simplest case without a mark | fixed, retested in round 2 |
+| 2 | 0 | An hour that is reclassified while it is open names the old and the new rules, although only the new ones label it | not fixed. The stalls of rounds 1 and 2 hid the case |
+| 3 | 1 | A watched directory refused consecutive files, whenever a hot key had two records with equal end and bytes. Up to 95% of a link's hour was missing, and marked | fixed in `af43d3d`, retested |
+| 4 | 1, 2 | After a restore, files that were sent before the backup are refused. That stops the command, so the lost files beside them are not sent | documented. Sent alone, the lost files were accepted |
+| 5 | 1 | A standby that got its template 1 s before the takeover dropped one running total per flow, although it had received 40 s of messages. The loss was marked | documented. Round 2's power loss came later, and lost nothing |
+| 6 | 1, 2 | With 1% late records, a watched directory at this rate reads about a third of its input, so no report appears. Each file is compared with whole minutes of saved records | open on `a2a6178` |
+| 7 | 2 | A file that truly overlaps saved files is still refused for the coincidence of finding 3 | open on `a2a6178` |
+| 8 | 2 | Repeats are matched per 5-minute piece. A record of 200 bytes from 00:04:59 to 00:05:01, and in another file one of 400 bytes with that key and start until 00:05:03, count as 500 bytes, without a mark | open on `a2a6178` |
+
+### What went wrong in the method
+- **Round 0 passed what round 1 failed.** Finding 3 needs a hot key with thousands of records per second.
+- **Round 1 checked few labels.** Finding 3 made 11 of its 12 hours inexact, so mostly the tap counters were informative. It
+  also did not kill the commands that read standard input, because finding 1 was known and open. Round 2 did.
+- **In round 1's `disks`, the network fell over 3 s behind** towards one machine, for 200 s, so the relay discarded that copy. The
+  other host's disk was then filled, and the link lost 87% of an hour, which was marked. The cause of the lag is unknown.
+- **Round 1 closed the last hour while the watched directory had a backlog.** The script now waits for it.
+- **The reader enumerated every number below a version's.** After a restore that is 1.8 billion, which exhausted the memory of
+  its machine, and very probably that of the shared development machine, for 13 minutes. Round 2's `restore` therefore has
+  almost no reads for six minutes after the restore. A repaired reader then read all its versions.
+- **Round 2's external faults came 6 to 23 s late.** The checker prints 21 saves during an isolation that was recorded from
+  139 s on. The last was at 140.5 s, when that machine also still answered the reader, so the partition had not begun.
+- **The stall moved `corrections`' first version behind its withdrawal and reclassification.** Those corrected a published hour
+  only in round 0. Its shed versions lacked the refused file, so promise 5 is shown only by the exact last versions.
+- **The checker changed for restores.** An hour's first version after a restore may skip numbers, and must chain to the backup's
+  version instead of a lost one. Tests show that a reused number and a link to a lost version fail.
+
+### Tests that changed since 0.2.0
+Every Rust test function of `437620a` was compared with its successor, and the dashboard's tests by their removed lines. Most changes follow a
+signature, add assertions, or expect a behaviour that the changelog names. These check less than before:
+
+| test | change | verdict |
+|---|---|---|
+| simulator, `compare_with_input` | For a tap that sends files, `bytes + withdrawn_bytes` may exceed the input | `bytes` is still exact, through `compare_with_files`. Nothing bounds `withdrawn_bytes` of these taps from above |
+| `samples::assert_exact_continuation` | One link's `loss_marks` and `listening_gaps` are lower bounds, the latter for the tap's lifetime | Justified, since both grow with the sample's age. A false extra mark on that link would pass. All bytes stay exact |
+| `two_copies_suffice_while_the_third_node_does_not_answer` | No longer asserts that the third node is marked down | Follows the documented wait of 0.5 s for a report's third copy, which is a weaker guarantee |
+| `filter_limit_grows_with_the_log_of_each_owner` | Removed | It went with the corrections' redesign; its successors were not compared with it |
+
+### The manual
+The demo, the examples of reports.md and planning.md, loading history and going live with NetFlow v5, a withdrawal, a
+reclassification, a month's statement and bill, an upgrade from 0.1.0, and a restore of either release's backup were followed on
+`e8e4006`, outside the checkout. Hosts were loopback addresses, without systemd. All worked, except three commands of an example
+whose link the demo lacks, which the page now says. `dispute` was run only by the demo.
+
+### Not checked
+- Publication numbers across a restore, a bill's arithmetic, adjustments and void bills, the dashboard.
+- Silent exporters, interface mappings, several links per tap, NetFlow v9, and a real router.
+- Labels in the `restore` scenario, whose hours lack input.
+- systemd, installation, `force-quorum`, corrupt files, more than four nodes, and runs longer than six minutes.
+- The lost zone was cut off and killed for good; its disks were not destroyed.
+
 ## The second audit: live IPFIX, standbys and zones
 
 ### Result
