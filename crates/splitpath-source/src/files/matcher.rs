@@ -162,21 +162,26 @@ impl<'a> PieceMatcher<'a> {
         find_index(*ends_ms.start())..find_index(ends_ms.end() + 1)
     }
 
-    /// Consumes a saved copy of `piece`, if one is left.
-    pub fn match_piece(&mut self, piece: &PieceDigest) -> PieceMatch {
-        self.summary.compared_count += 1;
+    /// Returns the index of the saved piece that equals `piece`, preferably one with a copy left.
+    pub fn find_equal_piece(&self, piece: &PieceDigest) -> Option<usize> {
         let indexes = self.find_pieces(piece.key_hash, piece.end_ms..=piece.end_ms);
         let get_size = |digest: &PieceDigest| (digest.duration_ms, digest.byte_count);
-        let candidates = &mut self.pieces[indexes];
+        let candidates = &self.pieces[indexes.clone()];
         let first_index = candidates.partition_point(|saved| get_size(&saved.digest) < get_size(piece));
-        let best = (candidates[first_index..].iter_mut())
-            .take_while(|saved| get_size(&saved.digest) == get_size(piece))
-            .filter(|saved| {
+        let best = (candidates[first_index..].iter().zip(indexes.start + first_index..))
+            .take_while(|(saved, _)| get_size(&saved.digest) == get_size(piece))
+            .filter(|(saved, _)| {
                 saved.digest.direction == piece.direction
                     || [saved.digest.direction, piece.direction].contains(&Direction::Unknown)
             })
-            .max_by_key(|saved| (saved.unmatched_count > 0, saved.digest.direction == piece.direction));
-        match best {
+            .max_by_key(|(saved, _)| (saved.unmatched_count > 0, saved.digest.direction == piece.direction));
+        best.map(|(_, index)| index)
+    }
+
+    /// Consumes a saved copy of `piece`, if one is left.
+    pub fn match_piece(&mut self, piece: &PieceDigest) -> PieceMatch {
+        self.summary.compared_count += 1;
+        match self.find_equal_piece(piece).map(|index| &mut self.pieces[index]) {
             None => PieceMatch::New,
             Some(SavedPiece { unmatched_count: 0, .. }) => {
                 self.summary.copied_count += 1;

@@ -167,7 +167,19 @@ impl RepeatCheck {
         if !matcher.key_hashes.contains(&key_hash) {
             return;
         }
-        (self.pieces.iter_mut()).for_each(|(piece, found)| *found = matcher.match_piece(piece));
+        // Two records can have an equal piece by chance. A saved record would have all its pieces in the log.
+        let is_missing = |(piece, _): &(PieceDigest, _)| {
+            let start_ms = piece.get_start_ms();
+            start_ms >= matcher.retained_from_ms
+                && !self.changed_ms.contains(start_ms)
+                && matcher.find_equal_piece(piece).is_none()
+        };
+        let is_other_record = self.pieces.len() > 1 && self.pieces.iter().any(is_missing);
+        for (piece, found) in &mut self.pieces {
+            if !is_other_record || matcher.find_equal_piece(piece).is_none() {
+                *found = matcher.match_piece(piece);
+            }
+        }
         let is_expired = record.start_ms < matcher.retained_from_ms;
         let digest = digest_record(key_hash, record.byte_count, record.end_ms);
         let digest_indexes = if is_expired {

@@ -370,3 +370,20 @@ fn a_budget_too_small_for_all_summaries_holds_and_old_files_are_refused() {
     fixture.assert_file_refused(format_file(100..110), "cannot identify");
     fixture.assert_saved_once_on_time(0..3000);
 }
+
+#[test]
+fn records_that_share_only_their_first_piece_both_count_in_full() {
+    let boundary_ms = HOUR_START_MS + INTERVAL_MS;
+    let mut fixture = FileFixture::new(1000);
+    let rows = [(1000, 200), (3000, 400)].map(|(later_ms, byte_count)| {
+        format!(
+            "{},{},gre,192.0.2.1,192.0.2.2,0,0,{byte_count}\n",
+            boundary_ms - 1000,
+            boundary_ms + later_ms
+        )
+    });
+    for content in [&rows[0], &rows[1], &(rows[1].clone() + &rows[0])] {
+        fixture.send_file(&(HEADER.to_owned() + content));
+    }
+    assert_eq!(fixture.saved_ids.iter().sum::<u64>(), 600);
+}
