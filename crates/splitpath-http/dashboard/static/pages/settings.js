@@ -86,13 +86,12 @@ export async function loadSettings() {
         createChangeForm("Set group", "set_group", [groupField, linksField, ...listPeriodFields(false)], (texts) =>
           describeReplacedMembers(settings, texts),
         ),
-        groupOptions.length > 0 &&
-          createChangeForm(
-            "Remove group",
-            "remove_group",
-            [{ ...groupField, options: [["", "Choose a group"], ...groupOptions] }, ...listPeriodFields(false)],
-            ({ name }) => `ends the group ${name} and the traffic that its contract bills`,
-          ),
+        createChangeForm(
+          "Remove group",
+          "remove_group",
+          [{ ...groupField, options: [["", "Choose a group"], ...groupOptions] }, ...listPeriodFields(false)],
+          ({ name }) => `ends the group ${name} and the traffic that its contract bills`,
+        ),
         createCaption("Without a time, a change applies from now, and a new group also covers the past."),
       ),
       createSection(
