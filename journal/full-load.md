@@ -97,3 +97,41 @@ Next, in this order:
 1. Reproduce the elections with a correction on 240 nodes, and log what delays a voter's acknowledgement.
 2. Profile that correction on 48 machines, and bound the reads that a holder serves at once.
 3. Join records that are less than a few slices late from the owner's memory, so that a close needs no scan of the log.
+
+## 0.3.0 at `a2a6178`
+
+`overload.md` has the cause of the elections above. The save p99 of 897 ms came from `bench`, which gave its last late records one send
+time. `docs/performance.md` has the new results. All runs shared one network of 643 virtual machines, which delays the first packet
+between two that have been silent for half a minute. The times are seconds at the hour's close, for the median and the slowest owner.
+
+| machines | flows/s | fetch | completing the preview | commit | summed after | published after |
+|---|---|---|---|---|---|---|
+| 24 of 2 cores | 1.5M | 0.01; 0.01 | 0.01; 0.06 | 0.05; 0.14 | 0.5 | 0.7 |
+| 5 of 4 cores | 1.5M | 0.00; 0.00 | 0.06; 0.08 | 0.05; 0.05 | 0.4 | 0.6 |
+| 48 of 2 cores | 15M | 16; 16 | no preview; join 8; 23 | 0.11; 0.32 | 80 | 81 |
+| 240 of 1 core | 15M | 0.35; 0.43 | 0.05; 1.0 | 0.54; 0.84 | 6.6 | 14.6 |
+| 24 of 2 cores, heavy tail of lateness | 1.5M | 0.07; 0.07 | 0.02; 0.05 | 0.06; 0.09 | 0.4 | 7.0 |
+| 240 of 1 core, heavy tail, six killed | 15M | 0.35; 0.43 | 0.09; 1.0 | 0.54; 1.0 | 7.5 | 205 |
+
+- **The leader's death:** a new leader after 1.8 s, the node marked as down after 4.3, its steps repeated after 9.0, and the report after 9.4.
+- **240 machines:** the owners had committed after 2.7 s. The rest is the leader's one core: 1.0 s to sum, 2.4 s to store the sums, 5.6 s to
+  build the version, partly at the same time, and 5.1 s to copy it to nodes that were joining the slice. Next: build the version in shards,
+  and give its first copies to the standby leaders.
+- **48 machines:** a disk filled 100 s before the close, and the cluster repeated its last steps to get a checkpoint. It was still
+  behind at the close. Next: larger disks, to measure the close itself.
+- **Save latency** was about equal in most minutes at 240 machines, 92 to 137 ms, and 41 to 71 ms on the five apart from the two minutes after
+  the kill. Saves have their own thread and the machines were mostly idle, so we suspect fetches ahead of them in the tunnel. We did not test that.
+  Next: a limit on the send buffers of bulk connections, which halved the p99 of a prototype.
+- **Memory** exceeds three targets by 5 to 21%, with the median node close to the largest. We took no heap profile.
+- **The backlog** took 62 s for 8 minutes. The busiest machine, which also ran the leader, used 1.9 of its 2 cores, and the median 1.3.
+
+### A correction stalls at 240 nodes
+
+The killed leader was replaced in 1.7 s, and only the six killed nodes were marked as down. The correction at the close took about 200 s; we have
+no profile of it. The last correction, of the whole run, had not finished 3 minutes after the input ended, so **this run was never
+compared with the ground truth**. A run of 320 s with the same kills and less lateness, on an earlier build, was exact.
+
+The correction read old batches whose second copies had since moved to other nodes. An owner that misses asks the coordinator for the holders, and
+all 235 did that for many streams at once. The leader's core was saturated, `status` did not answer, and 218,000 reads failed in 26 s. We infer
+that the lookups timed out after 3 s and were repeated. So the replacement for the search through all members was itself an amplifier. Next:
+one lookup at a time per node, and keeping its result while it names a holder.

@@ -20,7 +20,7 @@ broke first.
 | A batch of Raft entries copies the state once | 1,000 commits take 2.7 ms as one batch. A copy takes 1.5 ms, and each commit used to make one |
 | Reads name a node that has all their batches | Earlier, 133,359 failed fetches fell to 240 |
 | Waiting calls share one probe per holder | Earlier, 195,357 probes fell to 32,725 |
-| A read that misses asks the coordinator, not every member | Not measured alone |
+| A read that misses asks the coordinator, not every member | Not measured alone. It overloaded the leader during a large correction (`full-load.md`) |
 | A slow inventory delays the repair of that node's data for 30 s | Not measured alone |
 | Publications and shared blobs travel along a tree | Not measured alone |
 | Partitions are weighed by the cores that the home tap leaves | Not measured alone |
