@@ -55,7 +55,7 @@ Round 0 ran five scenarios on one machine, at 300 flows/s per node. Round 1 ran 
 | 5 | 1 | A standby that got its template 1 s before the takeover dropped one running total per flow, although it had received 40 s of messages. The loss was marked | documented. Round 2's power loss came later, and lost nothing |
 | 6 | 1, 2 | With 1% late records, a watched directory at this rate reads about a third of its input, so no report appears. Each file is compared with whole minutes of saved records | open on `a2a6178` |
 | 7 | 2 | A file that truly overlaps saved files is still refused for the coincidence of finding 3 | open on `a2a6178` |
-| 8 | 2 | Repeats are matched per 5-minute piece. A record of 200 bytes from 00:04:59 to 00:05:01, and in another file one of 400 bytes with that key and start until 00:05:03, count as 500 bytes, without a mark | open on `a2a6178` |
+| 8 | 2 | Repeats are matched per 5-minute piece. A record of 200 bytes from 00:04:59 to 00:05:01, and in another file one of 400 bytes with that key and start until 00:05:03, count as 500 bytes, without a mark | fixed for files in `6c88c13`, and retested with these two records only. On standard input they still give 500 |
 
 ### What went wrong in the method
 - **Round 0 passed what round 1 failed.** Finding 3 needs a hot key with thousands of records per second.
@@ -67,8 +67,8 @@ Round 0 ran five scenarios on one machine, at 300 flows/s per node. Round 1 ran 
 - **The reader enumerated every number below a version's.** After a restore that is 1.8 billion, which exhausted the memory of
   its machine, and very probably that of the shared development machine, for 13 minutes. Round 2's `restore` therefore has
   almost no reads for six minutes after the restore. A repaired reader then read all its versions.
-- **Round 2's external faults came 6 to 23 s late.** The checker prints 21 saves during an isolation that was recorded from
-  139 s on. The last was at 140.5 s, when that machine also still answered the reader, so the partition had not begun.
+- **Round 2's external faults came up to 23 s late.** The checker prints 21 saves during an isolation that was recorded from
+  139 s on. The last was at 140.7 s, and the fault injector was applying the partition from 138.7 to 145.6 s. None followed.
 - **The stall moved `corrections`' first version behind its withdrawal and reclassification.** Those corrected a published hour
   only in round 0. Its shed versions lacked the refused file, so promise 5 is shown only by the exact last versions.
 - **The checker changed for restores.** An hour's first version after a restore may skip numbers, and must chain to the backup's
