@@ -1,9 +1,68 @@
-# a994070 against a523f5e, the baseline, Flink and nfcapd
+# Speed against earlier releases, Flink and nfcapd
 
-[docs/performance.md](../docs/performance.md) has the methods. This entry has every run, in order. All ran on one idle guest:
+[docs/performance.md](../docs/performance.md) has the methods. This entry has every run, in order.
+
+## 0.3.0 (`65c7732`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
+
+All ran on one idle guest with 32 vCPUs of an AMD EPYC (family 25, no AVX-512). All reports were exact, and nfcapd's packet totals
+equalled the export's. Each live export had 37.4M flows in 71.8M records, with a random seed. Fixes after `65c7732` were not timed.
+
+| live, 300 s | collector | CPU-seconds in taps | in nodes | thousand records per tap CPU-second | thousand flows per CPU-second |
+|---|---|---|---|---|---|
+| router | 0.3.0 | 31.7, 29.72, 30.44 | 27.59, 22.05, 22.65 | 2265, 2416, 2359 | 631, 723, 705 |
+| router | 0.2.0 | 44.63, 39.96, 42.68 | 35.7, 26.94, 26.4 | 1609, 1797, 1682 | 466, 559, 542 |
+| router | 0.1.0 | 89.57, 73, 74.54 | 32.35, 22.64, 23.44 | 801, 983, 963 | 307, 391, 382 |
+| router | nfcapd | 69.2, 47.85, 49.03 | none | 1037, 1501, 1464 | 541, 782, 763 |
+| repeating-router | 0.3.0 | 31.2, 28.84, 29.85 | 27.41, 21.74, 22.43 | 2302, 2490, 2405 | 638, 740, 716 |
+| repeating-router | 0.2.0 | 42.43, 39.47, 40.97 | 35.87, 27.21, 27.25 | 1692, 1819, 1752 | 478, 561, 548 |
+| repeating-router | 0.1.0 | 74.45, 61.03, 61.83 | 32.31, 23.41, 23.49 | 964, 1176, 1161 | 350, 443, 438 |
+| repeating-router | nfcapd | 70.7, 49.21, 50.71 | none | 1015, 1459, 1416 | 529, 760, 738 |
+| probe | 0.3.0 | 29.17, 27.38, 28.3 | 29.77, 24.17, 24.49 | 2461, 2623, 2537 | 635, 726, 709 |
+| probe | 0.2.0 | 38.79, 35.23, 36.8 | 37, 28.81, 28.28 | 1851, 2038, 1951 | 494, 584, 575 |
+| probe | 0.1.0 | 81.71, 67.89, 69.52 | 34.26, 24.36, 24.16 | 878, 1057, 1033 | 322, 405, 399 |
+| probe | nfcapd | 45.56, 29.18, 32.48 | none | 1576, 2461, 2211 | 821, 1283, 1152 |
+
+| replay | program | CPU-seconds | wall seconds | MiB |
+|---|---|---|---|---|
+| CSV | 0.3.0 | 25.3, 24.82, 24.53 | 3.22, 3.23, 3.3 | 354, 355, 387 |
+| CSV | 0.2.0 | 33.87, 33.11, 32.17 | 3.12, 3.15, 3.15 | 297, 293, 270 |
+| CSV | 0.1.0 | 31.52, 30.82, 30.3 | 3.92, 3.74, 3.69 | 272, 259, 276 |
+| CSV | The baseline `5021830`, without TLS | 38.73, 36.8, 35.76 | 3.57, 3.2, 3.29 | 363, 377, 387 |
+| CSV | Flink 2.4.0 | 143.97, 146.72, 154.44 | 13.65, 13.78, 14.4 | 17047, 17452, 17696 |
+| Binary trace | 0.3.0 | 21.91, 20.5, 20.82 | 3.36, 3.14, 3.2 | 381, 339, 356 |
+| Binary trace | 0.2.0 | 23.97, 23.16, 23.92 | 3.09, 2.94, 3.05 | 299, 279, 285 |
+| Binary trace | 0.1.0 | 19.98, 19.75, 20.87 | 3.39, 3.3, 3.58 | 269, 262, 300 |
+
+| mix | ns per flow | of which in nodes | bytes per flow and copy |
+|---|---|---|---|
+| default | 722, 745, 719 | 475, 495, 471 | 23.7, 23.7, 23.7 |
+| regex-rules | 883, 901, 873 | 580, 614, 581 | 26.2, 26.2, 26.2 |
+| one-way-flood | 469, 462, 473 | 308, 309, 310 | 15.9, 15.9, 15.9 |
+| unique-names | 854, 867, 834 | 563, 574, 546 | 31.7, 31.7, 31.7 |
+| port-reuse | 692, 694, 688 | 459, 472, 462 | 22, 22, 22 |
+| hot-keys | 813, 815, 802 | 522, 524, 530 | 26.7, 26.7, 26.7 |
+| mostly-split | 836, 884, 866 | 577, 604, 591 | 30.4, 30.4, 30.4 |
+| long-export | 803, 829, 810 | 555, 584, 559 | 25.3, 25.3, 25.3 |
+| sparse-days | 2432, 2642, 2588 | 1771, 1851, 1849 | 37.4, 37.4, 37.4 |
+
+| save latency, ms | p50 | p99 | worst | report | bytes per flow and copy |
+|---|---|---|---|---|---|
+| 0.3.0 | 5.7, 5.7, 7.2 | 9.6, 11.6, 10.8 | 9.8, 13, 11.9 | 95, 113, 97 | 20, 20, 20 |
+| 0.2.0 | 5.7, 5.9, 6.9 | 10.1, 12.8, 10.6 | 10.4, 14, 13.8 | 112, 115, 120 | 20, 20, 20 |
+
+Every collector was slower in the first live run, and nfcapd most of all. The cause is unknown. That run has the best ratios, and is the
+only one in which a tap reached twice nfcapd's rate, for the two routers.
+
+The targets for live IPFIX, a tap, files and sparse traffic are missed. [columnar-decoder.md](columnar-decoder.md),
+[spool-speed.md](spool-speed.md), [node-speed.md](node-speed.md) and [text-parsing.md](text-parsing.md) have the profiles and next steps.
+
+## 0.2.0 (`a994070`) against 0.1.0 (`a523f5e`), the baseline, Flink and nfcapd
+
+These live runs alternated, with 4 taps and 4 nodes at 250,000 flows/s and no exporter style: 22.4M flows in 50.2M records in 90 s.
+The other live inputs and the backlog were not measured again for 0.3.0. All ran on one idle guest:
 32 vCPUs of an AMD EPYC (family 25, no AVX-512), 125 GiB, Linux 6.18, ext4. All reports were exact, and nfcapd stored every record.
 
-## Runs
+### Runs
 
 | live, 90 s | CPU-seconds in taps | in nodes | flows per CPU-second |
 |---|---|---|---|
@@ -51,7 +110,7 @@
 
 One run of `bench --input ipfix` for 30 s gave 524,447 flows per CPU-second, with 2.0 records per flow against 2.2 in 90 s.
 
-## The nodes use more CPU than a523f5e's
+### The nodes use more CPU than a523f5e's
 
 Live taps take half the CPU, but nodes take 42% more, and a replay 20% more. These runs were not profiled. There are two leads:
 
@@ -66,7 +125,7 @@ Live taps take half the CPU, but nodes take 42% more, and a replay 20% more. The
 Next: repeat the live runs with `compute_threads = 2`, profile the nodes of both commits on the carrier preset, and write the
 parser on portable SIMD.
 
-## Figures of a523f5e and builds shortly before it that were not measured again
+### Figures of a523f5e and builds shortly before it that were not measured again
 
 | run | result |
 |---|---|
@@ -79,3 +138,23 @@ parser on portable SIMD.
 | The same at 1.5M flows/s | 261,000; 84 ms and 2.2 s; 5.7 s; 759 MiB |
 | A backlog on the 24 machines | 13.2M, 11.8M and 13.4M flows/s |
 | 240 local nodes at 750,000 flows/s; 24 at that rate; 24 at 75,000 | 413,000; 1,241,000; 803,000 flows per CPU-second |
+
+### File formats
+
+Million records per CPU-second of one tap, by `perf stat splitpath tap` on files of 1M rows, on a Zen 5 guest with AVX-512. The
+figures are from `quick` builds shortly before `a523f5e`, without the check for repeated input. Use them only to compare formats.
+
+| Binary trace | CSV | With RFC 3339 times | With zstd; gzip | JSON Lines | nfdump CSV; JSON | IPFIX |
+|---|---|---|---|---|---|---|
+| 5.9–10.8 | 4.1–5.0 | 3.0–4.8 | 1.6–2.8; 1.4–2.1 | 1.8–3.4 | 0.9–1.4; 1.7–2.2 | 1.3–1.7 |
+
+### Statements
+
+`journal/experiments/time-statement.py BINARY DIRECTORY month|year` times the statement of 24 links and 400 applications on
+two nodes, by command line and HTTP. The figures are those of 0.1.0, on the Zen 5 guest.
+
+| Seconds | Target | Cold | Warm |
+|---|---|---|---|
+| A month, all links | 1 | 0.22–0.24 | 0.18–0.19 |
+| A month, one group | 1 | 0.42–0.44 | 0.35–0.38 |
+| A year, with 100 of the applications in each link and hour | 10 | 2.2–2.7 | 1.9–2.5 |
