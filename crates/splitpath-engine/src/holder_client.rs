@@ -26,10 +26,10 @@ const MAX_REPEAT_COUNT: usize = 8;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each owner adds this to the interval, which bounds the probes that a holder receives.
 const PROBE_INTERVAL_PER_OWNER: Duration = Duration::from_millis(10);
-/// How long the coordinator's list of a stream's copies is reused.
-const COPY_LIST_MAX_AGE: Duration = Duration::from_secs(1);
-/// The timeout of a probe, and of a request for that list.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the coordinator's list of a stream's copies is reused: while it names an untried holder, and otherwise.
+const COPY_LIST_MAX_AGES: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(1)];
+const COPY_LIST_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A call is hedged once a read of the holder has waited this long for the disk.
 const STALLED_READ_DELAY_MS: u64 = 1500;
 /// A holder with a stalled disk is asked last for this long.
@@ -173,7 +173,7 @@ impl Services {
 
     async fn probe_holder(&self, node: NodeId) -> HolderCondition {
         let send_probe = async {
-            match self.call_holder(node, &GetReadDelay, QUERY_TIMEOUT).await {
+            match self.call_holder(node, &GetReadDelay, PROBE_TIMEOUT).await {
                 Ok((..STALLED_READ_DELAY_MS, _)) => HolderCondition::Working,
                 Ok(_) => HolderCondition::StalledDisk,
                 Err(_) => HolderCondition::Unreachable,
@@ -290,27 +290,42 @@ impl Services {
             candidates.extend(&stream.eligible);
         }
         if choose_best(&candidates).is_none_or(|node| history.penalties.is_penalized(node)) {
-            candidates.extend(self.locate_batch(stream, sequence).await);
+            candidates.extend(self.locate_batch(stream, sequence, tried_nodes).await);
         }
         choose_best(&candidates)
     }
 
-    /// Returns the nodes that have reported batch `sequence` to the coordinator.
-    async fn locate_batch(&self, stream: StreamId, sequence: u64) -> Vec<NodeId> {
+    /// Returns the nodes that have reported batch `sequence` to the coordinator, and are up and not in `tried_nodes`.
+    async fn locate_batch(&self, stream: StreamId, sequence: u64, tried_nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
         if self.control.get_state().cluster_version < 3 {
             // The coordinator may not know `ListCopies`.
             return self.control.get_state().membership.members.keys().copied().collect();
         }
-        let fetch_copies = async {
-            let leader = *self.control.subscribe_leader().borrow();
-            let (copies, _) = self.call_node(leader?, &ListCopies(stream), QUERY_TIMEOUT).await.ok()?;
-            Some(copies)
-        };
-        let reported_copies = &self.holder_history.reported_copies;
-        let mut copies = reported_copies
-            .get_or_fetch(stream, COPY_LIST_MAX_AGE, fetch_copies.map(Option::unwrap_or_default))
-            .await;
-        copies.retain(|(_, held)| held.contains(sequence));
-        copies.into_iter().map(|(node, _)| node).collect()
+        let history = &self.holder_history;
+        for max_age in COPY_LIST_MAX_AGES {
+            let fetch_copies = self.fetch_copies(stream).map(Option::unwrap_or_default);
+            let mut copies = history
+                .reported_copies
+                .get_or_fetch((stream, max_age), max_age, fetch_copies)
+                .await;
+            let membership = &self.control.get_state().membership;
+            copies.retain(|(node, held)| {
+                held.contains(sequence) && membership.is_up(*node) && !tried_nodes.contains(node)
+            });
+            if !copies.is_empty() {
+                return copies.into_iter().map(|(node, _)| node).collect();
+            }
+        }
+        Vec::new()
+    }
+
+    async fn fetch_copies(&self, stream: StreamId) -> Option<Vec<(NodeId, SequenceSet)>> {
+        let _guard = self.holder_history.copy_list_lock.lock().await;
+        let leader = *self.control.subscribe_leader().borrow();
+        let (copies, _) = self
+            .call_node(leader?, &ListCopies(stream), COPY_LIST_TIMEOUT)
+            .await
+            .ok()?;
+        Some(copies)
     }
 }

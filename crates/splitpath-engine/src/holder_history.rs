@@ -24,8 +24,10 @@ pub(crate) struct HolderHistory {
     pub last_holders: Mutex<BTreeMap<TapId, NodeId>>,
     pub penalties: Penalties,
     pub conditions: SharedResults<NodeId, HolderCondition>,
-    /// The batches of each stream that the nodes have reported to the coordinator.
-    pub reported_copies: SharedResults<StreamId, Vec<(NodeId, SequenceSet)>>,
+    /// The batches of each stream that the nodes have reported to the coordinator, by their maximum age.
+    pub reported_copies: SharedResults<(StreamId, Duration), Vec<(NodeId, SequenceSet)>>,
+    /// Allows one request for those at a time. All owners asking for all streams at once would only time out.
+    pub copy_list_lock: tokio::sync::Mutex<()>,
 }
 
 /// The nodes that are avoided, each until its deadline.
