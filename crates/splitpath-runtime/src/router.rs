@@ -23,7 +23,7 @@ type ResponseFuture = BoxFuture<'static, Result<Message, RpcError>>;
 type Handler = Arc<dyn Fn(Peer, ClusterVersion, Message) -> Result<ResponseFuture, RpcError> + Send + Sync>;
 
 /// A handler, with the constants of its [`Rpc`].
-struct Route {
+struct MethodHandler {
     handler: Handler,
     lane: Lane,
     is_cancellable: bool,
@@ -34,7 +34,7 @@ struct Route {
 /// Every handler must finish in bounded time: a long poll needs its own timeout.
 #[derive(Clone, Default)]
 pub struct Router {
-    handlers: Arc<RwLock<BTreeMap<u16, Route>>>,
+    handlers: Arc<RwLock<BTreeMap<u16, MethodHandler>>>,
     lane_runtimes: LaneRuntimes,
     audit_sink: Option<AuditSink>,
     version_gate: VersionGate,
@@ -107,7 +107,7 @@ impl Router {
             });
             Ok(response.boxed())
         });
-        let route = Route {
+        let route = MethodHandler {
             handler,
             lane: R::LANE,
             is_cancellable: R::IS_CANCELLABLE,

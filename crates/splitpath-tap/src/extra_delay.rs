@@ -49,7 +49,7 @@ struct LateRecords {
 }
 
 #[derive(Default)]
-struct RecordCounts {
+struct LatenessHistogram {
     total_count: u64,
     by_delay_ms: BTreeMap<u64, LateRecords>,
 }
@@ -59,7 +59,7 @@ pub(crate) struct ExtraDelay {
     max_delay_ms: u64,
     /// The only part that is saved.
     delays_ms: RecentPeriods<u64>,
-    counts: RecentPeriods<RecordCounts>,
+    counts: RecentPeriods<LatenessHistogram>,
     /// The watermark of the previous batch, as the source stated it.
     source_watermark_ms: u64,
     /// The same, as it is saved.
@@ -173,13 +173,13 @@ mod tests {
 
     const MAX_DELAY_MS: u64 = 300_000;
 
-    struct LiveTap {
+    struct DelayedTap {
         delay: ExtraDelay,
         source_watermark_ms: u64,
         saved_watermark_ms: u64,
     }
 
-    impl LiveTap {
+    impl DelayedTap {
         fn start(max_delay_ms: u64) -> Self {
             Self {
                 delay: ExtraDelay::resume_from(&Bytes::new(), max_delay_ms),
@@ -220,7 +220,7 @@ mod tests {
     #[test]
     fn steady_lateness_is_covered_across_a_restart_and_expires_after_it_ends() {
         let records = [ON_TIME, (110_000, 100), (280_000, 1), (1_800_000, 10)];
-        let mut tap = LiveTap::start(MAX_DELAY_MS);
+        let mut tap = DelayedTap::start(MAX_DELAY_MS);
         assert!(tap.send_batches(300, &records) > 0);
         assert_eq!(tap.delay.get_delay_ms(), 120_000);
 
@@ -241,7 +241,7 @@ mod tests {
             (19, [(0, 1), (90_000, 1)]),
             (3600, [ON_TIME, (90_000, 1)]),
         ] {
-            let mut tap = LiveTap::start(MAX_DELAY_MS);
+            let mut tap = DelayedTap::start(MAX_DELAY_MS);
             tap.send_batches(5, &records[..1]);
             tap.send_batches(batch_count, &records);
             assert_eq!(tap.delay.get_delay_ms(), 0, "{records:?}");
@@ -250,7 +250,7 @@ mod tests {
 
     #[test]
     fn gradual_lateness_needs_no_correction() {
-        let mut tap = LiveTap::start(MAX_DELAY_MS);
+        let mut tap = DelayedTap::start(MAX_DELAY_MS);
         for second in 0..400 {
             assert_eq!(
                 tap.send_batches(1, &[ON_TIME, (second * 500, 1000)]),
@@ -263,7 +263,7 @@ mod tests {
     #[test]
     fn delay_never_exceeds_its_limit() {
         for max_delay_ms in [0, 10_000] {
-            let mut tap = LiveTap::start(max_delay_ms);
+            let mut tap = DelayedTap::start(max_delay_ms);
             tap.send_batches(100, &[(20_000, 100)]);
             assert_eq!(tap.source_watermark_ms - tap.saved_watermark_ms, max_delay_ms);
         }

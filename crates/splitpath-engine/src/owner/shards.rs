@@ -3,7 +3,7 @@
 //! There is normally one shard. Partitions that a node gains start as a second shard at the last checkpoint, and are
 //! merged into the first once they have caught up.
 
-use super::task::Task;
+use super::task::OwnerTask;
 use anyhow::Result;
 use splitpath_control::state::processing::OutputKind;
 use splitpath_join::Joiner;
@@ -25,7 +25,7 @@ impl Shards {
     ///
     /// Afterwards, each shard either has no partition of `task`, or has only such partitions and can produce its
     /// output.
-    pub fn prepare_task(&mut self, task: &Task, checkpoint_ms: u64) {
+    pub fn prepare_task(&mut self, task: &OwnerTask, checkpoint_ms: u64) {
         self.0.retain_mut(
             |Shard {
                  joiner,
@@ -74,16 +74,16 @@ impl Shards {
     }
 
     /// Drops the shards that have no partition of `task`.
-    pub fn drop_other_shards(&mut self, task: &Task) {
+    pub fn drop_other_shards(&mut self, task: &OwnerTask) {
         self.0
             .retain(|shard| !shard.joiner.partitions().is_disjoint(&task.partitions));
     }
 
-    pub fn get_earliest(&self, task: &Task) -> &Shard {
+    pub fn get_earliest(&self, task: &OwnerTask) -> &Shard {
         &self.0[self.find_earliest_index(task)]
     }
 
-    pub fn take_earliest(&mut self, task: &Task) -> Shard {
+    pub fn take_earliest(&mut self, task: &OwnerTask) -> Shard {
         self.0.remove(self.find_earliest_index(task))
     }
 
@@ -91,7 +91,7 @@ impl Shards {
         self.0.extract_if(.., |shard| shard.joiner.time_ms() == time_ms).next()
     }
 
-    fn find_earliest_index(&self, task: &Task) -> usize {
+    fn find_earliest_index(&self, task: &OwnerTask) -> usize {
         let index = self
             .0
             .iter()

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 /// An output that is pending with this node.
 #[derive(Clone, Debug)]
-pub(super) struct Task {
+pub(super) struct OwnerTask {
     pub kind: OutputKind,
     /// For totals, the span as far as it is planned. For live flows, the empty range at the checkpoint's time.
     pub time_ms: Range<u64>,
@@ -14,30 +14,30 @@ pub(super) struct Task {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Action {
+pub(super) enum OwnerAction {
     LoadCheckpoint(PartitionSet),
     JoinStep,
     StoreLiveFlows,
     Wait,
 }
 
-impl Task {
+impl OwnerTask {
     /// Returns the next action of an owner whose `shards` have these times and partitions.
     pub fn choose_action<'a>(
         &self,
         shards: impl Iterator<Item = (u64, &'a PartitionSet)>,
         is_uploading: bool,
-    ) -> Action {
+    ) -> OwnerAction {
         let (mut missing, mut is_behind) = (self.partitions.clone(), false);
         for (time_ms, partitions) in shards.filter(|(_, partitions)| !partitions.is_disjoint(&self.partitions)) {
             missing = missing.difference(partitions);
             is_behind |= time_ms < self.time_ms.end;
         }
         match self.kind {
-            _ if !missing.is_empty() => Action::LoadCheckpoint(missing),
-            _ if is_behind => Action::JoinStep,
-            OutputKind::LiveFlows if !is_uploading => Action::StoreLiveFlows,
-            _ => Action::Wait,
+            _ if !missing.is_empty() => OwnerAction::LoadCheckpoint(missing),
+            _ if is_behind => OwnerAction::JoinStep,
+            OutputKind::LiveFlows if !is_uploading => OwnerAction::StoreLiveFlows,
+            _ => OwnerAction::Wait,
         }
     }
 
@@ -50,9 +50,9 @@ impl Task {
 }
 
 /// Returns the earliest output of `track` that is pending with `node`, apart from what `upload` is about to commit.
-pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> Option<Task> {
+pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&OwnerTask>) -> Option<OwnerTask> {
     let create_task = |kind, time_ms, coverage: &PartitionCommits| {
-        let mut task = Task {
+        let mut task = OwnerTask {
             kind,
             time_ms,
             partitions: coverage.pending.get(&node)?.clone(),
@@ -72,7 +72,7 @@ pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&Task>) -> O
         .find_map(|(&time_ms, checkpoint)| {
             create_task(OutputKind::LiveFlows, time_ms..time_ms, &checkpoint.live_flows)
         });
-    totals.into_iter().chain(live_flows).min_by_key(Task::get_output)
+    totals.into_iter().chain(live_flows).min_by_key(OwnerTask::get_output)
 }
 
 #[cfg(test)]
@@ -100,17 +100,17 @@ mod tests {
 
     #[test]
     fn gained_partitions_are_loaded_and_joined_before_live_flows_are_stored() {
-        let task = Task {
+        let task = OwnerTask {
             kind: OutputKind::LiveFlows,
             time_ms: SLICE_MS..SLICE_MS,
             partitions: (0..8).into(),
         };
         let [owned, gained, other] = [0..4, 4..8, 8..9].map(PartitionSet::from);
         for (second_shard, is_uploading, expected) in [
-            ((0, &other), false, Action::LoadCheckpoint(gained.clone())),
-            ((0, &gained), true, Action::JoinStep),
-            ((SLICE_MS, &gained), true, Action::Wait),
-            ((SLICE_MS, &gained), false, Action::StoreLiveFlows),
+            ((0, &other), false, OwnerAction::LoadCheckpoint(gained.clone())),
+            ((0, &gained), true, OwnerAction::JoinStep),
+            ((SLICE_MS, &gained), true, OwnerAction::Wait),
+            ((SLICE_MS, &gained), false, OwnerAction::StoreLiveFlows),
         ] {
             assert_eq!(
                 task.choose_action([(SLICE_MS, &owned), second_shard].into_iter(), is_uploading),

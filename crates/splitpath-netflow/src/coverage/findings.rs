@@ -14,14 +14,14 @@ const MAX_NAME_BYTES: usize = 64;
 
 /// The bytes of one domain's records in one interval.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct IntervalTraffic {
+pub(crate) struct DomainTraffic {
     pub total_bytes: u128,
     pub link_bytes: u128,
     /// Of records that are not on the link, and have an unknown interface that may be the link's.
     pub unknown_bytes: u128,
 }
 
-impl std::ops::AddAssign for IntervalTraffic {
+impl std::ops::AddAssign for DomainTraffic {
     fn add_assign(&mut self, other: Self) {
         self.total_bytes += other.total_bytes;
         self.link_bytes += other.link_bytes;
@@ -39,7 +39,7 @@ pub(super) struct AnnouncedName {
 /// Intervals are numbered from the Unix epoch.
 #[derive(Debug, Default)]
 pub(super) struct DomainFindings {
-    pub traffic: BTreeMap<u64, IntervalTraffic>,
+    pub traffic: BTreeMap<u64, DomainTraffic>,
     /// The intervals in which the domain's sequence numbers have no gap.
     pub continuous_intervals: SequenceSet,
     /// The successive names of each mapped interface index.
@@ -70,7 +70,7 @@ impl CoverageFindings {
         }
     }
 
-    pub(crate) fn add_traffic(&mut self, domain: ExportDomain, interval: u64, traffic: IntervalTraffic) {
+    pub(crate) fn add_traffic(&mut self, domain: ExportDomain, interval: u64, traffic: DomainTraffic) {
         if let Some(findings) = self.open_domain(domain) {
             *findings.traffic.entry(interval).or_default() += traffic;
         }

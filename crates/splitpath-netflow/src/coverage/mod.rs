@@ -6,6 +6,6 @@ mod monitor;
 mod options;
 
 pub use findings::CoverageFindings;
-pub(crate) use findings::IntervalTraffic;
+pub(crate) use findings::DomainTraffic;
 pub use monitor::CoverageMonitor;
 pub use options::CoverageOptions;

@@ -3,7 +3,7 @@
 //! It compares sets of intervals and has no clock, so a backlog, or files in any order, give the same marks as live
 //! input. See journal/silent-exporters.md for the thresholds.
 
-use super::findings::{AnnouncedName, CoverageFindings, IntervalTraffic, MAX_DOMAIN_COUNT};
+use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, MAX_DOMAIN_COUNT};
 use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
 use super::options::CoverageOptions;
 use crate::ExportDomain;
@@ -31,7 +31,7 @@ const RECENT_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct RecentInterval {
-    traffic: IntervalTraffic,
+    traffic: DomainTraffic,
     /// It is marked for its unknown interfaces.
     is_marked: bool,
 }
@@ -249,7 +249,7 @@ impl CoverageMonitor {
 }
 
 impl DomainCoverage {
-    fn add_traffic(&mut self, traffic: &BTreeMap<u64, IntervalTraffic>, changes: &mut Vec<DatedQuality>) {
+    fn add_traffic(&mut self, traffic: &BTreeMap<u64, DomainTraffic>, changes: &mut Vec<DatedQuality>) {
         let intervals: SequenceSet = traffic.keys().map(|&interval| interval..interval + 1).collect();
         let sum_bytes = |range: &&Range<u64>| -> u128 {
             traffic

@@ -1,7 +1,7 @@
 //! What the selection of a link's records shows besides those records.
 
 use super::mapping::{LinkOptions, NO_INTERFACES_CAUSE};
-use crate::coverage::IntervalTraffic;
+use crate::coverage::DomainTraffic;
 use crate::{CoverageFindings, ExportDomain, ExportedRun, ExporterNotice};
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{DatedQuality, ROW_CAPACITY, Record, RecordRun, SourceQuality};
@@ -22,8 +22,8 @@ pub(super) enum RowClass {
 
 impl RowClass {
     #[inline(always)]
-    fn to_traffic(self, total_bytes: u128) -> IntervalTraffic {
-        IntervalTraffic {
+    fn to_traffic(self, total_bytes: u128) -> DomainTraffic {
+        DomainTraffic {
             total_bytes,
             link_bytes: total_bytes * u128::from(self == Self::OnLink),
             unknown_bytes: total_bytes * u128::from(self == Self::Unknown),
@@ -104,7 +104,7 @@ impl LinkFindings {
         }
         let mut traffic = RowClass::OnLink.to_traffic(run.summary.byte_count);
         if let Some(classes) = classes {
-            traffic = IntervalTraffic::default();
+            traffic = DomainTraffic::default();
             for row in records.rows {
                 traffic += classes[row.index()].to_traffic(records.columns.byte_counts[row.index()].into());
             }

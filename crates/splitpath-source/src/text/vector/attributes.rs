@@ -57,7 +57,7 @@ impl AttributeEntry {
 
 /// The spellings of a group's rows, and the attributes of the spellings that were parsed.
 #[repr(C, align(64))]
-pub(super) struct AttributesCache {
+pub(super) struct SpellingCache {
     spellings: [[SpanText; MAX_ROW_COUNT]; MAX_SPAN_COUNT],
     slots: [u16; MAX_ROW_COUNT],
     is_complete: [bool; MAX_ROW_COUNT],
@@ -67,7 +67,7 @@ pub(super) struct AttributesCache {
     entries: Vec<AttributeEntry>,
 }
 
-impl AttributesCache {
+impl SpellingCache {
     pub fn new() -> Self {
         Self {
             spellings: [[[0; _]; _]; _],

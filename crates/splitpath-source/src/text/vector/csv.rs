@@ -1,7 +1,7 @@
 //! Finds the fields of CSV rows whose quotes only enclose whole fields without separators.
 
 use super::attributes::{ATTRIBUTE_COLUMNS, SHORT_COLUMN_COUNT};
-use super::group::{FieldBounds, FieldLocation, GroupSplitter, MAX_FIELD_COUNT, MAX_ROW_COUNT, RowGroup};
+use super::group::{BoundsLocation, FieldBounds, GroupSplitter, MAX_FIELD_COUNT, MAX_ROW_COUNT, RowGroup};
 use crate::text::column::{Column, STANDARD_COLUMN_COUNT};
 use fearless_simd::Simd;
 
@@ -11,8 +11,8 @@ pub(in crate::text) struct CsvSplitter {
     /// The index of the column of each field.
     column_indexes: Vec<Option<usize>>,
     /// Those between the separators.
-    columns: [FieldLocation; STANDARD_COLUMN_COUNT],
-    attribute_spans: Vec<(FieldLocation, u8)>,
+    columns: [BoundsLocation; STANDARD_COLUMN_COUNT],
+    attribute_spans: Vec<(BoundsLocation, u8)>,
 }
 
 impl CsvSplitter {
@@ -20,11 +20,11 @@ impl CsvSplitter {
     /// Returns `None` if there are too many fields.
     pub fn new(delimiter: u8, terminator: u8, field_count: usize, field_indexes: &[u16]) -> Option<Self> {
         let mut column_indexes = vec![None; field_count];
-        let mut columns = [FieldLocation::ABSENT; STANDARD_COLUMN_COUNT];
+        let mut columns = [BoundsLocation::ABSENT; STANDARD_COLUMN_COUNT];
         for (column_index, &field_index) in field_indexes[..STANDARD_COLUMN_COUNT].iter().enumerate() {
             if let Some(entry) = column_indexes.get_mut(usize::from(field_index)) {
                 *entry = Some(column_index);
-                columns[column_index] = FieldLocation::new(field_index.into(), field_count);
+                columns[column_index] = BoundsLocation::new(field_index.into(), field_count);
             }
         }
         let list_spans = |attributes: &[Column]| {
@@ -52,7 +52,7 @@ impl CsvSplitter {
     #[inline(always)]
     fn get_field_bounds(&self, group: &RowGroup, row: usize, field_index: usize) -> FieldBounds {
         let field_count = self.column_indexes.len();
-        let mut bounds = group.get_bounds(FieldLocation::new(field_index, field_count), row);
+        let mut bounds = group.get_bounds(BoundsLocation::new(field_index, field_count), row);
         bounds.end -= u16::from(field_index + 1 == field_count && group.get_byte(bounds.end - 1) == b'\r');
         bounds
     }
@@ -67,7 +67,7 @@ impl CsvSplitter {
                 *removed_count += count;
                 column_index.inspect(|&index| group.store_bounds(index, row, bounds));
             }
-            column_index.inspect(|&index| group.columns[index] = FieldLocation::from_stored(index));
+            column_index.inspect(|&index| group.columns[index] = BoundsLocation::from_stored(index));
         }
         group.count_rows_without_excess(b'"', quote_count, removed_counts)
     }
@@ -101,7 +101,7 @@ impl GroupSplitter for CsvSplitter {
         // The scalar parser, which reads the attributes, ignores a carriage return.
         let is_attribute = |&index: &usize| ATTRIBUTE_COLUMNS.iter().any(|&column| column as usize == index);
         if let Some(column_index) = self.column_indexes[field_count - 1].filter(|index| !is_attribute(index)) {
-            group.columns[column_index] = FieldLocation::from_stored(column_index);
+            group.columns[column_index] = BoundsLocation::from_stored(column_index);
             for row in 0..row_count {
                 group.store_bounds(column_index, row, self.get_field_bounds(group, row, field_count - 1));
             }

@@ -49,12 +49,12 @@ impl FieldBounds {
 
 /// Where `offsets` has the bounds of one field for each row.
 #[derive(Clone, Copy)]
-pub(super) struct FieldLocation {
+pub(super) struct BoundsLocation {
     pub first_index: u16,
     pub row_stride: u8,
 }
 
-impl FieldLocation {
+impl BoundsLocation {
     pub const ABSENT: Self = Self::new(EMPTY_BOUNDS_INDEX, 0);
 
     pub const fn new(first_index: usize, row_stride: usize) -> Self {
@@ -90,9 +90,9 @@ pub(in crate::text) struct RowGroup {
     /// The offset of each row's terminator.
     pub(super) row_ends: [u16; MAX_ROW_COUNT],
     /// In the order of [`Column`].
-    pub(super) columns: [FieldLocation; STANDARD_COLUMN_COUNT],
+    pub(super) columns: [BoundsLocation; STANDARD_COLUMN_COUNT],
     /// Runs of adjacent fields that cover all attributes: the first field, and the number of fields.
-    pub(super) attribute_spans: Vec<(FieldLocation, u8)>,
+    pub(super) attribute_spans: Vec<(BoundsLocation, u8)>,
 }
 
 impl RowGroup {
@@ -102,7 +102,7 @@ impl RowGroup {
             offsets: vec![0; ARRAY_LENGTH].try_into().expect("the lengths are equal"),
             text_length: 0,
             row_ends: [0; _],
-            columns: [FieldLocation::ABSENT; _],
+            columns: [BoundsLocation::ABSENT; _],
             attribute_spans: Vec::new(),
         };
         group.store_bounds(0, MAX_ROW_COUNT, FieldBounds::EMPTY);
@@ -161,12 +161,12 @@ impl RowGroup {
     }
 
     #[inline(always)]
-    pub(super) fn get_bounds(&self, location: FieldLocation, row: usize) -> FieldBounds {
+    pub(super) fn get_bounds(&self, location: BoundsLocation, row: usize) -> FieldBounds {
         self.get_span_bounds(location, 1, row)
     }
 
     #[inline(always)]
-    pub(super) fn get_span_bounds(&self, location: FieldLocation, field_count: u8, row: usize) -> FieldBounds {
+    pub(super) fn get_span_bounds(&self, location: BoundsLocation, field_count: u8, row: usize) -> FieldBounds {
         let index = usize::from(location.first_index) + usize::from(location.row_stride) * usize::from(row as u8);
         FieldBounds {
             before: self.offsets[index],

@@ -1,7 +1,7 @@
 //! Finds the values of flat JSON objects that take one line each, and have no escapes and no commas in strings.
 
 use super::attributes::ATTRIBUTE_COLUMNS;
-use super::group::{FieldBounds, FieldLocation, GroupSplitter, MAX_ROW_COUNT, RowGroup};
+use super::group::{BoundsLocation, FieldBounds, GroupSplitter, MAX_ROW_COUNT, RowGroup};
 use super::lanes::build_mask;
 use crate::text::column::{Column, Dialect, STANDARD_COLUMN_COUNT};
 use fearless_simd::prelude::*;
@@ -109,7 +109,7 @@ impl GroupSplitter for JsonSplitter {
     #[inline(always)]
     fn split_rows<S: Simd>(&mut self, simd: S, text: &[u8], group: &mut RowGroup) -> usize {
         if group.attribute_spans.is_empty() {
-            group.columns = std::array::from_fn(FieldLocation::from_stored);
+            group.columns = std::array::from_fn(BoundsLocation::from_stored);
             group.attribute_spans = ATTRIBUTE_COLUMNS
                 .map(|column| (group.columns[column as usize], 1))
                 .to_vec();

@@ -4,7 +4,7 @@
 //! no mispredicted branch waits for one.
 
 use super::address::parse_addresses;
-use super::attributes::AttributesCache;
+use super::attributes::SpellingCache;
 use super::group::{GroupSplitter, MAX_GROUP_BYTES, MAX_ROW_COUNT, RowGroup};
 use super::integers::parse_integers;
 use super::lanes::{VECTOR_BYTES, match_range};
@@ -113,7 +113,7 @@ pub(in crate::text) struct VectorReader<G> {
     splitter: G,
     group: RowGroup,
     values: GroupValues,
-    attributes: AttributesCache,
+    attributes: SpellingCache,
     /// The indexes of the parsed rows that begin the next input.
     unread_rows: Range<usize>,
     /// The number of rows before the next attempt to split a group.
@@ -136,7 +136,7 @@ impl<G: GroupSplitter> VectorReader<G> {
                 addresses: [[Address::default(); _]; _],
                 is_usual: [false; _],
             },
-            attributes: AttributesCache::new(),
+            attributes: SpellingCache::new(),
             unread_rows: 0..0,
             scalar_row_count: 0,
             group_bytes: MAX_GROUP_BYTES,
@@ -227,7 +227,7 @@ impl<G: GroupSplitter> VectorReader<G> {
         emit_record: &mut dyn FnMut(&Record),
     ) -> bool {
         let result = parser.parse_standard_record(
-            &RowFields {
+            &GroupRow {
                 group: &self.group,
                 row,
             },
@@ -295,12 +295,12 @@ impl<G: GroupSplitter> VectorReader<G> {
     }
 }
 
-struct RowFields<'a> {
+struct GroupRow<'a> {
     group: &'a RowGroup,
     row: usize,
 }
 
-impl<'a> Fields<'a> for RowFields<'a> {
+impl<'a> Fields<'a> for GroupRow<'a> {
     #[inline(always)]
     fn get_field(&self, column: Column) -> TextField<'a> {
         self.group.get_field(column, self.row)
