@@ -74,7 +74,8 @@ fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
 fn write_join_seeds() -> Result<()> {
     let mut joiner = create_joiner(SEED_TIME_MS - 4 * SLICE_MS);
     loop {
-        let (mut builder, mut scatter) = (BatchBuilder::new(0), Scatter::new(HASH_SEED));
+        let mut builder = BatchBuilder::new(0);
+        let mut scatter = Scatter::new(HASH_SEED);
         build_records(joiner.time_ms())
             .iter()
             .for_each(|record| builder.push(record));

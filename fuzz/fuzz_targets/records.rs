@@ -16,7 +16,9 @@ fn decode_in_parts(input: &[u8], part_length: usize, is_scan: bool) -> Vec<u8> {
         time_zone: Some(TimeZone::UTC),
         ..DecodeOptions::default()
     };
-    let (mut decoder, mut offset, mut records) = (create_decoder(input, &options), 0, Vec::new());
+    let mut decoder = create_decoder(input, &options);
+    let mut offset = 0;
+    let mut records = Vec::new();
     for end in (part_length..input.len()).step_by(part_length).chain([input.len()]) {
         while let Some(window) = input.get(offset..end) {
             let result = if is_scan {

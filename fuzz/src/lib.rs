@@ -43,7 +43,8 @@ pub fn assert_valid_record(record: &Record) {
 
 /// Scans a segment of one frame with `entry` under a valid checksum, followed by `entry` as arbitrary bytes.
 pub fn scan_log_segment(entry: &[u8]) {
-    let (length, checksum) = (entry.len() as u32, crc32fast::hash(entry));
+    let length = entry.len() as u32;
+    let checksum = crc32fast::hash(entry);
     let segment = [
         &0u64.to_le_bytes()[..],
         &length.to_le_bytes(),

@@ -78,7 +78,8 @@ pub async fn is_archive_replicated(client: &ControlClient, state: &ClusterState)
 
 /// Whether nodes of two zones have all reports.
 pub async fn is_archive_in_two_zones(client: &ControlClient, state: &ClusterState) -> bool {
-    let (membership, request) = (&state.membership, &HasPublications(state.archive.latest_id));
+    let membership = &state.membership;
+    let request = &HasPublications(state.archive.latest_id);
     let check_node = move |node| async move {
         (
             node,

@@ -93,7 +93,8 @@ impl Archive {
                 .first()
                 .cloned()
                 .ok_or_else(|| {
-                    let (hour, count) = (format_time(hour.from_ms), versions.len());
+                    let hour = format_time(hour.from_ms);
+                    let count = versions.len();
                     QueryError(format!(
                         "hour {hour} has no version {number}: its version count is {count}"
                     ))

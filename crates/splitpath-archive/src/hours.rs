@@ -190,7 +190,8 @@ impl Archive {
 /// Returns the length of the prefix of `versions` that takes its stored summaries past half of `target_page_bytes`.
 /// Unless `may_divide_hour` is set, the prefix extends to the end of its last hour.
 fn count_page_versions(versions: &[Arc<ArchivedVersion>], may_divide_hour: bool) -> usize {
-    let (mut page_bytes, mut previous_hour_ms) = (0, 0);
+    let mut page_bytes = 0;
+    let mut previous_hour_ms = 0;
     for (index, header) in versions.iter().map(|version| version.get_header()).enumerate() {
         if page_bytes >= get_limits().target_page_bytes as u64 / 2
             && (may_divide_hour || header.hour_start_ms != previous_hour_ms)

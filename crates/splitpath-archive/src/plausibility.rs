@@ -33,7 +33,8 @@ pub async fn fetch_implausible_traffic(client: &ControlClient) -> Result<Vec<Imp
 }
 
 pub(crate) fn register_handler(archive: &Archive, router: &Router) {
-    let (archive, cache) = (archive.clone(), Arc::new(Mutex::default()));
+    let archive = archive.clone();
+    let cache = Arc::new(Mutex::default());
     router.register_handler(move |_: Request<ListImplausibleTraffic>| list_findings(archive.clone(), cache.clone()));
 }
 

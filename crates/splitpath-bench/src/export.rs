@@ -44,10 +44,8 @@ pub fn export_workload(
         .iter()
         .map(TcpStream::connect)
         .collect::<Result<Vec<_>, _>>()?;
-    let (mut due_time, mut permitted_time) = (
-        SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms),
-        SystemTime::now(),
-    );
+    let mut due_time = SystemTime::UNIX_EPOCH + Duration::from_millis(start_ms);
+    let mut permitted_time = SystemTime::now();
     while let Some(messages) = exporter.export_tick() {
         due_time += tick;
         let send_time = due_time.max(permitted_time);

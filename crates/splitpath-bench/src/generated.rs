@@ -23,7 +23,8 @@ pub async fn send_generated_records(
     start_ms: Option<u64>,
     saves: SaveSender,
 ) -> Result<SentLoad> {
-    let ((trace, tap_index), mut config) = (workload.find_tap(&sender.name)?, sender.build_config()?);
+    let (trace, tap_index) = workload.find_tap(&sender.name)?;
+    let mut config = sender.build_config()?;
     let environment = client.environment().clone();
     let lateness = workload.get_lateness(tap_index);
     if let Some(start_ms) = start_ms {
@@ -75,7 +76,8 @@ fn set_schedule(
 fn measure_seconds_per_record(trace: &Trace, tap_index: usize) -> Result<f64> {
     let middle_ms = trace.settings().duration_ms / 2;
     let length_ms = (GENERATOR_SAMPLE_RECORDS * 1000.0 / trace.estimate_record_rate(tap_index)) as u64;
-    let (start_seconds, mut record_count) = (measure_usage()?.cpu_seconds, 0u64);
+    let start_seconds = measure_usage()?.cpu_seconds;
+    let mut record_count = 0u64;
     trace.generate_records(tap_index, middle_ms..middle_ms + length_ms.min(middle_ms), |record| {
         std::hint::black_box(record);
         record_count += 1;

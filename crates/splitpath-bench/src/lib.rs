@@ -117,7 +117,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
     let trace = arguments.workload.create_trace()?;
     let is_real_time = arguments.real_time || arguments.workload.input != BenchInput::Generator;
-    let (taps, rules_text) = (trace.tap_names().to_vec(), Some(trace.format_rules()));
+    let taps = trace.tap_names().to_vec();
+    let rules_text = Some(trace.format_rules());
     let plan = ClusterPlan {
         node_count: arguments.nodes,
         taps,

@@ -70,7 +70,8 @@ pub async fn send_through_live_tap(
     let (address_sender, mut addresses) = tokio::sync::mpsc::channel(1);
     let export = async {
         let address = addresses.recv().await.context("the tap opened no socket")?;
-        let (workload, name) = (workload.clone(), sender.name.clone());
+        let workload = workload.clone();
+        let name = sender.name.clone();
         let truth =
             tokio::task::spawn_blocking(move || export_workload(&workload, &name, &[address], start_ms)).await??;
         tokio::time::sleep(DRAIN_DELAY).await;

@@ -176,7 +176,8 @@ impl fmt::Display for BenchSummary {
             self.save_latency_p999_ms,
             self.save_latency_max_ms,
         ];
-        let (node_memory, tap_memory) = (self.max_node_memory_mib, self.max_tap_memory_mib);
+        let node_memory = self.max_node_memory_mib;
+        let tap_memory = self.max_tap_memory_mib;
         writeln!(
             output,
             "Load          {flows} flows in {records} records, {taps} taps, {nodes} nodes"

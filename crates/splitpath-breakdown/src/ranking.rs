@@ -60,13 +60,14 @@ impl<Subject: Ord> SubjectTotals<Subject> {
 }
 
 pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRanking {
-    let (key_sample, mut model) = (&sample.key_sample, FlowModel::new(&scope.settings, &scope.schedule));
-    let (mut domains, mut prefixes, mut ports) = (
-        SubjectTotals::default(),
-        SubjectTotals::default(),
-        SubjectTotals::default(),
-    );
-    let (mut examined_bytes, mut unexamined_bytes, mut subscriber_prefixes) = (0, 0, HashSet::new());
+    let key_sample = &sample.key_sample;
+    let mut model = FlowModel::new(&scope.settings, &scope.schedule);
+    let mut domains = SubjectTotals::default();
+    let mut prefixes = SubjectTotals::default();
+    let mut ports = SubjectTotals::default();
+    let mut examined_bytes = 0;
+    let mut unexamined_bytes = 0;
+    let mut subscriber_prefixes = HashSet::new();
     let mut subscriber_networks = HashSet::new();
     let mut named_flows = Vec::new();
     for key in &key_sample.keys {
@@ -116,8 +117,8 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
             if byte_count == 0 {
                 continue;
             }
-            let ((server, server_name), byte_count) =
-                (model.identify_server(&flow), key_sample.scale_bytes(key, byte_count));
+            let (server, server_name) = model.identify_server(&flow);
+            let byte_count = key_sample.scale_bytes(key, byte_count);
             let client = if first.source == server {
                 first.destination
             } else {
@@ -213,7 +214,8 @@ mod tests {
             port,
         };
         let records = Vec::from_iter(clients.flat_map(|client| {
-            let (client, server) = (parse_endpoint(&client, 50_000), parse_endpoint(server, 443));
+            let client = parse_endpoint(&client, 50_000);
+            let server = parse_endpoint(server, 443);
             let base = Record {
                 start_ms,
                 end_ms: start_ms,
@@ -244,7 +246,8 @@ mod tests {
         records.iter().for_each(|record| selector.add_record(record));
         sample.add_page(&selector.encode_page()).unwrap();
         let rules = RuleSet::parse(&format!("[[rule]]\nlabel = 'tunnel'\n{}", describe_port((47, 0)).1)).unwrap();
-        let (schedule, settings) = ([(0, Arc::new(rules))].into(), JoinSettings::default());
+        let schedule = [(0, Arc::new(rules))].into();
+        let settings = JoinSettings::default();
         let scope = BreakdownScope {
             label: "other".into(),
             application: None,

@@ -33,10 +33,8 @@ impl KeyRecords {
 
     /// Returns `None` if the records were truncated.
     pub(crate) fn decode_records(&self) -> Option<Vec<Record<'_>>> {
-        let (mut input, mut records) = (
-            (self.encoded.len() < MAX_KEY_BYTES).then_some(&self.encoded[..])?,
-            Vec::new(),
-        );
+        let mut input = (self.encoded.len() < MAX_KEY_BYTES).then_some(&self.encoded[..])?;
+        let mut records = Vec::new();
         while !input.is_empty() {
             let (encoded, rest) = postcard::take_from_bytes::<EncodedRecord>(input).ok()?;
             let ([start_ms, duration_ms, byte_count], endpoints, scalars, [app_protocol, server_name, content_type]) =
@@ -105,7 +103,8 @@ impl RecordSelector {
     }
 
     pub fn add_block(&mut self, block: &[u8]) -> Result<(), BlockError> {
-        let (hash_seed, key_hashes) = (self.hash_seed, self.key_hashes.clone());
+        let hash_seed = self.hash_seed;
+        let key_hashes = self.key_hashes.clone();
         decode_selected_records(
             block,
             #[inline(always)]

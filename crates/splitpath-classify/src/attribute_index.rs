@@ -141,10 +141,8 @@ impl AttributeIndex {
             self.server_protocol.find_exact_row(app_protocol),
             self.content_type.find_prefix_row(content_type),
         ];
-        let (client_word, server_word) = (
-            self.intersect_rows([client_protocol], 0),
-            self.intersect_rows(server_rows, 0),
-        );
+        let client_word = self.intersect_rows([client_protocol], 0);
+        let server_word = self.intersect_rows(server_rows, 0);
         HalfMatch {
             protocol,
             client_protocol,

@@ -80,7 +80,8 @@ impl PrefixIndex {
         prefixes: impl Iterator<Item = (&'a IpNet, RuleIndex)>,
         is_nameless: impl Fn(RuleIndex) -> bool,
     ) -> Result<Self> {
-        let (mut ipv4_ranges, mut ipv6_ranges) = (Vec::new(), Vec::new());
+        let mut ipv4_ranges = Vec::new();
+        let mut ipv6_ranges = Vec::new();
         for (prefix, rule) in prefixes {
             let bounds = [prefix.network(), prefix.broadcast()].map(Address::from);
             let [first, last] = bounds.map(|address| u128::from_be_bytes(address.0));

@@ -67,7 +67,8 @@ impl RegexIndex {
         let mut compiler = Compiler::default();
         let mut unindexed_patterns = BTreeMap::<RuleIndex, Vec<_>>::new();
         let mut rules_by_literal = BTreeMap::<&[u8], Vec<_>>::new();
-        let (mut unfiltered_patterns, mut unfiltered_rules) = (Vec::new(), Vec::new());
+        let mut unfiltered_patterns = Vec::new();
+        let mut unfiltered_rules = Vec::new();
         for (pattern, index, choices) in patterns {
             let rule = &rules[usize::from(index)];
             let describe_rule = || format!("{}: server_name_regex", rule.description);

@@ -57,7 +57,8 @@ fn choose_text(random: &mut Rng, values: &[&'static str]) -> &'static str {
 
 /// Returns one value of the condition `key` in TOML, and its meaning.
 fn draw_entry(random: &mut Rng, key: &str) -> (String, Predicate) {
-    let (number, width) = (random.u16(..=10), random.u16(..3));
+    let number = random.u16(..=10);
+    let width = random.u16(..3);
     let percent = u128::from(number) * 10;
     let mut draw_text = |values, create_predicate: fn(&'static str) -> Predicate| {
         let value = choose_text(random, values);

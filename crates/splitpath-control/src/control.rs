@@ -149,7 +149,8 @@ impl Control {
 
     /// Runs a future from `create_task` whenever this node becomes leader, and drops it when that ends. Never returns.
     pub async fn run_while_leader<F: Future<Output = ()>>(&self, mut create_task: impl FnMut() -> F) {
-        let (mut leader, own_id) = (self.subscribe_leader(), Some(self.node_id()));
+        let mut leader = self.subscribe_leader();
+        let own_id = Some(self.node_id());
         loop {
             _ = leader.wait_for(|leader| *leader == own_id).await;
             tokio::select! {

@@ -28,7 +28,8 @@ impl Identity {
 
     /// Returns `None` if `directory` has no identity yet.
     pub async fn read_file(environment: &Environment, directory: &Path) -> Result<Option<Self>> {
-        let (disk, path) = (environment.disk.clone(), directory.join(IDENTITY_FILE_NAME));
+        let disk = environment.disk.clone();
+        let path = directory.join(IDENTITY_FILE_NAME);
         match environment
             .run_blocking(WorkClass::Io, move || disk.read_file(&path))
             .await
@@ -42,7 +43,8 @@ impl Identity {
 
     pub async fn write_file(self, environment: &Environment, directory: &Path) -> Result<()> {
         let file = self.encode_file()?;
-        let (disk, parent) = (environment.disk.clone(), directory.to_owned());
+        let disk = environment.disk.clone();
+        let parent = directory.to_owned();
         let write = move || {
             disk.create_directory(&parent)
                 .and_then(|()| disk.replace_file(&parent.join(IDENTITY_FILE_NAME), &file))

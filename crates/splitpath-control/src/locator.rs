@@ -112,12 +112,14 @@ impl Locator {
     ///
     /// Requests themselves are not hedged, because some are slow or must not run twice.
     pub async fn skip_silent_addresses(&self) {
-        let (addresses, deadline) = (self.list_addresses(), Instant::now() + ATTEMPT_TIMEOUT);
+        let addresses = self.list_addresses();
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let probe_address = |address: String| async move {
             let response = self.environment.call(&address, &ReadWallClock, ATTEMPT_TIMEOUT).await;
             (!matches!(response, Err(RpcError::Unreachable(_)))).then_some(address)
         };
-        let (mut unprobed, mut probes) = (addresses.clone().into_iter(), FuturesUnordered::new());
+        let mut unprobed = addresses.clone().into_iter();
+        let mut probes = FuturesUnordered::new();
         while addresses.len() > 1 && Instant::now() < deadline {
             probes.extend(unprobed.next().map(probe_address));
             match timeout(PROBE_HEDGE_DELAY, probes.next()).await {
@@ -150,7 +152,8 @@ impl Locator {
         request: &R,
         timeout: Duration,
     ) -> Result<T, ControlError> {
-        let (mut started_at, deadline) = (Instant::now(), Instant::now() + timeout);
+        let mut started_at = Instant::now();
+        let deadline = Instant::now() + timeout;
         let mut term = self.term.subscribe();
         let mut delay = Duration::ZERO;
         loop {

@@ -82,7 +82,8 @@ impl ControlService {
     ) where
         F: Future<Output = anyhow::Result<R::Response>> + Send + 'static,
     {
-        let (service, seed) = (self.clone(), self.environment.host.generate_random());
+        let service = self.clone();
+        let seed = self.environment.host.generate_random();
         router.register_handler(move |request| {
             let response = SeededRuntime::scope(seed, handler(service.clone(), request));
             async {

@@ -26,7 +26,8 @@ pub fn register_handlers(router: &Router) {
 
 /// Keeps the version gate of `router` at the cluster version of this node's state.
 pub async fn follow_cluster_version(service: &ControlService, router: &Router) -> Result<()> {
-    let (mut states, gate) = (service.state.subscribe(), router.get_version_gate());
+    let mut states = service.state.subscribe();
+    let gate = router.get_version_gate();
     loop {
         gate.set_cluster_version(states.borrow_and_update().cluster_version);
         states.changed().await?;
@@ -37,7 +38,8 @@ pub async fn follow_cluster_version(service: &ControlService, router: &Router) -
 ///
 /// Fails if a member does not answer, or if that would make the cluster refuse a member or a connected process.
 pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
-    let (state, target) = (client.fetch_state().await?, *SUPPORTED_CLUSTER_VERSIONS.end());
+    let state = client.fetch_state().await?;
+    let target = *SUPPORTED_CLUSTER_VERSIONS.end();
     if state.cluster_version >= target {
         return Ok(state.cluster_version);
     }

@@ -68,7 +68,8 @@ fn serialize_changed_settings<T: Default + Serialize, S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     let convert_to_table = |settings: &T| toml::Table::try_from(settings).map_err(serde::ser::Error::custom);
-    let (mut table, defaults) = (convert_to_table(settings)?, convert_to_table(&T::default())?);
+    let mut table = convert_to_table(settings)?;
+    let defaults = convert_to_table(&T::default())?;
     table.retain(|key, value| defaults.get(key) != Some(value));
     table.serialize(serializer)
 }

@@ -5,7 +5,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes at the first signal.
 pub fn wait_for_termination() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {
         tokio::select! {
             _ = interrupt.recv() => {}

@@ -113,7 +113,8 @@ mod tests {
 
     /// Returns the promises 3 and 5 that are violated after `change_reports` has changed correct reports.
     fn list_violated_promises(change_reports: impl FnOnce(&mut [HourReport])) -> Vec<Promise> {
-        let (mut truth, mut reports) = (GroundTruth::default(), Vec::new());
+        let mut truth = GroundTruth::default();
+        let mut reports = Vec::new();
         for start_ms in (0..HOUR_COUNT).map(|index| MIN_TIME_MS + index * HOUR_MS) {
             let counters = TruthCounters {
                 bytes: 1000,

@@ -43,9 +43,12 @@ pub fn summarize_phases(lines: &[Line], hours: impl Iterator<Item = u64>, join_w
         .collect();
 
     let mut phases: BTreeMap<&str, PhaseMeasurements> = BTreeMap::new();
-    let (mut phase_name, mut moved_total, mut highest_floor_ms) = (DEFAULT_PHASE, 0, 0);
+    let mut phase_name = DEFAULT_PHASE;
+    let mut moved_total = 0;
+    let mut highest_floor_ms = 0;
     let mut watermarks: BTreeMap<TapId, u64> = BTreeMap::new();
-    let (mut closings, mut seen_versions) = (BTreeMap::new(), BTreeSet::new());
+    let mut closings = BTreeMap::new();
+    let mut seen_versions = BTreeSet::new();
     for Line { time_ms, entry } in lines {
         if let HistoryEntry::Phase(name) = entry {
             phase_name = name;

@@ -118,10 +118,8 @@ impl Processes {
     }
 
     pub async fn find_leader(&self) -> Result<u16> {
-        let (leader, state) = (
-            self.client.fetch_voters().await?.leader,
-            self.client.fetch_state().await?,
-        );
+        let leader = self.client.fetch_voters().await?.leader;
+        let state = self.client.fetch_state().await?;
         let is_leader = |number: &u16| state.membership.find_node(&format_node_name(*number)) == Some(leader);
         self.list_nodes()
             .into_iter()
@@ -144,10 +142,8 @@ impl Processes {
     }
 
     async fn check_health(&self) -> Result<()> {
-        let (voters, state) = (
-            self.client.fetch_voters().await?.voters,
-            self.client.fetch_state().await?,
-        );
+        let voters = self.client.fetch_voters().await?.voters;
+        let state = self.client.fetch_state().await?;
         let membership = &state.membership;
         ensure!(
             membership

@@ -31,7 +31,8 @@ pub async fn record_tap(
     home_node: Option<String>,
     path: &Path,
 ) -> Result<()> {
-    let (trace, history) = (workload.create_trace()?, HistoryWriter::open(path)?);
+    let trace = workload.create_trace()?;
+    let history = HistoryWriter::open(path)?;
     let tap_index = trace.tap_names().iter().position(|other| *other == name);
     let tap_index = tap_index.with_context(|| format!("tap {name:?} is not one of {:?}", trace.tap_names()))?;
     let rate = trace.estimate_record_rate(tap_index) * workload.get_speed();
@@ -88,7 +89,9 @@ struct ReportReader<'a> {
 impl ReportReader<'_> {
     /// Also asks the nodes that are down: one that is only cut off must not answer with old reports.
     async fn read_continuously(&self) {
-        let (mut reads, mut ticks, mut read_count) = (FuturesUnordered::new(), interval(READ_INTERVAL), 0);
+        let mut reads = FuturesUnordered::new();
+        let mut ticks = interval(READ_INTERVAL);
+        let mut read_count = 0;
         loop {
             tokio::select! {
                 Some(_) = reads.next() => continue,

@@ -53,7 +53,8 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
         layout.directory.display()
     );
     let workload = &options.workload;
-    let (trace, workload_path) = (workload.create_trace()?, workload.write_files(&layout.directory)?);
+    let trace = workload.create_trace()?;
+    let workload_path = workload.write_files(&layout.directory)?;
     let ports = PortReservation::for_nodes(2 * options.node_count)?;
     let plan = ClusterPlan {
         node_count: options.node_count,
@@ -78,7 +79,8 @@ pub async fn run_local_test(options: RunOptions) -> Result<()> {
 }
 
 async fn run_workload(processes: &mut Processes, options: &RunOptions, reader_path: &Path) -> Result<()> {
-    let (client, layout) = (processes.client.clone(), Layout::new(&processes.layout.directory)?);
+    let client = processes.client.clone();
+    let layout = Layout::new(&processes.layout.directory)?;
     let history = HistoryWriter::open(reader_path)?;
     let read_reports = || record_reports(&client, &options.workload, reader_path);
     tokio::select! {

@@ -59,7 +59,8 @@ impl FaultWorkload {
 
     /// Computes the taps' shares in parallel, since a long test has hundreds of millions of flows.
     pub fn compute_truth(&self) -> Result<GroundTruth> {
-        let (trace, thread_count) = (&self.create_trace()?, thread::available_parallelism()?.get());
+        let trace = &self.create_trace()?;
+        let thread_count = thread::available_parallelism()?.get();
         let compute_share = |first_index| -> GroundTruth {
             (first_index..self.trace.tap_count)
                 .step_by(thread_count)

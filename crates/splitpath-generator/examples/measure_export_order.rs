@@ -40,10 +40,8 @@ fn main() -> anyhow::Result<()> {
                 record.end_ms
             }
         };
-        let (mut records, first_ms) = (
-            Vec::new(),
-            sample_end_ms.saturating_sub(export_timeout_ms + 2 * SAMPLE_MS),
-        );
+        let mut records = Vec::new();
+        let first_ms = sample_end_ms.saturating_sub(export_timeout_ms + 2 * SAMPLE_MS);
         let mut text = Vec::new();
         trace.generate_records(0, first_ms..sample_end_ms, |record| {
             if sample_ms.contains(&get_time_ms(record)) {
@@ -85,13 +83,17 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn measure_batches<'a>(batches: impl Iterator<Item = &'a [Record<'a>]>, flow_count: f64) -> anyhow::Result<()> {
-    let (mut builder, start_time) = (BatchBuilder::new(0), read_cpu_time());
+    let mut builder = BatchBuilder::new(0);
+    let start_time = read_cpu_time();
     let batches = Vec::from_iter(batches.map(|records| {
         records.iter().for_each(|record| builder.push(record));
         builder.finish(&SourceProgress::default())
     }));
     let nanoseconds = (read_cpu_time() - start_time).as_nanos() as usize;
-    let (mut stored_bytes, mut record_count, mut key_count, mut block_count) = (0, 0, 0, 0);
+    let mut stored_bytes = 0;
+    let mut record_count = 0;
+    let mut key_count = 0;
+    let mut block_count = 0;
     for batch in &batches {
         let mut payload = batch.payload.clone();
         stored_bytes += postcard::to_vec(&batch.header)?.len() + payload.len();

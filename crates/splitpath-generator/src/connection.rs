@@ -210,7 +210,8 @@ impl<'a> SyntheticConnection<'a> {
     #[inline(always)]
     pub fn export_record(&self, half: usize, elapsed_ms: u64, settings: &TraceSettings, origin_ms: u64) -> Record<'a> {
         let next_elapsed_ms = (elapsed_ms + settings.export_timeout_ms).min(self.duration_ms + 1);
-        let (is_first, is_last) = (elapsed_ms == 0, next_elapsed_ms > self.duration_ms);
+        let is_first = elapsed_ms == 0;
+        let is_last = next_elapsed_ms > self.duration_ms;
         let prorate = |total: u64| {
             let count_before =
                 |time_ms: u64| u128::from(total) * u128::from(time_ms) / u128::from(self.duration_ms + 1);

@@ -74,6 +74,7 @@ impl LoadCurve {
 
 fn interpolate_daily_load(time_ms: u64) -> f64 {
     let get_load = |hour: u64| f64::from(HOURLY_LOAD_PERCENT[(hour % 24) as usize]) / 100.0;
-    let (hour, fraction) = (time_ms / HOUR_MS, (time_ms % HOUR_MS) as f64 / HOUR_MS as f64);
+    let hour = time_ms / HOUR_MS;
+    let fraction = (time_ms % HOUR_MS) as f64 / HOUR_MS as f64;
     get_load(hour) * (1.0 - fraction) + get_load(hour + 1) * fraction
 }

@@ -41,7 +41,8 @@ impl Random {
     /// The bit pattern of a float is linear in its logarithm, so a uniform bit pattern is a log-uniform value.
     #[inline]
     pub fn draw_zipf(&mut self, count: u32) -> u32 {
-        let (low_bits, high_bits) = (1f32.to_bits(), ((count + 1) as f32).to_bits());
+        let low_bits = 1f32.to_bits();
+        let high_bits = ((count + 1) as f32).to_bits();
         const MANTISSA_BITS: u32 = f32::MANTISSA_DIGITS - 1;
         let bits = self.draw_below(u64::from(high_bits - low_bits));
         // The integer part of the float `low_bits + bits`, without the range checks of a cast.

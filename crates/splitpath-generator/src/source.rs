@@ -91,7 +91,8 @@ impl GeneratorSource {
             tap_index,
             partial_truth,
         } = &self.truth;
-        let (trace_start_ms, duration_ms) = (trace.settings.start_ms, trace.settings.duration_ms);
+        let trace_start_ms = trace.settings.start_ms;
+        let duration_ms = trace.settings.duration_ms;
         let start_ms = self.elapsed_ms;
         let length_ms = ((max_record_count as f64 / self.peak_records_per_ms) as u64).clamp(1, duration_ms);
         let limit_ms = watermark_limit_ms

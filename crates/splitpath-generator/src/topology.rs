@@ -26,7 +26,8 @@ impl Topology {
     pub fn new(settings: &TraceSettings) -> Self {
         let tap_count = settings.tap_count;
         let digit_count = tap_count.to_string().len().max(2);
-        let (mut slots_by_link, mut link_by_slot) = (Vec::new(), Vec::new());
+        let mut slots_by_link = Vec::new();
+        let mut link_by_slot = Vec::new();
         for (link, &weight) in LINK_WEIGHTS.iter().cycle().take(tap_count).enumerate() {
             slots_by_link.push(link_by_slot.len() as u64..link_by_slot.len() as u64 + weight);
             link_by_slot.extend(std::iter::repeat_n(link, weight as usize));

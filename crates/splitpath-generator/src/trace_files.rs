@@ -84,7 +84,8 @@ pub fn write_trace_files(
         .enumerate()
         .map(write_tap_file)
         .sum::<Result<_>>()?;
-    let (rules_path, expected_report_path) = (directory.join("rules.toml"), directory.join("expected.json"));
+    let rules_path = directory.join("rules.toml");
+    let expected_report_path = directory.join("expected.json");
     for (path, text) in [
         (&rules_path, trace.format_rules()),
         (&expected_report_path, truth.format_report()),
@@ -129,7 +130,8 @@ fn write_sorted_rows(
     mut write_row: impl FnMut(u64, &[u8]) -> io::Result<()>,
     mut report_progress: impl FnMut(f64),
 ) -> io::Result<GroundTruth> {
-    let (mut text, mut rows) = (Vec::new(), Vec::new());
+    let mut text = Vec::new();
+    let mut rows = Vec::new();
     let mut reported_fraction = 0.0;
     loop {
         let progress = source.read_until(u64::MAX, GROUP_RECORD_COUNT, |record| {

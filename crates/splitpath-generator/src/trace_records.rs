@@ -53,7 +53,8 @@ impl Trace {
         emit_halves: impl FnMut(&Record, Option<&Record>),
     ) {
         let period_ms = intersect_periods(&period_ms, &(0..self.settings.get_active_span_ms()));
-        let (failing_link, failure_ms) = (self.topology.failing_link(), &self.topology.failure_period_ms);
+        let failing_link = self.topology.failing_link();
+        let failure_ms = &self.topology.failure_period_ms;
         let mut exporter = RecordEmitter {
             trace: self,
             tap_index,

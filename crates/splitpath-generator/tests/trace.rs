@@ -67,7 +67,8 @@ fn source_gives_equal_records_and_truth_for_any_read_size_and_resume() {
     let trace = create_trace(ALL_FEATURES);
     for tap_index in 0..5 {
         let mut source = GeneratorSource::new(trace.clone(), tap_index);
-        let (mut records, mut watermark_ms) = (Vec::new(), 0);
+        let mut records = Vec::new();
+        let mut watermark_ms = 0;
         for read_size in [1, 700, 33].into_iter().cycle() {
             let progress = source.read_until(u64::MAX, read_size, |record| {
                 assert!(record.start_ms >= watermark_ms);
@@ -161,7 +162,8 @@ fn one_half_error_equals_what_the_classifier_does_with_single_halves() {
     );
     let rules = Arc::new(RuleSet::parse(&trace.format_rules()).unwrap());
     let mut classifier = Classifier::new(rules.clone());
-    let (mut mislabelled_bytes, mut bytes_by_label) = (0, BTreeMap::<String, u128>::new());
+    let mut mislabelled_bytes = 0;
+    let mut bytes_by_label = BTreeMap::<String, u128>::new();
     for halves in group_by_key(&trace).values() {
         let volumes = halves.each_ref().map(|half| {
             half.iter()
@@ -234,7 +236,8 @@ fn comparison_finds_one_byte_above_the_range_of_u64() {
 
 #[test]
 fn files_hold_every_record_and_are_never_overwritten() {
-    let (trace, directory) = (create_trace(ALL_FEATURES), tempfile::tempdir().unwrap());
+    let trace = create_trace(ALL_FEATURES);
+    let directory = tempfile::tempdir().unwrap();
     let files = write_trace_files(&trace, directory.path(), FileFormat::Csv, |_| {}).unwrap();
     let row_counts = files
         .tap_paths

@@ -28,10 +28,8 @@ pub(crate) fn check_named_batches<'a>(
             ranges.any(|range| (range.start_sequence..range.end_sequence).contains(&batch.sequence))
         };
         let named_batches = contributions.get(&report.hour).into_iter().flatten().filter(is_named);
-        let (expected, actual): (i128, _) = (
-            named_batches.map(|batch| batch.bytes).sum(),
-            report.total_bytes + report.taps.iter().map(|tap| tap.withdrawn_bytes).sum::<i128>(),
-        );
+        let expected: i128 = named_batches.map(|batch| batch.bytes).sum();
+        let actual = report.total_bytes + report.taps.iter().map(|tap| tap.withdrawn_bytes).sum::<i128>();
         if actual > expected || (actual < expected && !has_pending_records(report)) {
             let description = format!(
                 "{} has {actual} bytes, but names batches with {expected}",

@@ -126,7 +126,8 @@ fn check_reads_are_current(reads: &[Read], hours: &BTreeMap<&str, Versions>, vio
         let is_current = |report: &HourReport| report.hour == expected.hour && report.version >= expected.version;
         let is_stale = |read: &&Read| read.requested_at_ms > first_read_ms && !read.reports.iter().any(is_current);
         if let Some(read) = reads.iter().find(is_stale) {
-            let (name, time_ms) = (name_version(expected), read.requested_at_ms);
+            let name = name_version(expected);
+            let time_ms = read.requested_at_ms;
             let description = format!("{name} was read at {first_read_ms} ms, but is missing at {time_ms} ms");
             violations.add_violation(Promise::Publication, description);
         }

@@ -38,10 +38,8 @@ impl AccessPolicy {
 
     /// A program sends its token as a bearer token, and a browser as the password, with any user name.
     fn authenticate_request(&self, headers: &HeaderMap) -> Option<Peer> {
-        let (bearer, basic) = (
-            headers.typed_get::<Authorization<Bearer>>(),
-            headers.typed_get::<Authorization<Basic>>(),
-        );
+        let bearer = headers.typed_get::<Authorization<Bearer>>();
+        let basic = headers.typed_get::<Authorization<Basic>>();
         match bearer
             .as_ref()
             .map(Authorization::token)
@@ -67,7 +65,7 @@ fn has_loopback_host(headers: &HeaderMap) -> bool {
     })
 }
 
-fn describe_remedy(role: &str) -> String {
+fn describe_token_command(role: &str) -> String {
     format!("an administrator creates a token with `splitpath credential token --role {role} --name NAME`")
 }
 
@@ -80,7 +78,10 @@ async fn check_request(State(policy): State<AccessPolicy>, request: Request, nex
                 true => ("Basic realm=\"splitpath\"", "reader"),
                 false => ("Bearer realm=\"splitpath\"", "admin"),
             };
-            let cause = format!("the token is missing, unknown or revoked; {}", describe_remedy(role));
+            let cause = format!(
+                "the token is missing, unknown or revoked; {}",
+                describe_token_command(role)
+            );
             return (
                 [(header::WWW_AUTHENTICATE, challenge)],
                 ApiError::new(StatusCode::UNAUTHORIZED, cause),
@@ -89,8 +90,11 @@ async fn check_request(State(policy): State<AccessPolicy>, request: Request, nex
         };
         if !is_read {
             if let Err(error) = peer.authorize_access(Access::Admin) {
-                return ApiError::new(StatusCode::FORBIDDEN, format!("{error}; {}", describe_remedy("admin")))
-                    .into_response();
+                return ApiError::new(
+                    StatusCode::FORBIDDEN,
+                    format!("{error}; {}", describe_token_command("admin")),
+                )
+                .into_response();
             }
             (policy.audit_sink)(&peer, &format!("{} {}", request.method(), request.uri().path()));
         }

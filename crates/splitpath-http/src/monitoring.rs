@@ -150,7 +150,8 @@ impl Metrics {
             splitpath_runtime::get_limits().max_state_bytes as f64,
         );
 
-        let (usage, counters) = (node.storage.get_disk_usage(), node.storage.get_counters());
+        let usage = node.storage.get_disk_usage();
+        let counters = node.storage.get_counters();
         let used_bytes = [(["log"], usage.log_bytes as f64), (["blobs"], usage.blob_bytes as f64)];
         self.add_family("disk_used_bytes", "Size of the stored data", ["kind"], used_bytes);
         self.add_gauge(
@@ -257,7 +258,8 @@ impl Metrics {
         HttpState { node, client, .. }: &HttpState,
         engine: &EngineStatus,
     ) -> Result<()> {
-        let (state, diagnostics) = (node.control.get_state(), client.fetch_diagnostics().await?);
+        let state = node.control.get_state();
+        let diagnostics = client.fetch_diagnostics().await?;
         let standbys = engine
             .taps
             .iter()

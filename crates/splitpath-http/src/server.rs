@@ -25,10 +25,8 @@ pub async fn serve_http(
     router: Router,
 ) -> Infallible {
     accept_connections(listener, MAX_CONNECTIONS, move |socket| {
-        let (acceptor, router) = (
-            acceptor.as_ref().map(|acceptor| acceptor.borrow().clone()),
-            router.clone(),
-        );
+        let acceptor = acceptor.as_ref().map(|acceptor| acceptor.borrow().clone());
+        let router = router.clone();
         async move {
             match acceptor {
                 Some(acceptor) => {

@@ -126,7 +126,8 @@ fn packets_count_once_whichever_interfaces_have_meters() {
     for seed in 0..200 {
         let mut random = fastrand::Rng::with_seed(seed);
         let has_meter = [(); 4].map(|()| [random.bool(), random.bool()]);
-        let (mut copies, mut originals) = (Vec::new(), Vec::new());
+        let mut copies = Vec::new();
+        let mut originals = Vec::new();
         for index in 0..300 {
             let interfaces = [random.u32(..4), random.u32(..4)];
             let (record, observation) = create_input(random.u64(1..1000), index * seed, interfaces);

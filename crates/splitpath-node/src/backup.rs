@@ -18,7 +18,8 @@ pub async fn copy_backup_files(
     mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>,
 ) -> Result<()> {
     // The ledgers change while the control state is copied, so it refers to those before or after that.
-    let (mut copied_blobs, storage_path) = (BTreeSet::new(), Path::new(STORAGE_DIRECTORY));
+    let mut copied_blobs = BTreeSet::new();
+    let storage_path = Path::new(STORAGE_DIRECTORY);
     copy_ledger_blobs(client, &mut copied_blobs, |path, content| {
         write_file(&storage_path.join(path), content)
     })

@@ -35,7 +35,8 @@ pub async fn fetch_certificate_expiries(client: &ControlClient, state: &ClusterS
                 .call(&member.address, &ListCertificateExpiries, REQUEST_TIMEOUT),
         );
     }
-    let (responses, mut expiries) = (join_all(calls).await, CertificateExpiries::default());
+    let responses = join_all(calls).await;
+    let mut expiries = CertificateExpiries::default();
     for (member, response) in members.iter().zip(responses) {
         let Ok((node_expiry_ms, taps)) = response else { continue };
         expiries.nodes.insert(member.name.clone(), node_expiry_ms);

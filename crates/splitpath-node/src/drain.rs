@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 /// Describes the first reason why `nodes`, which are draining, cannot be removed yet. `None`: they can.
 pub async fn find_drain_blocker(client: &ControlClient, nodes: &BTreeSet<NodeId>) -> Result<Option<String>> {
-    let (voters, state) = (client.fetch_voters().await?.voters, client.fetch_state().await?);
+    let voters = client.fetch_voters().await?.voters;
+    let state = client.fetch_state().await?;
     let next_voters = choose_voters(&state.membership, &voters, |node| !state.membership.is_up(node));
     if voters.difference(&next_voters).any(|node| nodes.contains(node)) {
         return Ok(Some("the voters have not changed yet".into()));

@@ -67,7 +67,8 @@ impl Node {
         } = config;
         let zone_traffic = Arc::new(ZoneTrafficMeter::new(environment.network));
         environment.network = zone_traffic.clone();
-        let (disk, data_directory) = (environment.disk.clone(), directory.clone());
+        let disk = environment.disk.clone();
+        let data_directory = directory.clone();
         environment
             .run_blocking(WorkClass::Io, move || detect_unpacked_backup(&*disk, &data_directory))
             .await

@@ -63,7 +63,8 @@ async fn start_node(
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let (endpoints, directory) = ([start_endpoint().await, start_endpoint().await], tempfile::tempdir()?);
+    let endpoints = [start_endpoint().await, start_endpoint().await];
+    let directory = tempfile::tempdir()?;
     let seeds = endpoints.each_ref().map(|(.., address)| address.clone());
     let archives = futures::future::try_join_all(
         endpoints
@@ -71,9 +72,11 @@ async fn main() -> Result<()> {
             .map(|endpoint| start_node(endpoint, &seeds, directory.path())),
     )
     .await?;
-    let (archive, control) = (&archives[0], archives[0].get_control());
+    let archive = &archives[0];
+    let control = archives[0].get_control();
     for day in 0..365 {
-        let (start_ms, application_count) = (START_MS + day * DAY_MS, if day < FIRST_DENSE_DAY { 2 } else { 400 });
+        let start_ms = START_MS + day * DAY_MS;
+        let application_count = if day < FIRST_DENSE_DAY { 2 } else { 400 };
         let mut draft = archive
             .begin_publication(&*control.fetch_state().await?, "closed", start_ms + DAY_MS)
             .await?;
@@ -89,7 +92,8 @@ async fn main() -> Result<()> {
 }
 
 async fn measure_queries(client: &ControlClient) -> Result<()> {
-    let (link, month) = ("all".to_owned(), "2027-12".to_owned());
+    let link = "all".to_owned();
+    let month = "2027-12".to_owned();
     let capacities = list_tap_names().map(|name| (name, 100_000_000_000)).collect();
     let settings = LinkSettings::from_undated(
         1,

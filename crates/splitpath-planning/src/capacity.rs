@@ -180,11 +180,9 @@ impl CapacityPlanner<'_> {
     }
 
     fn compute_outlook(&self, kind: UsageKind, name: &str, members: &GroupMembers) -> LinkOutlook {
-        let (context, series, present_ms) = (
-            &self.samples.context,
-            self.samples.sum_links(members),
-            self.get_present_ms(),
-        );
+        let context = &self.samples.context;
+        let series = self.samples.sum_links(members);
+        let present_ms = self.get_present_ms();
         let (weeks, points) = self.list_weeks(&series);
         let is_active = |link: &&String| {
             context
@@ -199,7 +197,8 @@ impl CapacityPlanner<'_> {
             .flatten()
             .filter(is_active)
             .collect();
-        let (fit, capacity) = (GrowthFit::new(&points), self.sum_capacities(&links, present_ms));
+        let fit = GrowthFit::new(&points);
+        let capacity = self.sum_capacities(&links, present_ms);
         let latest_week = weeks
             .iter()
             .filter(|week| week.sample_count > 0)
@@ -252,7 +251,9 @@ impl CapacityPlanner<'_> {
 
     /// Returns all weeks, and the middle and the rate of each complete one.
     fn list_weeks(&self, series: &LinkSeries) -> (Vec<WeeklyRate>, Vec<(f64, f64)>) {
-        let (context, mut weeks, mut points) = (&self.samples.context, Vec::new(), Vec::new());
+        let context = &self.samples.context;
+        let mut weeks = Vec::new();
+        let mut points = Vec::new();
         let mut bounds_ms = context.range.list_period_starts(Some(Step::Week));
         bounds_ms.retain(|&start_ms| start_ms < context.published_ms.end);
         bounds_ms.push(context.published_ms.end);
@@ -295,7 +296,8 @@ impl CapacityPlanner<'_> {
         let Some(fit) = fit else {
             return CrossingDates::default();
         };
-        let (present_ms, mut dates) = (self.get_present_ms(), [const { None }; 3]);
+        let present_ms = self.get_present_ms();
+        let mut dates = [const { None }; 3];
         for time_ms in (present_ms..present_ms + MAX_FORECAST_YEARS * YEAR_MS).step_by(DAY_MS as usize) {
             let Some(capacity) = self.sum_capacities(links, time_ms) else {
                 continue;
@@ -322,7 +324,8 @@ impl CapacityPlanner<'_> {
     }
 
     fn describe_trend(&self, fit: &GrowthFit) -> Trend {
-        let (context, present_ms) = (&self.samples.context, self.get_present_ms());
+        let context = &self.samples.context;
+        let present_ms = self.get_present_ms();
         let [now, next_year] =
             [present_ms, present_ms + YEAR_MS].map(|time_ms| fit.predict_rates(convert_to_days(time_ms))[1]);
         let forecast = (0..FORECAST_WEEK_COUNT).map(|week| {

@@ -70,10 +70,8 @@ impl Regression {
             .sum::<f64>()
             / squares;
         let autocorrelation = autocorrelation.clamp(0.0, MAX_AUTOCORRELATION);
-        let (variance, inflation) = (
-            squares / (count - 2.0),
-            (1.0 + autocorrelation) / (1.0 - autocorrelation),
-        );
+        let variance = squares / (count - 2.0);
+        let inflation = (1.0 + autocorrelation) / (1.0 - autocorrelation);
         let log_jacobian = if model == GrowthModel::Exponential {
             mean_value
         } else {
@@ -96,7 +94,8 @@ impl Regression {
 
     /// Returns the lower bound, the estimate and the upper bound of a week's rate at `day`.
     fn predict_rates(&self, day: f64) -> [f64; 3] {
-        let (distance, [week, mean, slope]) = (day - self.mean_day, self.variances);
+        let distance = day - self.mean_day;
+        let [week, mean, slope] = self.variances;
         let margin = self.t_quantile * (week + mean + slope * distance * distance).sqrt();
         [-margin, 0.0, margin].map(|offset| self.model.to_rate(self.mean_value + self.slope * distance + offset))
     }
@@ -165,10 +164,8 @@ mod tests {
                 )
             };
             let mut is_contained = || {
-                let (fit, (day, rate)) = (
-                    GrowthFit::new(&Vec::from_iter((0..26).map(&mut sample_week))).unwrap(),
-                    sample_week(52),
-                );
+                let fit = GrowthFit::new(&Vec::from_iter((0..26).map(&mut sample_week))).unwrap();
+                let (day, rate) = sample_week(52);
                 let [low, _, high] = fit.predict_rates(day);
                 (low..high).contains(&rate)
             };

@@ -134,7 +134,8 @@ impl HourDiff {
             }
         }
         let [labels, applications, links] = sums.map(rank_changes);
-        let (hour, total) = (format_time(new.hour_start_ms), Change::new("all traffic", total));
+        let hour = format_time(new.hour_start_ms);
+        let total = Change::new("all traffic", total);
         Self {
             hour,
             old_version,

@@ -194,7 +194,8 @@ pub(crate) fn compute_legacy_counter_digest(content: &HourContent) -> Option<Dig
         }
         *source_quality.entry(tap).or_default() += shared;
     }
-    let (tap_counters, source_quality) = (drop_defaults(&content.tap_counters), drop_defaults(&source_quality));
+    let tap_counters = drop_defaults(&content.tap_counters);
+    let source_quality = drop_defaults(&source_quality);
     let encoded = encode_with_version(
         LEGACY_FORMAT_VERSION,
         &TapCounterSectionV2 {
@@ -210,7 +211,8 @@ pub(crate) fn compute_legacy_counter_digest(content: &HourContent) -> Option<Dig
 /// Returns the header and body of version 1 of an hour without records. That version is never stored, but later
 /// versions and statements cite its digest, so it keeps this encoding in all releases.
 pub(crate) fn encode_empty_version(hour_start_ms: u64, version: u32) -> (Vec<u8>, Vec<u8>) {
-    let (mut sections, mut body) = (Vec::new(), Vec::new());
+    let mut sections = Vec::new();
+    let mut body = Vec::new();
     for (kind, empty_collection_count) in [
         (SectionKind::Summary, 3),
         (SectionKind::TapCounters, 2),
@@ -249,10 +251,8 @@ mod tests {
             tap_counters: BTreeMap::new(),
             source_quality: [(0, gap)].into(),
         };
-        let (mut old, encoded) = (
-            ReportVersion::new_empty(HOUR_MS),
-            encode_with_version(LEGACY_FORMAT_VERSION, &counters),
-        );
+        let mut old = ReportVersion::new_empty(HOUR_MS);
+        let encoded = encode_with_version(LEGACY_FORMAT_VERSION, &counters);
         old.header.sections[1] = Section::append_to(&mut old.body, SectionKind::TapCounters, &encoded);
         let total: SourceQuality = old.read_content().unwrap().source_quality.into_values().sum();
         assert_eq!(

@@ -147,7 +147,9 @@ fn iter_settings<T: Clone + Default + PartialEq>(
         .iter()
         .flat_map(|(name, timeline)| timeline.iter_periods(ALL_TIME_MS).map(move |period| (name, period)));
     periods.map(move |(name, (time_ms, value))| {
-        let (kind, name, period) = (kind.clone(), name.clone(), time_ms.into());
+        let kind = kind.clone();
+        let name = name.clone();
+        let period = time_ms.into();
         (
             DatedLinkSetting {
                 kind,

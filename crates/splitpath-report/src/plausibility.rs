@@ -96,7 +96,8 @@ impl PlausibilityCheck {
     /// If a read fails, the check is unchanged.
     pub fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let (tap_names, table): CellSection = decode_section(version, SERIES_SECTION)?;
-        let (cells, (_, source_quality, _)) = (table.unpack_runs(|_| true)?.cells, read_tap_counters(version)?);
+        let cells = table.unpack_runs(|_| true)?.cells;
+        let (_, source_quality, _) = read_tap_counters(version)?;
         let hour = HourContent {
             tap_names,
             source_quality,

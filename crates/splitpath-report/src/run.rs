@@ -24,7 +24,9 @@ pub(crate) struct CellRun {
 impl CellRun {
     /// Returns `None` unless `encoded` consists of cells whose classes are below `class_count`.
     pub fn from_encoded(encoded: &[u8], class_count: usize) -> Option<Self> {
-        let (mut remaining, mut previous_class, mut is_summed) = (encoded, None, true);
+        let mut remaining = encoded;
+        let mut previous_class = None;
+        let mut is_summed = true;
         while !remaining.is_empty() {
             let (class, counters) = take_cell(&mut remaining).filter(|(class, _)| class.index() < class_count)?;
             is_summed &= previous_class.replace(class) < Some(class) && !counters.is_zero();
@@ -164,7 +166,9 @@ pub(crate) fn push_cell(output: &mut Vec<u8>, class: ClassId, Counters { bytes, 
 pub(crate) fn take_cell(input: &mut &[u8]) -> Option<(ClassId, Counters)> {
     let to_signed = |value: u128| (value >> 1).cast_signed() ^ -(value & 1).cast_signed();
     let class = ClassId::from_index(u32::try_from(take_varint(input)?).ok()? as usize);
-    let (bytes, packets, flows) = (take_varint(input)?, take_varint(input)?, take_varint(input)?);
+    let bytes = take_varint(input)?;
+    let packets = take_varint(input)?;
+    let flows = take_varint(input)?;
     Some((
         class,
         Counters {
@@ -229,7 +233,8 @@ mod tests {
             )
         };
         let cells: Vec<_> = values.enumerate().map(create_cell).collect();
-        let (mut encoded, mut expected) = (Vec::new(), Vec::new());
+        let mut encoded = Vec::new();
+        let mut expected = Vec::new();
         for &(class, counters) in &cells {
             push_cell(&mut encoded, class, counters);
             expected.extend(postcard::to_vec(&(class, counters)).unwrap());
@@ -243,7 +248,8 @@ mod tests {
 
     #[test]
     fn repeated_additions_take_bounded_memory() {
-        let (mut run, class) = (CellRun::default(), ClassId::from_index(70));
+        let mut run = CellRun::default();
+        let class = ClassId::from_index(70);
         (0..100_000).for_each(|_| {
             run.add_cell(
                 class,

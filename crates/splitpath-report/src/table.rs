@@ -31,7 +31,8 @@ impl PackedTable {
     pub fn from_addends(names: &[(&str, &str)], mut addends: Vec<(RunKey, &[u8])>) -> (Self, usize) {
         let mut name_indexes = Vec::from_iter(0..names.len());
         name_indexes.sort_by_key(|&index| names[index]);
-        let (mut sorted_names, mut ranks) = (Vec::new(), vec![ClassId::from_index(0); names.len()]);
+        let mut sorted_names = Vec::new();
+        let mut ranks = vec![ClassId::from_index(0); names.len()];
         for equal_indexes in name_indexes.chunk_by(|&left, &right| names[left] == names[right]) {
             equal_indexes
                 .iter()
@@ -40,8 +41,11 @@ impl PackedTable {
         }
 
         addends.sort_unstable_by_key(|&(key, _)| key);
-        let (mut runs, mut cells, mut cell_count) = (Vec::new(), Vec::new(), 0);
-        let (mut adder, mut is_used) = (RunAdder::default(), vec![false; sorted_names.len()]);
+        let mut runs = Vec::new();
+        let mut cells = Vec::new();
+        let mut cell_count = 0;
+        let mut adder = RunAdder::default();
+        let mut is_used = vec![false; sorted_names.len()];
         for run_addends in addends.chunk_by(|left, right| left.0 == right.0) {
             for &(_, encoded) in run_addends {
                 iter_cells(encoded).for_each(|(class, counters)| adder.add_cell(ranks[class.index()], counters));
@@ -55,14 +59,12 @@ impl PackedTable {
             runs.extend((cells.len() > offset).then_some((run_addends[0].0, cells.len() - offset)));
         }
 
-        let (mut table, mut class_ids) = (
-            Self {
-                classes: Vec::new(),
-                runs,
-                cells: cells.into(),
-            },
-            Vec::new(),
-        );
+        let mut table = Self {
+            classes: Vec::new(),
+            runs,
+            cells: cells.into(),
+        };
+        let mut class_ids = Vec::new();
         for ((label, application), is_used) in sorted_names.into_iter().zip(is_used) {
             class_ids.push(ClassId::from_index(table.classes.len()));
             table.classes.extend(is_used.then(|| ClassName {
@@ -81,7 +83,8 @@ impl PackedTable {
     }
 
     fn renumber_classes(self, class_ids: &[ClassId]) -> Self {
-        let (mut runs, mut cells) = (Vec::new(), Vec::with_capacity(self.cells.len()));
+        let mut runs = Vec::new();
+        let mut cells = Vec::with_capacity(self.cells.len());
         for (key, encoded) in self.list_runs().expect("the table was just built") {
             let offset = cells.len();
             renumber_cells(encoded, class_ids, &mut cells);
@@ -111,7 +114,8 @@ impl PackedTable {
 
     /// Decodes the runs for which `is_selected` holds.
     pub fn unpack_runs(self, is_selected: impl Fn(RunKey) -> bool) -> Result<CellTable, DecodeError> {
-        let (mut cells, class_count) = (Vec::new(), self.classes.len());
+        let mut cells = Vec::new();
+        let class_count = self.classes.len();
         let classes = self.decode_runs(|key @ (interval, tap, direction), mut encoded| {
             let is_selected = is_selected(key);
             while is_selected && !encoded.is_empty() {

@@ -54,10 +54,8 @@ pub fn create_dense_hour(hour_start_ms: u64, tap_count: TapId, application_count
     let mut content = HourContent::new(hour_start_ms);
     let mut random_state = hour_start_ms;
     for application_index in 0..application_count {
-        let (label, application) = (
-            format!("label{}", application_index % 15),
-            format!("application{application_index}"),
-        );
+        let label = format!("label{}", application_index % 15);
+        let application = format!("application{application_index}");
         for offset_ms in (0..HOUR_MS).step_by(INTERVAL_MS as usize) {
             for link in (0..tap_count).flat_map(|tap| [(tap, Direction::In), (tap, Direction::Out)]) {
                 random_state = random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);

@@ -124,7 +124,8 @@ impl Totals {
 
     /// The taps that have a non-zero traffic cell.
     pub(crate) fn list_traffic_taps(&self) -> BTreeSet<TapId> {
-        let (mut taps, mut adder) = (BTreeSet::new(), RunAdder::default());
+        let mut taps = BTreeSet::new();
+        let mut adder = RunAdder::default();
         for (&(_, tap, _), run) in &self.runs {
             if !taps.contains(&tap) && !run.sum_cells(&mut adder).is_empty() {
                 taps.insert(tap);
@@ -163,7 +164,8 @@ impl Totals {
     /// Partitions the runs that have non-zero cells by the start of their hour, in milliseconds.
     pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
         let mut hours = BTreeMap::new();
-        let (create_hour, mut adder) = (|| self.copy_classes(), RunAdder::default());
+        let create_hour = || self.copy_classes();
+        let mut adder = RunAdder::default();
         for (&key, run) in &self.runs {
             let run = run.to_summed(&mut adder);
             if !run.as_addends().is_empty() {
@@ -205,7 +207,8 @@ impl Totals {
                 &(table, self.to_outcome_table()),
             )];
         }
-        let (mut cells, mut outcomes) = (self.iter_traffic(), self.outcomes.clone());
+        let mut cells = self.iter_traffic();
+        let mut outcomes = self.outcomes.clone();
         let encode_part = |_| {
             let mut part = Self {
                 outcomes: std::mem::take(&mut outcomes),

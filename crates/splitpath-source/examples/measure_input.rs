@@ -31,7 +31,9 @@ fn main() -> Result<()> {
     );
     let batch_record_count = std::env::args().nth(2).map_or(Ok(65_536), |count| count.parse())?;
     let [mut scan, mut parse, mut read, mut encode, mut decode] = [Duration::ZERO; _];
-    let (mut record_count, mut entry_count, mut payload_bytes) = (0, 0, 0);
+    let mut record_count = 0;
+    let mut entry_count = 0;
+    let mut payload_bytes = 0;
 
     add_elapsed(&mut parse, || {
         read_file_records(
@@ -55,7 +57,8 @@ fn main() -> Result<()> {
     };
     let mut source = FileSource::open([&path], options)?;
     MemoryLedger::default().resume_source(&mut source, &Default::default(), 0)?;
-    let (mut builder, mut is_finished) = (BatchBuilder::new(0), false);
+    let mut builder = BatchBuilder::new(0);
+    let mut is_finished = false;
     // The first read scans the start times.
     add_elapsed(&mut scan, || source.read_records(&mut builder, 1))?;
     while !is_finished {

@@ -73,7 +73,9 @@ fn decode_in_parts(input: &[u8], part_length: usize) -> Outcomes {
             ..DecodeOptions::default()
         },
     );
-    let (mut outcomes, mut start, mut end) = (Vec::new(), 0, 0);
+    let mut outcomes = Vec::new();
+    let mut start = 0;
+    let mut end = 0;
     loop {
         let is_last = end == input.len();
         match decoder.decode_unit(&input[start..end], is_last, &mut |record: &Record| {
@@ -344,8 +346,9 @@ fn decode_nfdump_rows(rows: &[String], exporter: ExporterOptions) -> Result<Vec<
         exporter,
         ..DecodeOptions::default()
     };
-    let (mut decoder, mut rest, mut records) =
-        (create_decoder(input.as_bytes(), &options), input.as_bytes(), Vec::new());
+    let mut decoder = create_decoder(input.as_bytes(), &options);
+    let mut rest = input.as_bytes();
+    let mut records = Vec::new();
     let mut add_record = |record: &Record| {
         records.push((
             record.start_ms / 1000 - 1_799_405_700,
@@ -421,7 +424,8 @@ fn exporter_option_that_cannot_take_effect_is_an_error() {
             exporter: exporter.clone(),
             ..Default::default()
         };
-        let (mut decoder, mut rest) = (create_decoder(input, &options), input);
+        let mut decoder = create_decoder(input, &options);
+        let mut rest = input;
         let error = loop {
             assert!(!rest.is_empty(), "expected an error");
             match decoder.decode_unit(rest, true, &mut |_: &Record| panic!("expected no record")) {
@@ -601,7 +605,9 @@ fn generate_rows() -> impl Strategy<Value = Vec<Vec<String>>> {
 
 /// Returns the earliest start that a scan finds in each unit, with the unit's end. An error promises nothing.
 fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
-    let (mut decoder, mut units, mut offset) = (create_decoder(input, &DecodeOptions::default()), Vec::new(), 0);
+    let mut decoder = create_decoder(input, &DecodeOptions::default());
+    let mut units = Vec::new();
+    let mut offset = 0;
     while offset < input.len() {
         let mut times_ms = Vec::new();
         let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut times_ms) else {

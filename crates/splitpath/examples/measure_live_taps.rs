@@ -51,7 +51,8 @@ fn measure_inputs() -> Result<()> {
     let mut records = Vec::new();
     splitpath_source::read_file_records("trace/link01.csv".as_ref(), &Default::default(), |record| {
         let copy_text = |text: &[u8]| &*text.to_vec().leak();
-        let (app_protocol, server_name) = (copy_text(record.app_protocol), copy_text(record.server_name));
+        let app_protocol = copy_text(record.app_protocol);
+        let server_name = copy_text(record.server_name);
         records.push(Record {
             app_protocol,
             server_name,

@@ -47,7 +47,8 @@ pub async fn run_live_tap(
         } => (Some(source.get_intake_handle()), *has_udp_socket && !is_standby),
         LiveInput::Directory(_) => (None, false),
     };
-    let ((saved_sender, mut saved_at), stop_waiting) = (watch::channel(None), CancellationToken::new());
+    let (saved_sender, mut saved_at) = watch::channel(None);
+    let stop_waiting = CancellationToken::new();
     let observer: TapObserver = Arc::new(move |event| {
         save_observer(event);
         if matches!(event, TapEvent::StreamOpened { .. } | TapEvent::BatchSaved { .. }) {
@@ -125,7 +126,8 @@ fn create_link_runs(
             has_stdin,
             ..
         } => Vec::from_iter(links.iter().map(|link| {
-            let (source, options) = (source.clone(), link.options.clone());
+            let source = source.clone();
+            let options = link.options.clone();
             let create_source = move || -> Box<dyn Source> {
                 Box::new(
                     SharedPositionSource::new(SourceKind::Spool, source.create_link_source(options.clone()))
@@ -135,7 +137,9 @@ fn create_link_runs(
             if !is_standby {
                 return run_link(link, create_source());
             }
-            let (environment, client, config) = (client.environment().clone(), client.clone(), get_config(link));
+            let environment = client.environment().clone();
+            let client = client.clone();
+            let config = get_config(link);
             run_standby_tap(
                 environment,
                 client,

@@ -12,7 +12,8 @@ use crate::cluster::start_cluster;
 async fn statement_is_reproduced_after_corrections_and_changed_groups() {
     let nodes = start_cluster(2).await;
     let fetch_statement = async |as_of, links_version| {
-        let (from, to) = (Some("2027-01-01T00:00".into()), Some("2027-01-01T03:00".into()));
+        let from = Some("2027-01-01T00:00".into());
+        let to = Some("2027-01-01T03:00".into());
         let range = RangeParameters {
             from,
             to,

@@ -188,7 +188,8 @@ pub fn get_share(assignment: &AssignmentV1, node: NodeId) -> PartitionSet {
 
 fn assign_partitions(previous: &AssignmentV1, owners: BTreeSet<NodeId>, home: &AssignmentV1) -> AssignmentV1 {
     let mut unassigned = [true; PARTITION_COUNT as usize];
-    let (quotient, remainder) = (unassigned.len() / owners.len(), unassigned.len() % owners.len());
+    let quotient = unassigned.len() / owners.len();
+    let remainder = unassigned.len() % owners.len();
     let mut claim_partition = |partition: &u16| std::mem::take(&mut unassigned[usize::from(*partition)]);
     let count_missing = |rank: usize, share: &[u16]| quotient + usize::from(rank < remainder) - share.len();
     let mut shares: Vec<_> = owners.into_iter().map(|id| (id, Vec::new())).collect();
@@ -208,7 +209,8 @@ fn assign_partitions(previous: &AssignmentV1, owners: BTreeSet<NodeId>, home: &A
     }
     for (rank, (id, share)) in shares.iter_mut().enumerate() {
         for range in get_share(previous, *id).ranges() {
-            let (above, below) = (range.end..PARTITION_COUNT, (0..range.start).rev());
+            let above = range.end..PARTITION_COUNT;
+            let below = (0..range.start).rev();
             share.extend(above.take_while(&mut claim_partition).take(count_missing(rank, share)));
             share.extend(below.take_while(&mut claim_partition).take(count_missing(rank, share)));
         }

@@ -133,7 +133,8 @@ impl ProcessingStateV1 {
         settings: &JoinSettings,
     ) -> Option<()> {
         Arc::make_mut(&mut plan.position).retain(|stream, _| streams.streams.contains_key(stream));
-        let (floor_ms, is_live) = (self.get_joinable_from_ms(), revision == self.live.revision);
+        let floor_ms = self.get_joinable_from_ms();
+        let is_live = revision == self.live.revision;
         let has_expired_blocks = self.find_track_mut(revision)?.planned_until_ms < floor_ms
             || plan.has_expired_slices
             || plan
@@ -214,7 +215,8 @@ impl ProcessingStateV1 {
     pub fn start_correction(&mut self, from_ms: u64, dry_run: Option<DryRunV1>, settings: &JoinSettings) -> Option<()> {
         self.last_revision += 1;
         let track = self.live.branch_at(self.last_revision, from_ms, settings)?;
-        let (start_ms, target_ms) = (track.planned_until_ms, self.live.planned_until_ms);
+        let start_ms = track.planned_until_ms;
+        let target_ms = self.live.planned_until_ms;
         self.correction
             .replace(CorrectionV1 {
                 track,

@@ -49,7 +49,8 @@ impl ProcessingStateV1 {
         {
             return None;
         }
-        let (digest, mut schedule) = (Digest::from_content(text.as_bytes()), self.rules.schedule.clone());
+        let digest = Digest::from_content(text.as_bytes());
+        let mut schedule = self.rules.schedule.clone();
         if let Some(until_ms) = until_ms {
             schedule.insert(until_ms, get_rules_at(&schedule, until_ms)?);
         }
@@ -92,10 +93,8 @@ impl ProcessingStateV1 {
     }
 
     pub fn drop_unused_rules(&mut self) -> Option<()> {
-        let (schedule, oldest_ms) = (
-            &mut self.rules.schedule,
-            self.live.get_floor_ms().saturating_sub(HOUR_MS),
-        );
+        let schedule = &mut self.rules.schedule;
+        let oldest_ms = self.live.get_floor_ms().saturating_sub(HOUR_MS);
         schedule.insert(0, get_rules_at(schedule, oldest_ms)?);
         schedule.retain(|&time_ms, _| time_ms == 0 || time_ms > oldest_ms);
         let mut used = BTreeSet::from_iter(schedule.values().copied());

@@ -261,7 +261,8 @@ impl ClusterStateV1 {
             AdvanceFloor { floor_ms } if track.is_stale_before(CauseV1::ChangedRules, floor_ms) => None,
             AdvanceFloor { floor_ms } => processing.advance_floor(floor_ms, streams),
             DropSpareCheckpoints { until_ms } => {
-                let (kept_ms, recovery_ms) = (correction_start_ms.max(track.get_floor_ms()), track.get_recovery_ms());
+                let kept_ms = correction_start_ms.max(track.get_floor_ms());
+                let recovery_ms = track.get_recovery_ms();
                 track
                     .checkpoints
                     .retain(|&time_ms, _| time_ms <= kept_ms || time_ms >= recovery_ms || time_ms > until_ms);

@@ -15,7 +15,8 @@ fn replay_equals_the_recorded_states_and_each_can_be_installed() {
     let mut state_count = 0;
     for path in directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
         let content = std::fs::read(&path).unwrap();
-        let (mut unread, mut log) = (&content[..], LegacyLog::default());
+        let mut unread = &content[..];
+        let mut log = LegacyLog::default();
         while !unread.is_empty() {
             let snapshot: Bytes;
             ((log.commands, snapshot), unread) = postcard::take_from_bytes(unread).unwrap();

@@ -38,7 +38,8 @@ pub fn decode_file(file: &[u8]) -> anyhow::Result<(Vec<StoreRecord>, usize)> {
         is_legacy || file.starts_with(MAGIC) || MAGIC.starts_with(file),
         "unknown file format or version"
     );
-    let (mut records, mut input) = (Vec::new(), file.get(MAGIC.len()..).unwrap_or_default());
+    let mut records = Vec::new();
+    let mut input = file.get(MAGIC.len()..).unwrap_or_default();
     // Zeros, which a power loss can leave, are an empty record with a valid checksum.
     while let Some((content @ [_, ..], rest)) = framing::split_frame(input, 0) {
         let record = decode_exactly(content)?;

@@ -118,7 +118,9 @@ impl RaftStore {
                     mem::take(&mut content.callbacks),
                 )
             };
-            let (disk, path, file) = (self.environment.disk.clone(), self.path.clone(), open_file.take());
+            let disk = self.environment.disk.clone();
+            let path = self.path.clone();
+            let file = open_file.take();
             match self
                 .environment
                 .run_blocking(WorkClass::Io, move || write_output(&*disk, &path, file, &output))

@@ -135,7 +135,8 @@ async fn torn_or_corrupt_file_reopens_as_an_earlier_state() {
 #[tokio::test]
 async fn intact_data_of_another_version_is_refused_and_zeros_are_a_torn_tail() {
     let directory = TempDir::new().unwrap();
-    let (path, environment) = (directory.path().join("raft"), start_endpoint().await.0);
+    let path = directory.path().join("raft");
+    let environment = start_endpoint().await.0;
     let unknown_record = [&1u32.to_le_bytes()[..], &crc32fast::hash(&[99]).to_le_bytes(), &[99]].concat();
     for (tail, is_accepted) in [(vec![0; 512], true), (unknown_record, false)] {
         std::fs::write(&path, [&record::MAGIC[..], &tail].concat()).unwrap();

@@ -29,7 +29,8 @@ pub struct ControlBackup {
 impl ControlClient {
     /// Returns a control directory with every command committed before this call.
     pub async fn fetch_control_files(&self) -> Result<ControlFiles> {
-        let (leader, state) = (self.fetch_voters().await?.leader, self.fetch_state().await?);
+        let leader = self.fetch_voters().await?.leader;
+        let state = self.fetch_state().await?;
         let address = state
             .membership
             .get_address(leader)

@@ -104,7 +104,8 @@ pub async fn complete_restore(service: &ControlService) -> Result<()> {
     let Some(mode) = restore::read_marker(service).await? else {
         return Ok(());
     };
-    let (mut is_ready, mut must_force) = (service.is_ready.subscribe(), mode == restore::RestoreMode::ForceQuorum);
+    let mut is_ready = service.is_ready.subscribe();
+    let mut must_force = mode == restore::RestoreMode::ForceQuorum;
     while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready))
         .await
         .is_err()
@@ -178,7 +179,9 @@ impl QuorumDiagnosis {
 
 impl fmt::Display for QuorumDiagnosis {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let (states, voters, missing) = (&self.0.0, self.0.list_voters(), self.0.list_missing_addresses());
+        let states = &self.0.0;
+        let voters = self.0.list_voters();
+        let missing = self.0.list_missing_addresses();
         if states.is_empty() {
             return write!(formatter, "no node answers");
         }

@@ -71,8 +71,10 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
 }
 
 pub async fn read_voter_state(service: &ControlService) -> Result<VoterState> {
-    let (node, cluster_id) = (service.node.clone(), service.identity.lock().cluster_id);
-    let (gate, has_leader) = (service.gate.clone(), service.leader.borrow().is_some());
+    let node = service.node.clone();
+    let cluster_id = service.identity.lock().cluster_id;
+    let gate = service.gate.clone();
+    let has_leader = service.leader.borrow().is_some();
     let state = service.raft.with_raft_state(move |state| VoterState {
         node,
         cluster_id,
@@ -143,7 +145,8 @@ struct Recovery<'a> {
 
 impl Recovery<'_> {
     async fn establish_floor(&mut self) -> Result<Option<LogId>> {
-        let (service, start) = (self.service, Instant::now());
+        let service = self.service;
+        let start = Instant::now();
         let states = loop {
             if let Some(states) = self.collect_sufficient_states(start).await? {
                 break states;
@@ -168,7 +171,8 @@ impl Recovery<'_> {
 
     /// Returns `None` if too few voters answer.
     async fn collect_sufficient_states(&mut self, start: Instant) -> Result<Option<VoterStates>> {
-        let (service, own_id) = (self.service, self.service.node.id);
+        let service = self.service;
+        let own_id = self.service.node.id;
         let local = read_voter_state(service).await?;
         let mut addresses: BTreeSet<_> = local.group.nodes().map(|(_, node)| node.addr.clone()).collect();
         addresses.insert(local.node.address);

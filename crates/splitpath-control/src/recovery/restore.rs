@@ -35,7 +35,8 @@ impl RestoreMode {
 }
 
 pub(super) async fn read_marker(service: &ControlService) -> Result<Option<RestoreMode>> {
-    let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
+    let disk = service.environment.disk.clone();
+    let directory = service.config.directory.clone();
     let names = service
         .environment
         .run_blocking(WorkClass::Io, move || disk.list_directory(&directory))
@@ -47,7 +48,8 @@ pub(super) async fn read_marker(service: &ControlService) -> Result<Option<Resto
 
 pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
     while let Some(mode) = read_marker(service).await? {
-        let (disk, directory) = (service.environment.disk.clone(), service.config.directory.clone());
+        let disk = service.environment.disk.clone();
+        let directory = service.config.directory.clone();
         let remove_file = move || {
             disk.remove_file(&directory.join(mode.get_file_name()))
                 .and_then(|()| disk.sync_directory(&directory))

@@ -38,7 +38,8 @@ impl VoterStates {
         mut addresses: BTreeSet<String>,
         mut cluster_id: Option<u64>,
     ) -> Self {
-        let (mut states, mut asked) = (Self::default(), BTreeSet::new());
+        let mut states = Self::default();
+        let mut asked = BTreeSet::new();
         while !addresses.is_empty() {
             let calls = addresses
                 .iter()

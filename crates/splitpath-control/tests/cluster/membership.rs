@@ -194,7 +194,8 @@ async fn majority_of_empty_disks_creates_no_second_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn duplicate_name_and_foreign_directory_are_refused() {
-    let (mut cluster, other) = (ControlCluster::start(3).await, ControlCluster::start(6).await);
+    let mut cluster = ControlCluster::start(3).await;
+    let other = ControlCluster::start(6).await;
     cluster.start_named_node(3, get_name(1)).await;
     std::fs::rename(other.get_directory(5), cluster.get_directory(4)).unwrap();
     cluster.start_nodes([4]).await;

@@ -176,10 +176,8 @@ async fn client_skips_silent_addresses_without_waiting_for_their_timeouts() {
     addresses[..2]
         .iter()
         .for_each(|address| cluster.drop_client_packets(address));
-    let (client, started_at) = (
-        cluster.create_client_with_addresses(Peer::Reader("reader".into()), addresses),
-        Instant::now(),
-    );
+    let client = cluster.create_client_with_addresses(Peer::Reader("reader".into()), addresses);
+    let started_at = Instant::now();
     client.fetch_state().await.unwrap();
     client.fetch_voters().await.unwrap();
     let simulated_ms = started_at.elapsed().as_millis();

@@ -195,7 +195,8 @@ impl ControlCluster {
     }
 
     pub async fn start_named_node(&mut self, index: usize, name: String) {
-        let (address, router) = (get_name(index), Router::default());
+        let address = get_name(index);
+        let router = Router::default();
         let mut environment = self.create_environment(address.clone(), Peer::Node(name.clone()));
         if let Some(disk) = self.memory_disks.get(&index) {
             environment.disk = Arc::new(disk.clone());

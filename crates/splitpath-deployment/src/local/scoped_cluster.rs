@@ -43,7 +43,8 @@ pub async fn run_with_cluster<T>(
         .permissions(permissions)
         .tempdir()?;
     let layout = Layout::new(data_directory.unwrap_or(temporary_directory.path()))?;
-    let (mut nodes, mut taps) = (Vec::new(), Vec::new());
+    let mut nodes = Vec::new();
+    let mut taps = Vec::new();
     let result = run_interruptible(async {
         let client = start_nodes(&layout, plan, Lifetime::Attached, &mut nodes).await?;
         let mut cluster = LocalCluster {
@@ -101,7 +102,8 @@ impl LocalCluster<'_> {
                     .context("cannot start a tap process")?,
             );
         }
-        let (progress, fraction_sum) = (Progress::new("saving records"), Cell::new(0.0));
+        let progress = Progress::new("saving records");
+        let fraction_sum = Cell::new(0.0);
         let wait_for_tap = async |(child, (name, _)): (&mut Child, &(String, _))| {
             let mut lines = BufReader::new(child.stdout.take().context("the tap has no output pipe")?).lines();
             let mut fraction = 0.0;
@@ -121,7 +123,8 @@ impl LocalCluster<'_> {
     /// Waits until the published reports include every saved record, and no correction is pending.
     pub async fn wait_for_reports(&self) -> Result<()> {
         let progress = Progress::new("joining flows");
-        let (mut max_pending_bytes, mut last_response) = (1, Instant::now());
+        let mut max_pending_bytes = 1;
+        let mut last_response = Instant::now();
         loop {
             match splitpath_engine::fetch_status(&self.client).await {
                 Ok(status) if status.is_caught_up => return Ok(()),

@@ -31,10 +31,8 @@ impl AuthorityDirectory {
     }
 
     pub fn open(path: &Path) -> Result<Self> {
-        let (certificate, key) = (
-            read_text(&path.join(CERTIFICATE_FILE_NAME))?,
-            read_text(&path.join(KEY_FILE_NAME))?,
-        );
+        let certificate = read_text(&path.join(CERTIFICATE_FILE_NAME))?;
+        let key = read_text(&path.join(KEY_FILE_NAME))?;
         let authority = Authority::from_pem(certificate, &key)
             .with_context(|| format!("invalid authority in {}", path.display()))?;
         Ok(Self {

@@ -39,7 +39,9 @@ pub struct RevocationSource {
 impl RevocationSource {
     async fn refresh_revocations(&self) {
         let request_list = |address| self.environment.call(address, &ListRevocations, REQUEST_TIMEOUT);
-        let (mut addresses, mut calls, mut answer_count) = (self.addresses.iter(), FuturesUnordered::new(), 0);
+        let mut addresses = self.addresses.iter();
+        let mut calls = FuturesUnordered::new();
+        let mut answer_count = 0;
         while answer_count < AWAITED_ANSWER_COUNT {
             for address in addresses.by_ref().take(ASKED_NODE_COUNT - answer_count - calls.len()) {
                 calls.push(request_list(address.as_str()));

@@ -18,8 +18,10 @@ use std::path::Path;
 pub fn read_credential(path: &Path) -> Result<Credential> {
     let credential =
         Credential::from_pem(&read_text(path)?).with_context(|| format!("invalid credential in {}", path.display()))?;
-    let (expiry_ms, now_ms) = (credential.certificate.expiry_ms, OsHost::default().get_wall_time_ms());
-    let (path, expiry) = (path.display(), format_time(expiry_ms));
+    let expiry_ms = credential.certificate.expiry_ms;
+    let now_ms = OsHost::default().get_wall_time_ms();
+    let path = path.display();
+    let expiry = format_time(expiry_ms);
     ensure!(
         now_ms < expiry_ms,
         "the credential in {path} expired at {expiry}; renew it with `splitpath credential issue`"

@@ -32,7 +32,8 @@ pub fn load_revocations(data_directory: &Path, credential: &Credential) -> Resul
 }
 
 pub async fn follow_revocations(data_directory: PathBuf, credential: Credential, control: Control) {
-    let (mut states, mut known_count) = (control.subscribe(), 0);
+    let mut states = control.subscribe();
+    let mut known_count = 0;
     while states
         .wait_for(|state| state.credentials.revoked_ids.len() > known_count)
         .await

@@ -78,7 +78,8 @@ pub async fn list_hours(
     Query(selection): Query<VersionParameter>,
     Query(output): Query<OutputParameters>,
 ) -> Result<Response, ApiError> {
-    let (mut query, mut reports) = (bounds.build_query(selection.to_selection())?, Vec::new());
+    let mut query = bounds.build_query(selection.to_selection())?;
+    let mut reports = Vec::new();
     for _ in 0..MAX_PAGE_COUNT {
         let page = state.node.archive.run_query(query).await?;
         reports.extend(page.reports);

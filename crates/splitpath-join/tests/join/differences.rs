@@ -31,10 +31,8 @@ struct History {
 }
 
 fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> JoinInput {
-    let (mut input, keys) = (
-        JoinInput::default(),
-        keys.map(|keys| Arc::new(splitpath_join::KeyFilter::from_iter(keys.iter().copied()))),
-    );
+    let mut input = JoinInput::default();
+    let keys = keys.map(|keys| Arc::new(splitpath_join::KeyFilter::from_iter(keys.iter().copied())));
     for (&slice_ms, blocks) in log.range(time_ms) {
         let mut scatter = Scatter::with_keys(HASH_SEED, keys.clone());
         blocks
@@ -177,8 +175,10 @@ proptest! {
 fn create_record(is_reply: bool, time_ms: Range<u64>, tcp_flags: u8, server_name: &'static str) -> TestRecord<'static> {
     let mut endpoints = ["10.0.0.9:50000", "10.0.0.1:443"].map(parse_endpoint);
     endpoints.rotate_left(is_reply.into());
-    let ([source, destination], server_name) = (endpoints, server_name.as_bytes());
-    let (start_ms, end_ms) = (START_MS + time_ms.start, START_MS + time_ms.end);
+    let [source, destination] = endpoints;
+    let server_name = server_name.as_bytes();
+    let start_ms = START_MS + time_ms.start;
+    let end_ms = START_MS + time_ms.end;
     let record = Record {
         start_ms,
         end_ms,
@@ -272,7 +272,8 @@ fn late_record_makes_a_late_join_across_an_hour_boundary_and_a_rule_change() {
         "",
     )];
     for (rules_ms, expected) in [(0..0, "web"), (HOUR_BOUNDARY_MS + INTERVAL_MS..END_MS, "changed")] {
-        let (other_rules_ms, live_ms) = ([rules_ms.clone(), rules_ms], HOUR_BOUNDARY_MS + HOUR_MS);
+        let other_rules_ms = [rules_ms.clone(), rules_ms];
+        let live_ms = HOUR_BOUNDARY_MS + HOUR_MS;
         let case = Case {
             kept: kept.clone(),
             late: late.clone(),

@@ -109,7 +109,8 @@ fn run_owners(
 ) -> BTreeMap<u64, Totals> {
     let mut owners = vec![Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS)];
     let mut slices = build_blocks(records, batch_size);
-    let (mut totals, mut history) = (Totals::default(), BTreeMap::new());
+    let mut totals = Totals::default();
+    let mut history = BTreeMap::new();
     for step in steps.iter().cycle() {
         let start_ms = slices.keys().next().copied().unwrap_or(END_MS);
         for owner in &mut owners {
@@ -180,7 +181,8 @@ proptest! {
 /// Many keys at once fill the filters and runs, so that false positives and compaction occur.
 #[test]
 fn many_keys_equal_the_model() {
-    let (strategy, mut runner) = (generate_records(), TestRunner::deterministic());
+    let strategy = generate_records();
+    let mut runner = TestRunner::deterministic();
     let mut records = Vec::new();
     for case_index in 0..10_000u16 {
         for (tap, mut record) in strategy.new_tree(&mut runner).unwrap().current() {

@@ -13,13 +13,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Returns one of many records on 100,000 keys, in two intervals.
 fn create_record(index: u64) -> TestRecord<'static> {
     let draw_below = |bound: u64| xxh3_64_with_seed(&index.to_le_bytes(), bound) % bound;
-    let (key, start_ms) = (draw_below(100_000), START_MS + draw_below(600_000));
+    let key = draw_below(100_000);
+    let start_ms = START_MS + draw_below(600_000);
     let client = Endpoint {
         port: 1024 + (key / 2) as u16,
         ..parse_endpoint("10.0.0.9:1")
     };
     let endpoints = [client, parse_endpoint("10.0.0.1:443")];
-    let (side, is_tcp) = (draw_below(2) as usize, key % 2 == 0);
+    let side = draw_below(2) as usize;
+    let is_tcp = key % 2 == 0;
     let record = Record {
         start_ms,
         end_ms: start_ms + draw_below(90_000),

@@ -36,7 +36,8 @@ async fn power_loss_at_any_step_leaves_the_whole_blob_or_no_file() {
 
 #[tokio::test]
 async fn corrupt_blob_is_unreadable_until_it_is_written_again() {
-    let (disk, digest) = (MemoryDisk::new(0), Digest::from_content(CONTENT));
+    let disk = MemoryDisk::new(0);
+    let digest = Digest::from_content(CONTENT);
     let store = open_store(&disk).await;
     store.write_blob(digest, CONTENT.into()).await.unwrap();
     disk.corrupt_byte(&disk.list_files()[0].0, 2999);

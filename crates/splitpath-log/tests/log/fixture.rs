@@ -123,7 +123,8 @@ pub async fn check_content(log: &Log, time_ms: Range<u64>) {
             .collect();
         assert_eq!(log.read_batches(stream, held.clone(), u64::MAX).await.unwrap(), batches);
 
-        let (mut expected_blocks, mut expected_quality) = (Vec::new(), Vec::new());
+        let mut expected_blocks = Vec::new();
+        let mut expected_quality = Vec::new();
         for (sequence, Batch { header, mut payload }) in batches {
             assert_eq!(
                 inventory.late.contains(sequence),

@@ -9,7 +9,8 @@ use std::net::IpAddr;
 #[test]
 fn all_time_elements_agree() {
     let to_ntp = |time_ms: u64| (time_ms / 1000 + 2_208_988_800) << 32 | (((time_ms % 1000) << 32) / 1000);
-    let (start_ms, end_ms) = (NOW_MS - 9001, NOW_MS - 2003);
+    let start_ms = NOW_MS - 9001;
+    let end_ms = NOW_MS - 2003;
     for times in [
         [(152, start_ms), (153, end_ms)],
         [(154, to_ntp(start_ms)), (155, to_ntp(end_ms))],
@@ -193,10 +194,8 @@ fn mutated_messages_give_only_valid_records() {
         310,
     ];
     for seed in 0..seed_count {
-        let (random, mut fixture) = (
-            &mut fastrand::Rng::with_seed(seed),
-            CollectorFixture::new([5, 9, 10, 10][seed as usize % 4]),
-        );
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let mut fixture = CollectorFixture::new([5, 9, 10, 10][seed as usize % 4]);
         fixture.collector.settings.options.has_running_totals = random.bool();
         for _ in 0..20 {
             let mut draw_integer = |_| {
@@ -244,7 +243,8 @@ fn payload_bytes_are_estimates_and_yield_to_ip_bytes() {
 
 #[test]
 fn element_23_follows_the_vendor_or_names_the_option() {
-    let (mut fixture, counters) = (CollectorFixture::new(9), [(1, 100), (2, 2), (23, 9900), (24, 8)]);
+    let mut fixture = CollectorFixture::new(9);
+    let counters = [(1, 100), (2, 2), (23, 9900), (24, 8)];
     assert_eq!(
         fixture.decode_bytes(&[(1, 76), (23, 76), (57590, 9)]),
         [(76, false); 2],

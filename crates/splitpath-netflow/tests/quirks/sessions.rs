@@ -8,7 +8,8 @@ use std::net::IpAddr;
 
 #[test]
 fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
-    let (mut fixture, flow) = (CollectorFixture::new(9), build_flow(&[(1, 7)], &[]));
+    let mut fixture = CollectorFixture::new(9);
+    let flow = build_flow(&[(1, 7)], &[]);
     fixture.send_data(256, &flow);
     fixture.send_data(300, &flow);
     (fixture.port, fixture.exporter.sequence) = (2, 0);
@@ -98,7 +99,8 @@ fn lost_messages_are_counted_and_duplicates_are_dropped() {
 
 #[test]
 fn many_senders_without_templates_do_not_evict_a_working_exporter() {
-    let (mut fixture, flow) = (CollectorFixture::new(10), build_flow(&[(1, 7)], &[]));
+    let mut fixture = CollectorFixture::new(10);
+    let flow = build_flow(&[(1, 7)], &[]);
     fixture.send_template(256, 0, &flow);
     for port in (1..600).rev() {
         (fixture.port, fixture.exporter.sequence) = (port, u32::from(port - 1) << 16);
@@ -171,7 +173,8 @@ fn growth_of_the_exporters_loss_totals_is_a_loss() {
 fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
     for seed in 0..400 {
         let (version, is_inclusive) = [(5, false), (9, false), (10, false), (10, true)][seed as usize % 4];
-        let (mut random, mut fixture) = (fastrand::Rng::with_seed(seed), CollectorFixture::new(version));
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut fixture = CollectorFixture::new(version);
         fixture.exporter.sequence = [0, u32::MAX - 40, random.u32(..)][random.usize(..3)];
         if version > 5 {
             let templates = fixture.exporter.encode_record_templates();
@@ -181,7 +184,9 @@ fn reordering_is_no_loss_and_each_loss_has_its_size_and_times() {
             address: IpAddr::from([10, 0, 0, 1]).into(),
             port: 0,
         };
-        let (mut deliveries, mut lost_times_ms, mut record_counts) = (Vec::new(), Vec::new(), [0; 2]);
+        let mut deliveries = Vec::new();
+        let mut lost_times_ms = Vec::new();
+        let mut record_counts = [0; 2];
         for index in 0..100 {
             let start_ms = NOW_MS + index * 100 - 500;
             (fixture.exporter.export_seconds, fixture.exporter.uptime_ms) =

@@ -183,7 +183,8 @@ pub(super) fn compute_draft_digest(link: &str, previous: Option<&IssuedCharges>,
 }
 
 pub(super) fn describe_changes(old: &BillingBasis, new: &BillingBasis) -> String {
-    let (old_links, new_links) = (&old.links, &new.links);
+    let old_links = &old.links;
+    let new_links = &new.links;
     let causes = [
         (
             (old.as_of, old.published_until_ms) != (new.as_of, new.published_until_ms),

@@ -83,7 +83,8 @@ pub(super) fn compute_charges(
     basis: &BillingBasis,
     samples: &SampleSet,
 ) -> Result<(Charges, Vec<SampleRow>), QueryError> {
-    let (mut segments, mut sample_rows) = (Vec::<ChargeSegment>::new(), Vec::new());
+    let mut segments = Vec::<ChargeSegment>::new();
+    let mut sample_rows = Vec::new();
     for (time_ms, terms) in merge_priced_periods(&basis.contract, ALL_TIME_MS) {
         let mut series = samples.sum_links(&clip_timeline(&samples.selection, &time_ms));
         if let Some(cause) = series.describe_missing_directions(terms.direction_rule) {

@@ -80,7 +80,8 @@ impl ContractTerms {
             above_bits_per_second: self.commit_bits_per_second,
             price: self.price,
         };
-        let (tiers, percentile) = (|| self.tiers.iter().chain([&base]), self.percentile.0);
+        let tiers = || self.tiers.iter().chain([&base]);
+        let percentile = self.percentile.0;
         let cause = if let Some(tier) = tiers().find(|tier| !(Decimal::ZERO..=MAX_PRICE.into()).contains(&tier.price.0))
         {
             format!("a price must be 0 to {MAX_PRICE}, got {}", tier.price)

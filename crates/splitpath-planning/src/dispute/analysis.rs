@@ -133,7 +133,8 @@ struct Curves {
 
 impl DisputeInput {
     pub fn analyze_dispute(self) -> Result<Dispute, QueryError> {
-        let (own_rule, curves) = (self.terms.direction_rule, self.build_curves()?);
+        let own_rule = self.terms.direction_rule;
+        let curves = self.build_curves()?;
         let agreements: Vec<_> = curves
             .shifted
             .iter()
@@ -262,7 +263,8 @@ impl DisputeInput {
     }
 
     fn build_curves(&self) -> Result<Curves, QueryError> {
-        let (context, series) = (&self.own.context, self.own.sum_links(&self.own.selection));
+        let context = &self.own.context;
+        let series = self.own.sum_links(&self.own.selection);
         if let Some(cause) = series.describe_missing_directions(DirectionRule::Max) {
             return Err(QueryError(format!("a dispute compares directions, but {cause}")));
         }
@@ -304,7 +306,8 @@ impl DisputeInput {
                 .map(|values| values.map(|values| values.map(|value| value as f64)))
                 .collect()
         };
-        let (own_values, peer_values) = (collect_values(&|index| get_own(index, 0)), collect_values(&get_peer));
+        let own_values = collect_values(&|index| get_own(index, 0));
+        let peer_values = collect_values(&get_peer);
         let packets = collect_values(&|index| Some(DIRECTIONS.map(|direction| series.get_packets(direction, index))));
         let alignment = find_alignment(&own_values, &peer_values);
         let framing = find_framing(alignment, &own_values, &packets, &peer_values);

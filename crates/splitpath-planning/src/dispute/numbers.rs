@@ -11,10 +11,8 @@ pub(super) fn is_missing_value(text: &str) -> bool {
 
 /// Returns `text` without digit grouping and with a decimal point, or `None` if it cannot have `decimal_separator`.
 pub(super) fn normalize_number(text: &str, decimal_separator: char) -> Option<String> {
-    let (text, group_separator) = (
-        text.replace(DIGIT_GROUP_SPACES, ""),
-        if decimal_separator == '.' { ',' } else { '.' },
-    );
+    let text = text.replace(DIGIT_GROUP_SPACES, "");
+    let group_separator = if decimal_separator == '.' { ',' } else { '.' };
     let (integer, fraction) = text.split_once(decimal_separator).unwrap_or((&text, ""));
     let mut groups = integer
         .trim_end_matches(|character: char| !character.is_ascii_digit())

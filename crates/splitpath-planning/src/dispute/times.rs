@@ -155,7 +155,8 @@ pub(super) fn parse_times(
 /// Where clocks go back, a local time occurs twice. The second occurrence in order of time is the later one.
 fn resolve_times(cells: &[(u64, String)], times: Vec<ParsedTime>, zone: &TimeZone) -> Result<Vec<u64>> {
     let is_descending = times.first() > times.last();
-    let (mut seen_minutes, mut times_ms) = (BTreeSet::new(), vec![0; times.len()]);
+    let mut seen_minutes = BTreeSet::new();
+    let mut times_ms = vec![0; times.len()];
     for position in 0..times.len() {
         let index = if is_descending {
             times.len() - 1 - position

@@ -32,7 +32,9 @@ impl Report for [HourReport] {
     }
 
     fn to_sheets(&self) -> Vec<Sheet> {
-        let (mut label_rows, mut tap_rows, mut note_rows) = (Vec::new(), Vec::new(), Vec::new());
+        let mut label_rows = Vec::new();
+        let mut tap_rows = Vec::new();
+        let mut note_rows = Vec::new();
         for report in self {
             let prefix = [Value::from(&report.hour), Value::Count(report.version.into())];
             let total_quality: SourceQuality = report.taps.iter().map(|tap| tap.source_quality).sum();

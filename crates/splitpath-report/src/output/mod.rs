@@ -125,7 +125,8 @@ pub fn write_selection(
             }
         };
     };
-    let (sheets, create_error) = (report.to_sheets(), |cause| std::io::Error::other(QueryError(cause)));
+    let sheets = report.to_sheets();
+    let create_error = |cause| std::io::Error::other(QueryError(cause));
     let sheet = sheets
         .iter()
         .find(|sheet| sheet.name.eq_ignore_ascii_case(table_name))

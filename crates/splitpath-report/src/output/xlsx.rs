@@ -31,7 +31,8 @@ pub(super) fn write_workbook(sheets: &[Sheet]) -> Result<Vec<u8>, XlsxError> {
 }
 
 fn write_worksheet(worksheet: &mut Worksheet, sheet: &Sheet) -> Result<(), XlsxError> {
-    let (mut columns, mut rounded_columns) = (Vec::new(), Vec::new());
+    let mut columns = Vec::new();
+    let mut rounded_columns = Vec::new();
     for (index, name) in sheet.columns.iter().enumerate() {
         // Rates are ranked and charted, but not summed.
         let magnitude = sheet.rows.iter().fold(0, |magnitude: i128, row| match &row[index] {
@@ -66,7 +67,8 @@ fn write_column<'a>(
     // The text format keeps a cell text when a user edits it.
     let text_format = Format::new().set_num_format("@");
     let digits_format = text_format.clone().set_align(FormatAlign::Right);
-    let (integer_format, percent_format) = (Format::new().set_num_format("0"), Format::new().set_num_format("0.00"));
+    let integer_format = Format::new().set_num_format("0");
+    let percent_format = Format::new().set_num_format("0.00");
     for (row, value) in (1..).zip(values) {
         match (value, value.get_integer()) {
             (Value::Text(text), _) => worksheet.write_string_with_format(row, column, text, &text_format)?,

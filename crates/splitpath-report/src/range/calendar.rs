@@ -91,15 +91,13 @@ impl RangeParameters {
         let Self {
             as_of, links_version, ..
         } = *self;
-        let (base, text) = (
-            Self {
-                time_zone: self.time_zone.clone(),
-                as_of,
-                links_version,
-                ..Self::default()
-            },
-            Some(period.to_owned()),
-        );
+        let base = Self {
+            time_zone: self.time_zone.clone(),
+            as_of,
+            links_version,
+            ..Self::default()
+        };
+        let text = Some(period.to_owned());
         match (period.split_once('/'), period.matches('-').count()) {
             (Some((from, to)), _) => Self {
                 from: Some(from.to_owned()),

@@ -275,7 +275,8 @@ impl CoverageCollector {
 
     /// Returns the index of the interval at `time_ms`, if the query covers that interval of `tap`.
     pub fn find_selected_index(&self, tap: TapId, time_ms: u64) -> Option<usize> {
-        let (link, index) = (self.links.get(&tap)?, self.context.find_index(time_ms)?);
+        let link = self.links.get(&tap)?;
+        let index = self.context.find_index(time_ms)?;
         link.is_selected(index).then_some(index)
     }
 
@@ -319,7 +320,8 @@ impl CoverageCollector {
         for note in header.notes.iter().filter(|note| !note.starts_with(NOTE_PREFIX)) {
             self.notes.entry(note.clone()).or_insert(header.hour_start_ms);
         }
-        let (hour, digest) = (format_time(header.hour_start_ms), header.compute_digest().to_string());
+        let hour = format_time(header.hour_start_ms);
+        let digest = header.compute_digest().to_string();
         self.versions.push(VersionReference {
             hour,
             version: header.version,
@@ -339,7 +341,8 @@ impl CoverageCollector {
     }
 
     pub fn to_coverage(&self) -> Coverage {
-        let (context, range) = (&self.context, &self.context.range);
+        let context = &self.context;
+        let range = &self.context.range;
         let hours_ms = range.get_hour_starts_ms().step_by(HOUR_MS as usize);
         let (published, unpublished): (Vec<_>, Vec<_>) =
             hours_ms.partition(|&hour_ms| hour_ms.max(range.time_ms.start) < context.published_ms.end);

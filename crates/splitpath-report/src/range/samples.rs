@@ -76,7 +76,8 @@ impl SampleSet {
         let periods: Vec<_> = members.iter_periods(self.context.range.time_ms.clone()).collect();
         let names: BTreeSet<_> = periods.iter().flat_map(|(_, links)| *links).collect();
         for (name, link) in names.into_iter().filter_map(|name| self.links.get_key_value(name)) {
-            let (mut unknown_bytes, mut directed_bytes) = (0, 0);
+            let mut unknown_bytes = 0;
+            let mut directed_bytes = 0;
             for (time_ms, _) in periods.iter().filter(|(_, links)| links.contains(name)) {
                 let indexes = self.context.to_indexes(time_ms.clone());
                 let sum_bytes = |direction| link.sum_bytes(direction, indexes.clone());
@@ -203,7 +204,8 @@ impl Aggregator for SampleAggregator {
                 self.get_max_sample_count()
             )));
         }
-        let (mut coverage, context) = (self.collector.to_coverage(), &self.collector.context);
+        let mut coverage = self.collector.to_coverage();
+        let context = &self.collector.context;
         let mut links = BTreeMap::new();
         for (tap, link) in self.collector.iter_links() {
             let mut series = self.links.remove(&tap).unwrap_or_default();

@@ -253,7 +253,8 @@ impl Aggregator for StatementAggregator {
     }
 
     fn finish(self) -> Result<Statement, QueryError> {
-        let (options, samples) = (self.options, self.samples.finish()?);
+        let options = self.options;
+        let samples = self.samples.finish()?;
         let usage = UsageInput {
             options: &options,
             samples: &samples,
@@ -315,7 +316,8 @@ impl UsageInput<'_> {
             undirected,
             ..
         } = self.options;
-        let (series, capacities) = (self.samples.sum_links(members), self.samples.sum_capacities(members));
+        let series = self.samples.sum_links(members);
+        let capacities = self.samples.sum_capacities(members);
         let usages = DIRECTIONS.map(|direction| self.compute_direction_usage(&series, &capacities, direction));
         let find_highest =
             |get_percent: fn(&DirectionUsage) -> Option<f64>| usages.iter().filter_map(get_percent).reduce(f64::max);
@@ -327,7 +329,8 @@ impl UsageInput<'_> {
             let bytes = series.find_billable_bytes(direction_rule, Percentile::P95, missing, has_third_direction);
             bytes.filter(|_| direction_error.is_none())
         });
-        let (counts, sample_count) = (series.count_samples(), series.iter_sample_indexes(missing).count());
+        let counts = series.count_samples();
+        let sample_count = series.iter_sample_indexes(missing).count();
         let [unknown_direction, inbound, outbound] = usages.clone();
         LinkUsage {
             kind,
@@ -379,7 +382,8 @@ impl UsageInput<'_> {
         direction: Direction,
     ) -> DirectionUsage {
         let get_bytes = |index| series.get_bytes(direction, index);
-        let (all_indexes, sample_indexes) = (0..capacities.len(), series.iter_sample_indexes(self.options.missing));
+        let all_indexes = 0..capacities.len();
+        let sample_indexes = series.iter_sample_indexes(self.options.missing);
         let peak_index = all_indexes
             .clone()
             .rev()
@@ -426,7 +430,8 @@ impl UsageInput<'_> {
     }
 
     fn sum_outcomes(&self, members: &GroupMembers) -> OutcomeBytes {
-        let (context, mut sum) = (&self.samples.context, OutcomeBytes::default());
+        let context = &self.samples.context;
+        let mut sum = OutcomeBytes::default();
         for ((tap, index), outcomes) in self.outcomes {
             if members
                 .get_value(context.get_start_ms(*index))

@@ -273,10 +273,8 @@ impl TrafficGroups {
 
     /// Returns the coarsest cells that can be assigned to the groups.
     pub fn find_section(&self, collector: &CoverageCollector, hour_start_ms: u64) -> SectionKind {
-        let (hour_ms, period_indices) = (
-            hour_start_ms..hour_start_ms + HOUR_MS,
-            self.list_period_indices(hour_start_ms),
-        );
+        let hour_ms = hour_start_ms..hour_start_ms + HOUR_MS;
+        let period_indices = self.list_period_indices(hour_start_ms);
         let has_interval = period_indices.iter().any(|index| *index != period_indices[0])
             || collector
                 .selection
@@ -291,10 +289,8 @@ impl TrafficGroups {
         collector: &CoverageCollector,
         version: &R,
     ) -> Result<Vec<CellTable>, R::Error> {
-        let (options, section) = (
-            &self.options,
-            self.find_section(collector, version.get_header().hour_start_ms),
-        );
+        let options = &self.options;
+        let section = self.find_section(collector, version.get_header().hour_start_ms);
         let (tap_names, table): CellSection = decode_section(version, section)?;
         let is_selected = |(interval, tap, direction): RunKey| {
             (options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
@@ -457,7 +453,8 @@ impl Aggregator for TrafficAggregator {
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.groups.groups.len() <= self.groups.max_row_count {
-            let (cells, header) = (self.groups.read_cells(&self.collector, version)?, version.get_header());
+            let cells = self.groups.read_cells(&self.collector, version)?;
+            let header = version.get_header();
             let counters = read_tap_counters(version)?;
             self.collector.add_version(header, &counters);
             self.add_link_bytes(&counters);

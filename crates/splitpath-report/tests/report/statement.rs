@@ -208,10 +208,8 @@ fn unmeasured_intervals_are_samples_only_on_request_or_in_a_declared_outage() {
 #[test]
 fn intervals_outside_a_links_life_are_no_samples() {
     let versions = build_hours(10, &[INTERRUPTED_LOAD, (1, Direction::In, |_| 5)]);
-    let (mut links, inactive_ms) = (
-        create_links(),
-        START_MS + 20 * INTERVAL_MS + 30_000..START_MS + 100 * INTERVAL_MS + 1,
-    );
+    let mut links = create_links();
+    let inactive_ms = START_MS + 20 * INTERVAL_MS + 30_000..START_MS + 100 * INTERVAL_MS + 1;
     links
         .inactive_periods
         .entry("link0".into())

@@ -175,7 +175,8 @@ impl SourceDefinitions {
     /// Returns `tokens` with each type name replaced by its layout, recursively. Renaming a type does not change that.
     /// Appends the definitions that it has used to `visited`.
     pub fn expand_layout(&self, path: &str, tokens: TokenStream, visited: &mut Vec<usize>) -> String {
-        let (mut output, mut tokens) = (String::new(), tokens.into_iter().peekable());
+        let mut output = String::new();
+        let mut tokens = tokens.into_iter().peekable();
         while let Some(token) = tokens.next() {
             let is_path_prefix = |token: &TokenTree| matches!(token, TokenTree::Punct(punct) if punct.as_char() == ':');
             output += &match &token {

@@ -16,9 +16,10 @@ const RULES: &str = "[[rule]]\nlabel = 'video'\nserver_name = ['video.example']"
 /// Returns records that use every field, both address families, and flows with one half and with two.
 fn list_records(slice_index: u8) -> impl Iterator<Item = Record<'static>> {
     (0..60).filter(|index| index % 7 != 0).map(move |index: u8| {
-        let (flow, side) = (index / 2 + 10 * slice_index, usize::from(index % 2));
+        let flow = index / 2 + 10 * slice_index;
+        let side = usize::from(index % 2);
         let endpoints = [(flow, 40_000), (200, 443)].map(|(octet, port)| Endpoint {
-            address: [IpAddr::from([octet; 4]), IpAddr::from([octet; 16])][usize::from(flow % 3 == 0)].into(),
+            address: [IpAddr::from([octet; 4]), IpAddr::from([octet; 16])][usize::from(flow.is_multiple_of(3))].into(),
             port,
         });
         let start_ms = START_MS + u64::from(slice_index) * SLICE_MS + u64::from(index) * 400;
@@ -33,8 +34,8 @@ fn list_records(slice_index: u8) -> impl Iterator<Item = Record<'static>> {
             direction: [Direction::Out, Direction::In][side],
             tcp_flags: [2, 0, 24, 0, 17, 0][usize::from(flow % 6)],
             role: [Role::Client, Role::Server][side],
-            is_bypassed: flow % 11 == 0,
-            is_estimate: flow % 13 == 0,
+            is_bypassed: flow.is_multiple_of(11),
+            is_estimate: flow.is_multiple_of(13),
             app_protocol: b"tls",
             server_name: [&b"cdn.video.example"[..], b"", b"other.example", b""][usize::from(index % 4)],
             content_type: [&b""[..], b"video/mp4"][side],
@@ -53,7 +54,8 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
     let mut joiner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
     let mut trace = TraceWriter::new(Vec::new()).unwrap();
     for slice_index in 0..4 {
-        let (mut builder, mut scatter) = (BatchBuilder::new(0), Scatter::new(HASH_SEED));
+        let mut builder = BatchBuilder::new(0);
+        let mut scatter = Scatter::new(HASH_SEED);
         for record in list_records(slice_index) {
             builder.push(&record);
             trace.write_record(&record).unwrap();

@@ -146,7 +146,9 @@ fn find_constant<'a>(source: &'a SourceDefinitions, pattern: &str) -> &'a str {
 
 /// Returns a line `FORMAT VERSION = DIGEST` for each format and frozen type, then a line for each type that they use.
 fn describe_schema(source: &SourceDefinitions) -> Vec<String> {
-    let (examples, mut lines, mut visited) = (encodings::encode_examples(), Vec::new(), Vec::new());
+    let examples = encodings::encode_examples();
+    let mut lines = Vec::new();
+    let mut visited = Vec::new();
     let mut add_format = |name: &str, version: &str, is_root: &dyn Fn(&Definition, bool) -> bool| {
         let mut roots = Vec::from_iter(source.definitions.iter().enumerate());
         roots.retain(|(index, definition)| is_root(definition, visited.contains(index)));

@@ -212,7 +212,8 @@ fn a_file_whose_saved_part_changed_is_refused() {
 
 #[test]
 fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
-    let (mut fixture, text) = (FileFixture::new(5), format_file(0..2));
+    let mut fixture = FileFixture::new(5);
+    let text = format_file(0..2);
     fixture.run_command(&[fixture.write_file("a.csv", text.trim_end())]);
     fixture.assert_command_fails(
         &[fixture.write_file("a.csv", format!("{}0\n", text.trim_end()))],
@@ -224,7 +225,8 @@ fn a_saved_last_row_may_get_its_line_terminator_but_no_more_digits() {
 
 #[test]
 fn nothing_is_sent_from_an_archive_with_a_wrong_checksum() {
-    let (mut fixture, mut content) = (FileFixture::new(5), compress_gzip(format_file(0..5000).as_bytes()));
+    let mut fixture = FileFixture::new(5);
+    let mut content = compress_gzip(format_file(0..5000).as_bytes());
     let checksum_offset = content.len() - 8;
     content[checksum_offset] ^= 1;
     fixture.assert_command_fails(&[fixture.write_file("a.csv.gz", content)], "damaged");
@@ -251,40 +253,32 @@ fn batches_hold_the_records_of_the_file_however_many_attributes_it_has() {
     );
     for id in 0..30_000 {
         let mut choose = |values: &[&'static str]| values[random.usize(..values.len())];
-        let (protocol, direction, role) = (
-            choose(&["6", "udp", "1"]),
-            choose(&["in", "out", ""]),
-            choose(&["", "server"]),
-        );
-        let (inspected, app_protocol) = (
-            choose(&["true", "0"]),
-            choose(&["", "t", "tls", "TLS", "tlls", "bittorrent-utp"]),
-        );
-        let (name, content_type) = (
-            choose(&["", "a.example", "A.example.:1"]),
-            choose(&["", "", "text/html"]),
-        );
-        let (start_ms, flags) = (
-            HOUR_START_MS + random.u64(..400_000),
-            random.u8(..if id < 15_000 { 2 } else { 255 }),
-        );
+        let protocol = choose(&["6", "udp", "1"]);
+        let direction = choose(&["in", "out", ""]);
+        let role = choose(&["", "server"]);
+        let inspected = choose(&["true", "0"]);
+        let app_protocol = choose(&["", "t", "tls", "TLS", "tlls", "bittorrent-utp"]);
+        let name = choose(&["", "a.example", "A.example.:1"]);
+        let content_type = choose(&["", "", "text/html"]);
+        let start_ms = HOUR_START_MS + random.u64(..400_000);
+        let flags = random.u8(..if id < 15_000 { 2 } else { 255 });
         text += &format!(
             "{start_ms},{},{protocol},192.0.2.1,192.0.2.2,1,2,{id},{direction},{flags},{role},{inspected},{app_protocol},{name},{content_type}\n",
             start_ms + 9000
         );
     }
     for content in [convert_to_trace(text.as_bytes()), text.into_bytes()] {
-        let (fixture, mut expected, mut actual) = (FileFixture::new(1), Vec::new(), Vec::new());
+        let fixture = FileFixture::new(1);
+        let mut expected = Vec::new();
+        let mut actual = Vec::new();
         let path = fixture.write_file("link", content);
         read_file_records(&path, &Default::default(), |record| {
             record.cut_at_intervals(|piece| expected.push(format!("{piece:?}")));
             Ok(())
         })
         .unwrap();
-        let (mut source, mut builder) = (
-            FileSource::open([path], FileOptions::default()).unwrap(),
-            BatchBuilder::new(0),
-        );
+        let mut source = FileSource::open([path], FileOptions::default()).unwrap();
+        let mut builder = BatchBuilder::new(0);
         MemoryLedger::default()
             .resume_source(&mut source, &Bytes::new(), 0)
             .unwrap();

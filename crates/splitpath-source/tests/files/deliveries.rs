@@ -83,12 +83,14 @@ fn check_deliveries(seed: u64, max_part_count: u64) -> [usize; 2] {
         next_id: 0,
         files: Vec::new(),
     };
-    let (mut fixture, mut outcome_counts) = (FileFixture::new(max_part_count as usize / 4), [0; 2]);
+    let mut fixture = FileFixture::new(max_part_count as usize / 4);
+    let mut outcome_counts = [0; 2];
     for _ in 0..70 {
         let (ids, content) = deliveries.create_file(max_part_count);
         let random = &mut deliveries.random;
         let is_new = |id: &u64| fixture.saved_ids.binary_search(id).is_err();
-        let (new_count, previous_count) = (ids.iter().filter(|id| is_new(id)).count(), fixture.saved_ids.len());
+        let new_count = ids.iter().filter(|id| is_new(id)).count();
+        let previous_count = fixture.saved_ids.len();
         let result = loop {
             let max_batch_count = if random.u8(..3) == 0 {
                 random.usize(1..8)

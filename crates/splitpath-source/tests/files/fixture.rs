@@ -33,7 +33,8 @@ pub fn compress_gzip(content: &[u8]) -> Vec<u8> {
 }
 
 pub fn convert_to_trace(text: &[u8]) -> Vec<u8> {
-    let (fixture, mut writer) = (FileFixture::new(1), TraceWriter::new(Vec::new()).unwrap());
+    let fixture = FileFixture::new(1);
+    let mut writer = TraceWriter::new(Vec::new()).unwrap();
     read_file_records(&fixture.write_file("a.csv", text), &Default::default(), |record| {
         Ok(writer.write_record(record)?)
     })

@@ -137,7 +137,8 @@ fn the_ledger_and_the_position_stay_small_after_any_history() {
 
 #[test]
 fn an_edited_file_is_refused_until_the_wrong_interval_is_withdrawn() {
-    let (mut fixture, correct) = (FileFixture::new(100), format_file(0..600));
+    let mut fixture = FileFixture::new(100);
+    let correct = format_file(0..600);
     fixture.send_file(correct.replace(",400\n", ",4000\n"));
     fixture.assert_file_refused(&correct, "saved records of that file have changed");
     fixture.withdraw_records(HOUR_START_MS + INTERVAL_MS..HOUR_START_MS + HOUR_MS);
@@ -198,7 +199,8 @@ fn a_partly_withdrawn_file_is_refused_while_its_correction_counts() {
 
 #[test]
 fn a_file_with_rescaled_counters_or_further_copies_is_refused() {
-    let (mut fixture, text) = (FileFixture::new(100), format_file(1..50));
+    let mut fixture = FileFixture::new(100);
+    let text = format_file(1..50);
     fixture.send_file(&text);
     for floor_ms in [0, HOUR_START_MS + HOUR_MS] {
         fixture.ledger.expire_records(floor_ms);
@@ -260,7 +262,8 @@ fn only_the_withdrawn_pieces_of_a_long_record_are_sent_again() {
 
 #[test]
 fn a_watched_file_that_was_cut_inside_a_row_is_completed() {
-    let (mut fixture, text) = (FileFixture::new(100), format_file(0..10));
+    let mut fixture = FileFixture::new(100);
+    let text = format_file(0..10);
     for length in [text.len() - 20, text.len()] {
         assert!(fixture.watch_file(&text.as_bytes()[..length], usize::MAX).unwrap());
     }
@@ -285,7 +288,8 @@ fn the_times_of_a_lost_page_are_refused_past_retention_until_they_are_withdrawn(
 
 #[test]
 fn templates_outlast_their_file_and_a_run_resumes_inside_a_message() {
-    let (mut fixture, mut exporter) = (FileFixture::new(3), TestExporter::new(10, HOUR_START_MS));
+    let mut fixture = FileFixture::new(3);
+    let mut exporter = TestExporter::new(10, HOUR_START_MS);
     let create_record = |byte_count| Record {
         start_ms: HOUR_START_MS,
         end_ms: HOUR_START_MS,
@@ -341,7 +345,8 @@ fn a_part_with_rounded_times_is_refused_in_either_order_and_other_times_are_new(
             let get_start_ms = |id| (HOUR_START_MS + id * 777 + offset_ms) / unit_ms * unit_ms;
             ids.fold(HEADER.to_owned(), |text, id| text + &format_row(get_start_ms(id), id))
         };
-        let (exact, rounded) = (format_part(1..300, 1, 0), format_part(200..400, unit_ms, offset_ms));
+        let exact = format_part(1..300, 1, 0);
+        let rounded = format_part(200..400, unit_ms, offset_ms);
         for (first, second) in [(&exact, &rounded), (&rounded, &exact)] {
             let mut fixture = FileFixture::new(100);
             fixture.send_file(first);

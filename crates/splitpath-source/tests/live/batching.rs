@@ -18,7 +18,8 @@ const SENDER: Exporter = Exporter::Udp(std::net::SocketAddr::new(
 fn position_inside_a_frame_resumes_there_or_reports_the_remaining_records() {
     set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
     for keeps_spool in [true, false] {
-        let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
+        let mut fixture = LiveFixture::new();
+        let hosts = [0, 1].map(ManualClockHost::new);
         let (source, mut writer) = hosts[0].open_spool(&fixture.options);
         writer.append_message(SENDER, &fixture.exporter.encode_record_templates());
         writer.append_message(SENDER, &fixture.encode_records(0..1000));
@@ -69,12 +70,11 @@ fn standbys_continue_inside_a_message() {
 
 #[test]
 fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments() {
-    let (mut random, host, mut exporter) = (
-        fastrand::Rng::with_seed(1),
-        ManualClockHost::new(0),
-        TestExporter::new(10, START_MS),
-    );
-    let (mut fixtures, mut expected) = ([(); 3].map(|()| LiveFixture::new()), [const { Vec::new() }; 3]);
+    let mut random = fastrand::Rng::with_seed(1);
+    let host = ManualClockHost::new(0);
+    let mut exporter = TestExporter::new(10, START_MS);
+    let mut fixtures = [(); 3].map(|()| LiveFixture::new());
+    let mut expected = [const { Vec::new() }; 3];
     let mut options = fixtures[0].options.clone();
     options.max_spool_bytes = 256 << 10;
     for run_index in 0..20 {
@@ -119,9 +119,12 @@ fn links_of_one_spool_resume_separately_and_the_slowest_one_keeps_its_segments()
 fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
     for (seed, limit_divisor) in [(1, 1), (2, 16), (3, Limits::MAX_DIVISOR)] {
         set_thread_limits(Limits::DEFAULT.scale_down(limit_divisor));
-        let (mut random, host) = (fastrand::Rng::with_seed(seed), ManualClockHost::new(0));
-        let (mut fixtures, mut expected) = ([(); 3].map(|()| LiveFixture::new()), [const { Vec::new() }; 3]);
-        let (mut options, mut exporter) = (fixtures[0].options.clone(), TestExporter::new(10, START_MS));
+        let mut random = fastrand::Rng::with_seed(seed);
+        let host = ManualClockHost::new(0);
+        let mut fixtures = [(); 3].map(|()| LiveFixture::new());
+        let mut expected = [const { Vec::new() }; 3];
+        let mut options = fixtures[0].options.clone();
+        let mut exporter = TestExporter::new(10, START_MS);
         options.max_spool_bytes = 64 << 20;
         options.decode.link = LinkOptions::new("link", &["0", "1=b", "2=c"].map(|text| text.parse().unwrap())).unwrap();
         // Running totals are right only with the state from all earlier records, also those of other links.
@@ -131,10 +134,12 @@ fn links_share_one_decoder_and_leave_it_when_they_stall_restart_or_overflow() {
         let mut sources =
             [0, 1, 2].map(|index| fixtures[index].resume_source(source.create_link_source(links[index].clone())));
         writer.append_message(SENDER, &exporter.encode_interface_template());
-        let (mut totals, mut shared_round_count) = ([0; 4], 0);
+        let mut totals = [0; 4];
+        let mut shared_round_count = 0;
         for round in 0..1500 {
             for _ in 0..if round % 100 == 50 { 300 } else { 3 } {
-                let (interfaces, byte_count) = ([random.u32(..4), random.u32(..4)], random.u64(1..1000));
+                let interfaces = [random.u32(..4), random.u32(..4)];
+                let byte_count = random.u64(1..1000);
                 totals[interfaces[0] as usize] += byte_count;
                 let record = Record {
                     byte_count: totals[interfaces[0] as usize],
@@ -213,7 +218,8 @@ async fn links_that_take_over_at_different_messages_share_one_decoder_again() {
 
 #[test]
 fn small_spool_continues_on_a_disk_that_another_spool_has_filled() {
-    let (mut fixture, host) = (LiveFixture::new(), ManualClockHost::new(0));
+    let mut fixture = LiveFixture::new();
+    let host = ManualClockHost::new(0);
     host.disk.set_faults(DiskFaults {
         capacity_bytes: Some(3 << 19),
         ..DiskFaults::default()

@@ -29,7 +29,8 @@ fn open_directory(fixture: &mut LiveFixture) -> DirectorySource {
 
 #[test]
 fn files_are_sent_once_across_restarts_and_then_moved() {
-    let (mut fixture, mut random) = (LiveFixture::new(), fastrand::Rng::with_seed(1));
+    let mut fixture = LiveFixture::new();
+    let mut random = fastrand::Rng::with_seed(1);
     for index in 0..70 {
         let invalid_row = format_rows([5]).replace("udp", "?");
         append_to_file(

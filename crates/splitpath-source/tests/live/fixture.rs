@@ -66,7 +66,8 @@ impl LiveFixture {
             is_standby: false,
             decode: Default::default(),
         };
-        let (exporter, sender) = (TestExporter::new(10, START_MS), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let exporter = TestExporter::new(10, START_MS);
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         Self {
             directory,
             options,
@@ -102,7 +103,8 @@ impl LiveFixture {
     }
 
     pub fn open_stream(&self, content: impl Into<Vec<u8>>) -> SpoolSource {
-        let ((reader, mut writer), content) = (std::io::pipe().unwrap(), content.into());
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let content = content.into();
         std::thread::spawn(move || content.chunks(997).try_for_each(|chunk| writer.write_all(chunk)));
         self.open_spool(LiveInputs {
             stream: Some(File::from(OwnedFd::from(reader))),
@@ -151,7 +153,8 @@ impl LiveFixture {
 
     /// Saves batches until `is_done` holds or the source is finished.
     pub fn save_until(&mut self, source: &mut dyn Source, is_done: impl Fn(&Self) -> bool) {
-        let (deadline, mut is_finished) = (Instant::now() + Duration::from_secs(120), false);
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let mut is_finished = false;
         while !is_finished && !is_done(self) {
             assert!(
                 Instant::now() < deadline,

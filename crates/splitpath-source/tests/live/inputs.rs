@@ -61,7 +61,8 @@ fn unclosed_quote_in_a_stream_rejects_one_row() {
 
 #[test]
 fn broken_connection_is_counted_and_leaves_the_others_working() {
-    let (mut fixture, listener) = (LiveFixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut fixture = LiveFixture::new();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut source = fixture.open_spool(LiveInputs {
         tcp_listeners: vec![listener],
@@ -100,7 +101,8 @@ fn broken_connection_is_counted_and_leaves_the_others_working() {
 
 #[test]
 fn connection_that_a_stop_interrupts_counts_as_a_gap() {
-    let (mut fixture, listener) = (LiveFixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut fixture = LiveFixture::new();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut connection = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let mut source = fixture.open_spool(LiveInputs {
         tcp_listeners: vec![listener],

@@ -28,9 +28,11 @@ fn restore_spool(fixture: &LiveFixture, files: &[(PathBuf, Vec<u8>)]) {
 #[test]
 fn restarts_at_any_batch_repeat_nothing_and_lose_nothing_unless_the_disk_is_replaced() {
     for seed in 0..8 {
-        let (mut random, mut fixture, replaces_disk) =
-            (fastrand::Rng::with_seed(seed), LiveFixture::new(), seed % 2 == 1);
-        let (mut old_disks, mut sent_count) = (vec![Vec::new()], 0);
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut fixture = LiveFixture::new();
+        let replaces_disk = seed % 2 == 1;
+        let mut old_disks = vec![Vec::new()];
+        let mut sent_count = 0;
         for run_index in 0..if replaces_disk { 7 } else { 14 } {
             let mut source = fixture.open_spool(fixture.bind_udp());
             for _ in 0..random.usize(1..6) {
@@ -201,7 +203,8 @@ fn input_that_a_crash_leaves_unsynced_is_recovered_once() {
         fixture.send_templates();
         fixture.send_records(0..10);
         fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts.len() == 10);
-        let (mut crashed_disk, staging_path) = (copy_spool(&fixture), fixture.options.spool_directory.join("staging"));
+        let mut crashed_disk = copy_spool(&fixture);
+        let staging_path = fixture.options.spool_directory.join("staging");
         let saved_state = (fixture.position.clone(), fixture.saved_byte_counts.clone());
         fixture.send_records(10..20);
         fixture.save_until(&mut source, |fixture| fixture.saved_byte_counts.len() == 20);

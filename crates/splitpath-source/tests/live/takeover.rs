@@ -20,7 +20,9 @@ async fn run_takeovers(fixture: &mut LiveFixture, seed: u64, loss_probability: f
         sequence: u32::MAX - random.u32(..900),
         ..TestExporter::new(version, 0)
     });
-    let (mut active_index, mut takeover_step, mut record_count) = (0, 0, 0);
+    let mut active_index = 0;
+    let mut takeover_step = 0;
+    let mut record_count = 0;
     let mut in_flight: [Vec<(usize, Vec<u8>)>; 2] = Default::default();
     for step in 0..700 {
         advance(Duration::from_millis(500)).await;
@@ -275,7 +277,8 @@ async fn spool_that_is_behind_keeps_the_saved_sequence_numbers() {
 
 /// Sends the messages `0..5` to one process and `next_indexes` to the next one, and returns the resulting defects.
 async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) -> SourceQuality {
-    let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
+    let mut fixture = LiveFixture::new();
+    let hosts = [0, 1].map(ManualClockHost::new);
     let encode_pair = |index| {
         [
             fixture.exporter.encode_record_templates(),
@@ -324,7 +327,8 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
 
 #[tokio::test(start_paused = true)]
 async fn returning_host_sends_only_the_input_that_its_replacement_lacked() {
-    let (mut fixture, hosts) = (LiveFixture::new(), [0, 1].map(ManualClockHost::new));
+    let mut fixture = LiveFixture::new();
+    let hosts = [0, 1].map(ManualClockHost::new);
     let mut taps = vec![TapHost::start(&hosts[0], &fixture)];
     taps[0].take_over(&fixture);
     for byte_count in 0..3 {

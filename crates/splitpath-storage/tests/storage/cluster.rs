@@ -54,7 +54,8 @@ pub async fn start_cluster<const N: usize>(config: StorageConfig) -> [StorageNod
 }
 
 async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], config: &StorageConfig) -> StorageNode {
-    let ((environment, router, address), directory) = (endpoint, TempDir::new().unwrap());
+    let (environment, router, address) = endpoint;
+    let directory = TempDir::new().unwrap();
     let control_config = ControlConfig {
         name: address.replace([':', '.'], "-"),
         address: address.clone(),

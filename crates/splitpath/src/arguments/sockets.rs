@@ -8,8 +8,10 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 /// Returns inputs with a socket for each address: the one that socket activation has passed, or else a new one.
 pub fn open_sockets(udp_addresses: &[SocketAddr], tcp_addresses: &[SocketAddr]) -> Result<LiveInputs> {
-    let (mut descriptors, mut inputs) = (ListenFd::from_env(), LiveInputs::default());
-    let (mut udp_sockets, mut tcp_listeners) = (BTreeMap::new(), BTreeMap::new());
+    let mut descriptors = ListenFd::from_env();
+    let mut inputs = LiveInputs::default();
+    let mut udp_sockets = BTreeMap::new();
+    let mut tcp_listeners = BTreeMap::new();
     for index in 0..descriptors.len() {
         if let Ok(Some(socket)) = descriptors.take_udp_socket(index) {
             udp_sockets.insert(socket.local_addr()?, socket);

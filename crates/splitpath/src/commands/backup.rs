@@ -103,7 +103,8 @@ fn unpack_archive(path: &Path, directory: &Path) -> Result<()> {
         .entries()?
         .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.header().entry_type().is_dir()));
     let files = entries.map(|entry| {
-        let (mut entry, mut content) = (entry?, Vec::new());
+        let mut entry = entry?;
+        let mut content = Vec::new();
         entry.read_to_end(&mut content)?;
         Ok((entry.path()?.into_owned(), content))
     });

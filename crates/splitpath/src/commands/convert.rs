@@ -44,7 +44,8 @@ fn convert_files(arguments: &Arguments) -> Result<()> {
     }
     std::fs::create_dir_all(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
-    let (progress, mut record_count) = (Progress::new("converting"), 0);
+    let progress = Progress::new("converting");
+    let mut record_count = 0;
     for (index, path) in files.iter().enumerate() {
         progress.set_fraction(index as f64 / files.len() as f64);
         record_count += convert_file(arguments, path, &build_output_path(path))?;

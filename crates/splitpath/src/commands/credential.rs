@@ -151,10 +151,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let token: String = (0..4)
                 .map(|_| format!("{:016x}", client.environment().host.generate_random()))
                 .collect();
-            let (id, holder) = (
-                Digest::from_content(token.as_bytes()),
-                Peer::from_role_and_name(&role, &name)?,
-            );
+            let id = Digest::from_content(token.as_bytes());
+            let holder = Peer::from_role_and_name(&role, &name)?;
             client
                 .propose(Command::Credentials(CredentialsCommand::AddToken { id, holder }))
                 .await?;

@@ -79,7 +79,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let node = Arc::new(Node::start(environment, config, &router).await?);
     tokio::spawn(follow_revocations(directory, credential, node.control.clone()));
     if let Some((listener, acceptor)) = http_listener {
-        let (control, audit_sink) = (node.control.clone(), router.get_audit_sink());
+        let control = node.control.clone();
+        let audit_sink = router.get_audit_sink();
         let policy = AccessPolicy {
             control,
             audit_sink,

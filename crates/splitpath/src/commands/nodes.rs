@@ -185,10 +185,8 @@ async fn wait_until_drained(client: &ControlClient, nodes: &[NodeId], wait: &Wai
 }
 
 async fn replace_voter(client: &ControlClient, former: NodeId, successor: NodeId, wait: &WaitOptions) -> Result<()> {
-    let (command, mut state) = (
-        MembershipCommand::ReplaceVoter { former, successor },
-        (*client.fetch_state().await?).clone(),
-    );
+    let command = MembershipCommand::ReplaceVoter { former, successor };
+    let mut state = (*client.fetch_state().await?).clone();
     state.apply_command(Command::Membership(command.clone()))?;
     let voters = splitpath_control::choose_voters(&state.membership, &client.fetch_voters().await?.voters, |_| false);
     ensure!(
@@ -211,7 +209,8 @@ async fn wait_until_unblocked(
     wait: &WaitOptions,
     find_blocker: impl AsyncFn() -> Result<Option<String>>,
 ) -> Result<()> {
-    let (start, mut previous) = (Instant::now(), String::new());
+    let start = Instant::now();
+    let mut previous = String::new();
     while let Some(blocker) = find_blocker().await.unwrap_or_else(|error| Some(format!("{error:#}"))) {
         ensure!(
             start.elapsed() < Duration::from_millis(wait.timeout_ms),

@@ -212,10 +212,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         println!("{}", directory.join("node.toml").display());
     }
     for (name, host) in [taps, standbys].concat() {
-        let (path, peer) = (
-            get_tap_path(name, host),
-            Peer::from_tap_links(name, &arguments.list_extra_links(name))?,
-        );
+        let path = get_tap_path(name, host);
+        let peer = Peer::from_tap_links(name, &arguments.list_extra_links(name))?;
         let credential_path = path.with_extension("pem");
         if !path.exists() {
             let client = ClientFile {

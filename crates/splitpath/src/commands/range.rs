@@ -103,7 +103,8 @@ pub async fn print_dispute(
         options,
     }: DisputeArguments,
 ) -> Result<()> {
-    let (SampleFileArguments { options, file, import }, mut content) = (options, Vec::new());
+    let SampleFileArguments { options, file, import } = options;
+    let mut content = Vec::new();
     // One byte above the limit is enough for the node to refuse the file.
     File::open(&file)
         .and_then(|file| file.take(MAX_SAMPLE_FILE_BYTES as u64 + 1).read_to_end(&mut content))

@@ -57,7 +57,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 fn print_summary(summary: &WithdrawalSummary) -> io::Result<()> {
-    let (mut output, total_bytes) = (io::stdout().lock(), summary.total_bytes);
+    let mut output = io::stdout().lock();
+    let total_bytes = summary.total_bytes;
     for hour in &summary.hours {
         let effect = if hour.is_published {
             "gets a higher version"

@@ -79,10 +79,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Check { file } => {
             let text = read_rules_with_warnings(&file)?;
-            let (rule_count, digest) = (
-                RuleSet::parse(&text)?.rule_count(),
-                Digest::from_content(text.as_bytes()),
-            );
+            let rule_count = RuleSet::parse(&text)?.rule_count();
+            let digest = Digest::from_content(text.as_bytes());
             println!("{} is valid: {rule_count} rules, digest {digest}", file.display());
         }
         Action::Export { cluster } => {

@@ -159,8 +159,9 @@ async fn send_files(
         options.max_plausible_start_ms = Some(clock_ms);
     }
     let send_link_records = async |TapLink { config, options: link }: &TapLink| {
-        let (environment, files, mut options) =
-            (client.environment().clone(), arguments.files.clone(), options.clone());
+        let environment = client.environment().clone();
+        let files = arguments.files.clone();
+        let mut options = options.clone();
         options.decode.link = link.clone();
         let source = environment
             .run_blocking(WorkClass::Io, move || FileSource::open(&files, options))

@@ -52,7 +52,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         Action::Retire { tap, at } => (tap, TapChangeKind::Retired, at),
         Action::Restore(ActivationArguments { tap, from }) => (tap, TapChangeKind::Restored, Some(from)),
     };
-    let (client, name) = (tap.cluster.connect()?, tap.name);
+    let client = tap.cluster.connect()?;
+    let name = tap.name;
     let Some(time_ms) = time_ms else {
         println!("tap {name} is {}", retire_tap_now(&client, &name).await?);
         return Ok(());

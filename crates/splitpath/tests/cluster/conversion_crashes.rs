@@ -28,7 +28,8 @@ fn copy_directory(source: &Path, disk: &MemoryDisk, destination: &Path) {
 }
 
 fn load_sample_disk() -> MemoryDisk {
-    let (directory, disk) = (tempfile::TempDir::new().unwrap(), MemoryDisk::new(1));
+    let directory = tempfile::TempDir::new().unwrap();
+    let disk = MemoryDisk::new(1);
     unpack_sample(RELEASES[0], "cluster.tar.gz", directory.path());
     copy_directory(&directory.path().join("node-1"), &disk, Path::new("/node"));
     disk
@@ -39,7 +40,8 @@ fn start_node(disk: &MemoryDisk) -> anyhow::Result<()> {
         disk: Arc::new(disk.clone()),
         ..os::create_environment(Arc::new(SilentNetwork))
     };
-    let (name, address) = ("node-1".to_owned(), "node-1.invalid:1".to_owned());
+    let name = "node-1".to_owned();
+    let address = "node-1.invalid:1".to_owned();
     let config = NodeConfig {
         name,
         seeds: vec![address.clone()],
@@ -111,7 +113,8 @@ fn converted_index_equals_one_that_is_rebuilt_from_its_segment() {
     assert!(!expected.contains_key(&path));
 
     // A conversion does not read the segment, so damage there shows which of the two ways was used.
-    let (damaged, converted_path) = (disk.take_snapshot(), path.with_extension("").with_extension("v2.index"));
+    let damaged = disk.take_snapshot();
+    let converted_path = path.with_extension("").with_extension("v2.index");
     damaged.corrupt_byte(&path.with_extension("segment"), 20);
     assert_eq!(convert_files(damaged)[&converted_path], expected[&converted_path]);
 

@@ -46,7 +46,8 @@ fn failed_restart_names_the_setting_and_leaves_no_process() {
 fn repaired_file_loses_and_repeats_nothing() {
     let trace = TestTrace::generate("--taps 1 --rate 50 --duration 1h");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let (tap, path) = (&trace.taps[0], trace.get_tap_path(&trace.taps[0]));
+    let tap = &trace.taps[0];
+    let path = trace.get_tap_path(&trace.taps[0]);
     expect_failure(
         cluster.build_tap_command("unregistered", "").arg(&path),
         &["unregistered", tap],

@@ -41,7 +41,8 @@ fn send_connections(
     route: InputRoute,
     random: &mut fastrand::Rng,
 ) {
-    let ([link, other_link], [interface, other_interface]) = (get_link_names(style, route), LINK_INTERFACES);
+    let [link, other_link] = get_link_names(style, route);
+    let [interface, other_interface] = LINK_INTERFACES;
     let vendor_option = if style == ExporterStyle::JuniperSrx {
         "--running-totals"
     } else {
@@ -54,7 +55,8 @@ fn send_connections(
     } else {
         10
     };
-    let (mut exporter, periods) = (SimulatedExporter::new(style, version), list_periods(connections));
+    let mut exporter = SimulatedExporter::new(style, version);
+    let periods = list_periods(connections);
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let part_length = if route == InputRoute::OneFile {
         periods.len()

@@ -120,11 +120,9 @@ impl ConnectionPeriod<'_> {
         } = *self.connection;
         let deltas = rates.map(|rate| rate * (self.end_seconds - self.start_seconds));
         let totals = rates.map(|rate| rate * (self.end_seconds - first_seconds));
-        let (delta, sampled, is_last) = (
-            deltas[half],
-            deltas[half] / SAMPLING_INTERVAL,
-            self.end_seconds == end_seconds,
-        );
+        let delta = deltas[half];
+        let sampled = deltas[half] / SAMPLING_INTERVAL;
+        let is_last = self.end_seconds == end_seconds;
         let interfaces = [INSIDE_INTERFACE, LINK_INTERFACES[link_index]];
         let build_key = |client: [u64; 2]| {
             let [source, destination] = [half, 1 - half].map(|side| [client, SERVER][side]);

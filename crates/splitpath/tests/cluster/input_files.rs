@@ -37,7 +37,8 @@ fn generated_and_converted_traces_give_the_ground_truth() {
         utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>(),
     )
     .unwrap();
-    let (output_directory, mut convert) = (TempDir::new().unwrap(), build_command("convert --output-dir"));
+    let output_directory = TempDir::new().unwrap();
+    let mut convert = build_command("convert --output-dir");
     expect_success(convert.arg(output_directory.path()).args(&paths));
     expect_failure(&mut convert, &["already exists"]);
     check_binary_replay(&trace, output_directory.path());

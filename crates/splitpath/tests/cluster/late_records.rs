@@ -126,7 +126,8 @@ fn continual_late_records_neither_block_publication_nor_cause_many_versions() {
         &format!("correction_interval_ms = {CORRECTION_INTERVAL_MS}"),
     );
     let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
-    let (started_at, mut round_count) = (Instant::now(), 0);
+    let started_at = Instant::now();
+    let mut round_count = 0;
     // Each round sends one more interval of the even start times, and a few odd ones from all earlier intervals.
     wait_until(|| {
         round_count += 1;

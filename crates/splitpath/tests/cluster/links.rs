@@ -66,7 +66,8 @@ pub fn wait_for_link_bytes(cluster: &TestCluster, expected: &Value) {
 #[test]
 fn one_process_feeds_two_links_by_every_route() {
     for route in ["file", "stdin", "watch", "udp", "tcp"] {
-        let (cluster, messages) = (start_cluster("a,b"), encode_router_messages());
+        let cluster = start_cluster("a,b");
+        let messages = encode_router_messages();
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("router.ipfix");
         fs::write(&path, messages.concat()).unwrap();
@@ -128,10 +129,8 @@ fn link_without_records_gets_the_watermark_of_the_file() {
 #[test]
 fn subscriber_prefix_applies_to_text_and_inapplicable_options_are_errors() {
     let cluster = start_cluster("a,b");
-    let (csv_path, ipfix_path) = (
-        cluster.directory.path().join("a.csv"),
-        cluster.directory.path().join("a.ipfix"),
-    );
+    let csv_path = cluster.directory.path().join("a.csv");
+    let ipfix_path = cluster.directory.path().join("a.ipfix");
     let format_rows = |port| {
         format!(
             "{START_MS},{START_MS},udp,192.0.2.1,10.0.0.1,53,{port},30\n{START_MS},{START_MS},udp,10.0.0.1,192.0.2.1,{port},53,2\n"

@@ -66,7 +66,8 @@ fn stop_and_close_hours(cluster: &TestCluster, tap: &str, mut process: Process) 
 
 /// Returns the templates and one message for each record of a tap's file.
 fn encode_messages(trace: &TestTrace, tap: &str) -> (Vec<u8>, Vec<Vec<u8>>) {
-    let (mut exporter, mut messages) = (TestExporter::new(10, 0), Vec::new());
+    let mut exporter = TestExporter::new(10, 0);
+    let mut messages = Vec::new();
     let templates = exporter.encode_record_templates();
     let append_message = |record: &splitpath_record::Record| {
         messages.push(exporter.encode_records(&[*record]));
@@ -100,10 +101,8 @@ fn generate_capture(connection_count: u16, start_seconds: u32) -> (Vec<u8>, [u64
 #[test]
 fn softflowd_directions_on_two_taps_are_joined() {
     let directory = tempfile::tempdir().unwrap();
-    let (capture_path, rules_path) = (
-        directory.path().join("capture.pcap"),
-        directory.path().join("rules.toml"),
-    );
+    let capture_path = directory.path().join("capture.pcap");
+    let rules_path = directory.path().join("rules.toml");
     let (capture, byte_counts) = generate_capture(200, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as u32 - 10);
     fs::write(&capture_path, capture).unwrap();
     fs::write(
@@ -156,12 +155,14 @@ fn tap_killed_during_an_outage_loses_nothing_that_it_spooled() {
         jiff::Timestamp::now()
     ));
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let (tap, spool_directory) = ("link01", cluster.directory.path().join("spool-link01"));
+    let tap = "link01";
+    let spool_directory = cluster.directory.path().join("spool-link01");
     let (templates, messages) = encode_messages(&trace, tap);
     for (run_index, part) in messages.chunks(messages.len().div_ceil(3)).enumerate() {
         let (_killed_on_drop, address) =
             start_listening_tap(&cluster, tap, "tcp", &format!("--field {INSPECTED_MAPPING}"));
-        let (mut connection, (early_part, late_part)) = (TcpStream::connect(address).unwrap(), part.split_at(100));
+        let mut connection = TcpStream::connect(address).unwrap();
+        let (early_part, late_part) = part.split_at(100);
         connection
             .write_all(&[templates.clone(), early_part.concat()].concat())
             .unwrap();
@@ -260,10 +261,8 @@ fn run_with_only_invalid_input_shows_in_status_on_every_route() {
 fn sampling_marks_every_hour_and_defects_reach_status_and_report() {
     let trace = TestTrace::generate("--taps 1 --rate 0.1 --duration 3h");
     let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
-    let (path, (templates, mut messages)) = (
-        trace.directory.path().join("link01.ipfix"),
-        encode_messages(&trace, "link01"),
-    );
+    let path = trace.directory.path().join("link01.ipfix");
+    let (templates, mut messages) = encode_messages(&trace, "link01");
     messages.drain(5..10);
     fs::write(&path, [templates, messages.concat()].concat()).unwrap();
     expect_success(

@@ -10,7 +10,8 @@ use std::ops::Range;
 
 #[test]
 fn dispute_names_framing_a_time_shift_and_a_missing_day() {
-    let (cluster, mut random) = (PlanningCluster::start(), fastrand::Rng::with_seed(1));
+    let cluster = PlanningCluster::start();
+    let mut random = fastrand::Rng::with_seed(1);
     let mut draw_load = |time_ms: u64, rate: f64| {
         (
             rate * get_daily_factor(time_ms) * (0.9 + 0.2 * random.f64()),
@@ -124,7 +125,8 @@ fn dispute_names_framing_a_time_shift_and_a_missing_day() {
 
 #[test]
 fn year_of_growth_gives_the_upgrade_date_and_ranks_a_planted_jump_first() {
-    let (cluster, mut random) = (PlanningCluster::start(), fastrand::Rng::with_seed(1));
+    let cluster = PlanningCluster::start();
+    let mut random = fastrand::Rng::with_seed(1);
     let year_ms = MAY_MS - 365 * DAY_MS..MAY_MS;
     // With hourly rates, a week's 95th percentile is that of the hours next to noon. It grows by 40% a year, and
     // reaches 80 Gbit/s 200 days after the history ends.

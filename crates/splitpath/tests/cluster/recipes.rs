@@ -34,7 +34,8 @@ fn generate_capture(start_ms: u64) -> TestCapture {
 
 #[test]
 fn recipes_of_softflowd_and_pmacct_bill_the_higher_direction() {
-    let (cluster, directory) = (start_cluster("softflowd,pmacctd"), tempfile::tempdir().unwrap());
+    let cluster = start_cluster("softflowd,pmacctd");
+    let directory = tempfile::tempdir().unwrap();
     let start_ms = align_down(get_time_ms(), HOUR_MS) - 2 * HOUR_MS;
     fs::write(
         directory.path().join("capture.pcap"),

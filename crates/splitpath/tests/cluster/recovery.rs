@@ -212,7 +212,8 @@ fn restore_command_recovers_the_backup_of_a_running_cluster() {
             command.arg(cluster.directory.path().join("node-2.toml")).arg(path);
             command
         };
-        let (content, truncated_path) = (fs::read(path).unwrap(), path.with_file_name("truncated.tar.gz"));
+        let content = fs::read(path).unwrap();
+        let truncated_path = path.with_file_name("truncated.tar.gz");
         fs::write(&truncated_path, &content[..content.len() - 4]).unwrap();
         expect_failure(&mut build_restore_command(&*truncated_path), &["cannot restore"]);
         expect_success(&mut build_restore_command(path));

@@ -19,7 +19,8 @@ fn wait_for_file(path: &Path) {
 #[test]
 fn a_command_beside_a_watching_tap_shares_its_ledger_across_crashes() {
     let (trace, cluster) = start_cluster();
-    let (tap, watched) = (&trace.taps[0], trace.directory.path().join("watched"));
+    let tap = &trace.taps[0];
+    let watched = trace.directory.path().join("watched");
     let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
     let mut rows: Vec<_> = text.split_inclusive('\n').collect();
     fs::create_dir(&watched).unwrap();
@@ -106,7 +107,8 @@ fn a_final_watermark_after_the_cluster_clock_is_refused() {
 #[test]
 fn a_file_that_overlaps_a_running_live_tap_adds_only_its_other_records() {
     let (trace, cluster) = start_cluster();
-    let (tap, path) = (&trace.taps[0], trace.get_tap_path(&trace.taps[0]));
+    let tap = &trace.taps[0];
+    let path = trace.get_tap_path(&trace.taps[0]);
     let mut command = cluster.build_tap_command(tap, "--stdin");
     let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
     let rows: String = fs::read_to_string(&path)

@@ -105,7 +105,8 @@ impl SampleSite {
     fn replace_addresses(&self, number: usize) {
         let addresses = [1, 2, 3].map(|number| read_setting(&self.get_node_path(number, ".toml"), "address"));
         let file = fs::read(self.get_raft_path(number)).unwrap();
-        let (mut output, mut unread) = (file[..8].to_vec(), &file[8..]);
+        let mut output = file[..8].to_vec();
+        let mut unread = &file[8..];
         while let Some((content, rest)) = framing::split_frame(unread, 0) {
             let mut replaced = content.to_vec();
             for (recorded, address) in RECORDED_ADDRESSES.iter().zip(&addresses) {

@@ -260,7 +260,8 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
     let options = format!("--retry 5 --retry-all-errors --oauth2-bearer {token} {request}");
     assert!(expect_success(&mut build_curl_command(&options)).contains("link01"));
 
-    let (renewed_path, config) = (directory.path().join("renewed.pem"), get_path(0, "node.toml"));
+    let renewed_path = directory.path().join("renewed.pem");
+    let config = get_path(0, "node.toml");
     let arguments = format!(
         "credential issue --role node --name {} --hosts renewed.test",
         read_setting(&config, "name")

@@ -197,7 +197,8 @@ fn standby_saves_the_datagrams_that_a_restarted_tap_missed() {
 
 #[test]
 fn inherited_socket_keeps_the_datagrams_between_two_processes() {
-    let (cluster, socket) = (start_cluster("a"), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let cluster = start_cluster("a");
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap().to_string();
     let tap_command = cluster.build_tap_command("a", &format!("--listen-udp {address} --max-delay 1h"));
     let mut sender = ExportSender::new(vec![address]);

@@ -35,7 +35,8 @@ fn rows_after_a_withdrawal_equal_those_without_the_records_which_can_be_sent_aga
     let mut trace = TestTrace::generate("--taps 2 --rate 5 --duration 90m --split-share 0.9");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
     send_files(&cluster, &trace);
-    let (original, tap) = (wait_for_final_hours(&cluster), trace.taps[0].clone());
+    let original = wait_for_final_hours(&cluster);
+    let tap = trace.taps[0].clone();
     for (tap, offsets_ms, expected) in [
         ("missing", 0..HOUR_MS, "unknown tap"),
         (&tap, 1000..HOUR_MS, "5-minute"),
@@ -80,7 +81,8 @@ fn past_retention_other_links_keep_their_labels_and_resent_records_join_each_oth
     let settings = "step_bytes = 50000\ncheckpoint_bytes = 1\nretention_ms = 1\ncorrection_interval_ms = 3000";
     cluster.reconfigure_nodes(3, "engine", settings);
     send_files(&cluster, &trace);
-    let (original, tap) = (wait_for_final_hours(&cluster), &trace.taps[0]);
+    let original = wait_for_final_hours(&cluster);
+    let tap = &trace.taps[0];
     wait_until(|| {
         let floor = cluster.fetch_status()["retained_from"]
             .as_str()
@@ -116,10 +118,8 @@ fn cancelled_withdrawal_and_reclassification_leave_no_change() {
     // With a step for each slice, a correction takes many seconds.
     cluster.reconfigure_nodes(3, "engine", "step_bytes = 1");
     expect_failure(&mut cluster.build_command("corrections cancel"), &["no correction"]);
-    let (rules_path, mut reclassification) = (
-        cluster.directory.path().join("new.toml"),
-        cluster.build_command("rules reclassify"),
-    );
+    let rules_path = cluster.directory.path().join("new.toml");
+    let mut reclassification = cluster.build_command("rules reclassify");
     fs::write(&rules_path, "[[rule]]\nlabel = \"wrong\"\nprotocol = [\"tcp\"]\n").unwrap();
     reclassification.arg(rules_path);
     for mut command in [

@@ -192,7 +192,9 @@ impl From<SpanV1> for Span {
             totals,
         }: SpanV1,
     ) -> Self {
-        let (counters, position, totals) = (counters.into(), convert_position(position), totals.into());
+        let counters = counters.into();
+        let position = convert_position(position);
+        let totals = totals.into();
         Self {
             time_ms,
             is_ended,
@@ -229,7 +231,8 @@ impl From<CheckpointV1> for Checkpoint {
             open_hours,
             ..
         } = old;
-        let (position, live_flows) = (convert_position(position), live_flows.into());
+        let position = convert_position(position);
+        let live_flows = live_flows.into();
         Self {
             position,
             wall_time_ms,

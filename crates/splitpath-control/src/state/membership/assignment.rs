@@ -20,7 +20,8 @@ pub(super) fn assign_partitions(
     let mut unassigned = [true; PARTITION_COUNT as usize];
     let mut claim_partition = |partition: &u16| std::mem::take(&mut unassigned[usize::from(*partition)]);
 
-    let (spare_count, total_weight) = (PARTITION_COUNT as usize - owners.len(), owners.values().sum::<usize>());
+    let spare_count = PARTITION_COUNT as usize - owners.len();
+    let total_weight = owners.values().sum::<usize>();
     let mut ranked: Vec<_> = owners
         .iter()
         .map(|(&id, weight)| (id, 1 + spare_count * weight / total_weight))

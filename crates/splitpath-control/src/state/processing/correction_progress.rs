@@ -63,10 +63,8 @@ pub enum SumsLocation {
 
 /// Whether every checkpoint that `correction` changes has its sums, and the live track has summed the published hours.
 pub fn is_correction_publishable(state: &ClusterState, correction: &Correction) -> bool {
-    let (live, end_ms) = (
-        &state.processing.live,
-        correction.get_joined_until_ms().max(correction.time_ms.end),
-    );
+    let live = &state.processing.live;
+    let end_ms = correction.get_joined_until_ms().max(correction.time_ms.end);
     let is_summed = live
         .spans
         .front()
@@ -187,7 +185,8 @@ pub(super) fn change_correction(
             stage.patch.keys.extend(patch.keys);
             stage.patch.flows.extend(patch.flows);
             if stage.totals.is_complete() {
-                let (totals, patch) = (stage.totals.list_blobs().cloned().collect(), stage.patch.clone());
+                let totals = stage.totals.list_blobs().cloned().collect();
+                let patch = stage.patch.clone();
                 correction.results.push(StageResult {
                     end_ms,
                     totals,
@@ -212,8 +211,10 @@ fn create_next_phase(
     correction: &Correction,
     plan: Option<StagePlan>,
 ) -> Result<CorrectionPhase, Conflict> {
-    let (live, assignment) = (&state.processing.live, &state.membership.assignment);
-    let (joined_until_ms, has_patch) = (correction.get_joined_until_ms(), correction.get_last_patch().is_some());
+    let live = &state.processing.live;
+    let assignment = &state.membership.assignment;
+    let joined_until_ms = correction.get_joined_until_ms();
+    let has_patch = correction.get_last_patch().is_some();
     let Some(plan) = plan else {
         let is_complete =
             !has_patch || joined_until_ms == live.planned_until_ms || correction.get_dry_run_id().is_some();

@@ -29,7 +29,8 @@ pub enum CorrectionScope {
 
 /// Returns the retained periods that were not labelled as the rule schedule says, and whether their rules differ.
 pub fn list_stale_policies(state: &ClusterState) -> Vec<(Range<u64>, bool)> {
-    let (processing, rules) = (&state.processing, &state.processing.rules);
+    let processing = &state.processing;
+    let rules = &state.processing.rules;
     let expected = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
     rules
         .applied
@@ -51,12 +52,11 @@ impl ProcessingState {
     }
 
     fn add_correction(&mut self, kind: CorrectionKind, time_ms: Range<u64>, reason: String) {
-        let (revision, withdrawal_count) = (self.allocate_revision(), self.withdrawals.total_count);
-        let (kind, results, phase) = (
-            Arc::new(kind),
-            Vec::new(),
-            CorrectionPhase::Planning { is_final: false },
-        );
+        let revision = self.allocate_revision();
+        let withdrawal_count = self.withdrawals.total_count;
+        let kind = Arc::new(kind);
+        let results = Vec::new();
+        let phase = CorrectionPhase::Planning { is_final: false };
         let correction = Correction {
             id: revision,
             revision,
@@ -92,7 +92,8 @@ impl ProcessingState {
 }
 
 pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope) -> Result<(), Conflict> {
-    let (stale, processing) = (list_stale_policies(state), &mut state.processing);
+    let stale = list_stale_policies(state);
+    let processing = &mut state.processing;
     let list_reasons = |withdrawals: &[Withdrawal], is_pending: fn(&&Withdrawal) -> bool| {
         Vec::from_iter(withdrawals.iter().filter(is_pending).map(Withdrawal::format_reason))
     };

@@ -76,7 +76,8 @@ impl<'a> BlockStatuses<'a> {
     /// Returns the status before and after the correction, for `part` of `divide_sequences` and the slice at
     /// `slice_ms`.
     pub fn get_statuses(&self, part: &SequenceSet, slice_ms: u64) -> [BlockStatus; 2] {
-        let (Self { processing, stream, .. }, sequence) = (self, part.get_bounds().start);
+        let Self { processing, stream, .. } = self;
+        let sequence = part.get_bounds().start;
         let has_block =
             |blocks: &&BlockSelection| blocks.time_ms.contains(&slice_ms) && blocks.sequences.contains(sequence);
         let is_added = self.added.iter().any(has_block);

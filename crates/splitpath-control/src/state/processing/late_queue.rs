@@ -40,7 +40,8 @@ impl ProcessingState {
         open_hour_ms: u64,
         wall_time_ms: u64,
     ) {
-        let (floor_ms, joinable_from_ms) = (self.live.get_floor().0, self.get_joinable_from_ms());
+        let floor_ms = self.live.get_floor().0;
+        let joinable_from_ms = self.get_joinable_from_ms();
         for part in self.withdrawals.divide_sequences(stream, sequences) {
             let expired_until_ms = self
                 .withdrawals
@@ -88,7 +89,8 @@ impl ProcessingState {
 
     /// Updates the queue after the floor or the frozen hours have advanced from `previous_joinable_from_ms`.
     pub(super) fn expire_late_blocks(&mut self, previous_joinable_from_ms: u64) {
-        let (floor_ms, joinable_from_ms) = (self.live.get_floor().0, self.get_joinable_from_ms());
+        let floor_ms = self.live.get_floor().0;
+        let joinable_from_ms = self.get_joinable_from_ms();
         let parts = self.late_blocks.iter().flat_map(|late| {
             if late.is_expired {
                 return [Some(late.clone()), None];

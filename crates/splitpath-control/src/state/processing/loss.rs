@@ -59,7 +59,8 @@ impl LostData {
 
     /// Whether a replay from `checkpoint_ms` would give a published hour less data than its latest version has.
     pub fn affects_published_hours(&self, state: &ClusterState, checkpoint_ms: u64) -> bool {
-        let (processing, published_until_ms) = (&state.processing, state.archive.published_until_ms);
+        let processing = &state.processing;
+        let published_until_ms = state.archive.published_until_ms;
         let checkpoint = &processing.live.checkpoints[&checkpoint_ms];
         let sums = processing
             .live
@@ -75,7 +76,8 @@ impl LostData {
 
     /// Returns the oldest checkpoint from which a correction would keep all that the one at `start_ms` has counted.
     fn find_floor_ms(&self, state: &ClusterState, start_ms: u64) -> u64 {
-        let (processing, start) = (&state.processing, &state.processing.live.checkpoints[&start_ms]);
+        let processing = &state.processing;
+        let start = &state.processing.live.checkpoints[&start_ms];
         let get_read_count = |stream| {
             start
                 .position
@@ -101,7 +103,8 @@ impl LostData {
     }
 
     pub fn plan_recovery(&self, state: &ClusterState) -> RecoveryPlan {
-        let (processing, live) = (&state.processing, &state.processing.live);
+        let processing = &state.processing;
+        let live = &state.processing.live;
         let lost_hours = live.closed_hours.iter().find(|hours| self.contains_any(&hours.sums));
         let recomputes_lost_hours = |time_ms| {
             lost_hours.is_none_or(|hours| get_closed_until_ms(time_ms, &state.settings.join) < hours.until_ms)

@@ -34,7 +34,8 @@ pub(super) fn get_unpublished_from_ms(state: &ClusterState) -> u64 {
 
 /// Returns the hours that the live track has summed and may publish now.
 pub fn find_publishable_hours(state: &ClusterState) -> Option<std::ops::Range<u64>> {
-    let (processing, published_until_ms) = (&state.processing, state.archive.published_until_ms);
+    let processing = &state.processing;
+    let published_until_ms = state.archive.published_until_ms;
     let closed_until_ms = get_closed_until_ms(processing.live.summed_until_ms, &state.settings.join);
     let hours_ms = match processing.republished_from_ms {
         Some(from_ms) => from_ms..published_until_ms,

@@ -126,7 +126,8 @@ pub(super) fn record_expired_counts(state: &mut ClusterState, consumed: Vec<(Str
 }
 
 fn remove_expired_streams(state: &mut ClusterState) {
-    let (streams, processing) = (&mut state.streams.streams, &mut state.processing);
+    let streams = &mut state.streams.streams;
+    let processing = &mut state.processing;
     streams.retain(|&stream_id, stream| {
         stream.status != StreamStatus::Sealed
             || processing.get_expired_sequences(stream_id).find_first_missing(0) < stream.saved_prefix.batch_count

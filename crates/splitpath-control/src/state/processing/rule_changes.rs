@@ -40,15 +40,13 @@ pub struct RuleChange {
 
 /// Returns the policy of the live track's next step, and the time by which that step must end. New time may be shed.
 pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
-    let (
-        ProcessingState {
-            live,
-            rules,
-            counted_until_ms,
-            ..
-        },
-        settings,
-    ) = (&state.processing, &state.settings.join);
+    let ProcessingState {
+        live,
+        rules,
+        counted_until_ms,
+        ..
+    } = &state.processing;
+    let settings = &state.settings.join;
     let start_ms = live.planned_until_ms;
     if start_ms < *counted_until_ms {
         return (
@@ -77,10 +75,8 @@ pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
 impl ProcessingState {
     /// Removes the rules that ended an hour before the retention floor, and the texts that nothing refers to.
     pub(super) fn drop_unused_rules(&mut self) {
-        let (schedule, oldest_ms) = (
-            &mut self.rules.schedule,
-            self.live.get_floor().0.saturating_sub(HOUR_MS),
-        );
+        let schedule = &mut self.rules.schedule;
+        let oldest_ms = self.live.get_floor().0.saturating_sub(HOUR_MS);
         let oldest_rules = get_rules_at(schedule, oldest_ms);
         *schedule = schedule.split_off(&(oldest_ms + 1));
         schedule.insert(0, oldest_rules);
@@ -104,7 +100,8 @@ impl ProcessingState {
 impl RuleChange {
     fn check_times(&self, state: &ClusterState) -> Result<(), Rejection> {
         let is_invalid = |time_ms: &u64| !time_ms.is_multiple_of(INTERVAL_MS) || *time_ms > MAX_TIME_MS;
-        let (from, retained_from_ms) = (format_time(self.from_ms), get_reclassifiable_from_ms(state));
+        let from = format_time(self.from_ms);
+        let retained_from_ms = get_reclassifiable_from_ms(state);
         if let Some(time_ms) = self.until_ms.into_iter().chain([self.from_ms]).find(is_invalid) {
             Err(Rejection::Invalid(format!(
                 "{} is not the start of a 5-minute interval before 2100",
@@ -141,10 +138,8 @@ impl RuleChange {
 
 pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Result<(), Rejection> {
     change.check_times(state)?;
-    let (digest, rules) = (
-        Digest::from_content(change.text.as_bytes()),
-        &mut state.processing.rules,
-    );
+    let digest = Digest::from_content(change.text.as_bytes());
+    let rules = &mut state.processing.rules;
     let schedule = change.apply_to_schedule(&rules.schedule, digest);
     rules.texts.insert(digest, change.text.clone());
     if let RuleChangeMode::DryRun { id } = change.mode {

@@ -109,7 +109,8 @@ impl StateFixture {
             )]
             .into(),
         );
-        let (plan_index, wall_time_ms) = (self.state.processing.live.plan_count, self.wall_time_ms);
+        let plan_index = self.state.processing.live.plan_count;
+        let wall_time_ms = self.wall_time_ms;
         self.change_track(TrackChange::Plan(Box::new(Plan {
             plan_index,
             wall_time_ms,
@@ -120,10 +121,8 @@ impl StateFixture {
 
     /// Plans a step, with one more batch.
     pub fn plan_step(&mut self, end_ms: u64, boundary: StepBoundary) -> Result<(), Rejection> {
-        let (time_ms, (policy, _)) = (
-            self.state.processing.live.planned_until_ms..end_ms,
-            get_next_step_policy(&self.state),
-        );
+        let time_ms = self.state.processing.live.planned_until_ms..end_ms;
+        let (policy, _) = get_next_step_policy(&self.state);
         let step = PlanStep {
             time_ms,
             boundary,
@@ -264,10 +263,8 @@ impl StateFixture {
     }
 
     pub fn plan_stage(&mut self, id: Revision, plan: Option<StagePlan>) -> Result<(), Rejection> {
-        let (sums_version, result_count) = (
-            self.state.processing.sums_version,
-            self.get_correction(id).results.len(),
-        );
+        let sums_version = self.state.processing.sums_version;
+        let result_count = self.get_correction(id).results.len();
         self.change_correction(
             id,
             CorrectionChange::PlanStage {
@@ -300,13 +297,11 @@ impl StateFixture {
             .next()
             .unwrap();
         let keys = Vec::from_iter((key_bytes > 0).then(|| create_part(PartitionSet::all(), key_bytes)));
-        let (totals, patch) = (
-            vec![create_part(PartitionSet::all(), 0)],
-            Patch {
-                keys,
-                flows: Vec::new(),
-            },
-        );
+        let totals = vec![create_part(PartitionSet::all(), 0)];
+        let patch = Patch {
+            keys,
+            flows: Vec::new(),
+        };
         self.change_correction(
             id,
             CorrectionChange::CommitStage {

@@ -8,7 +8,8 @@ use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
 
 /// Returns the batches whose blocks at `slice_ms` are joined, before and after the correction `id`.
 fn list_joined(fixture: &StateFixture, id: Option<Revision>, slice_ms: u64) -> [Vec<u64>; 2] {
-    let (processing, correction) = (&fixture.state.processing, id.map(|id| fixture.get_correction(id)));
+    let processing = &fixture.state.processing;
+    let correction = id.map(|id| fixture.get_correction(id));
     let statuses = BlockStatuses::new(processing, correction, STREAM, (0..100).into());
     statuses
         .select_joined(slice_ms)

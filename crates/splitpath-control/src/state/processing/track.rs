@@ -169,7 +169,8 @@ impl Track {
     ) -> Result<(), Rejection> {
         let Range { start, end } = step.time_ms;
         if start != self.planned_until_ms || end <= start || end > self.ready_until_ms {
-            let (planned_ms, ready_ms) = (self.planned_until_ms, self.ready_until_ms);
+            let planned_ms = self.planned_until_ms;
+            let ready_ms = self.ready_until_ms;
             return Err(Rejection::Invalid(format!(
                 "step {start}..{end} is not a prefix of {planned_ms}..{ready_ms}"
             )));

@@ -111,7 +111,8 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
         return Err(Conflict::Plan.into());
     }
     let (policy, policy_end_ms) = get_next_step_policy(state);
-    let (track_state, processing) = (state.processing.get_track_state(), &mut state.processing);
+    let track_state = state.processing.get_track_state();
+    let processing = &mut state.processing;
     let live = &mut processing.live;
     live.plan_count += 1;
     live.position = plan.position;

@@ -91,7 +91,8 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
     } else {
         ledger.withdrawals_ms.push(request.time_ms.clone());
     }
-    let (next_epoch, processing) = (tap.next_epoch, &mut state.processing);
+    let next_epoch = tap.next_epoch;
+    let processing = &mut state.processing;
     let unsealed = state
         .streams
         .list_streams(request.tap)
@@ -108,7 +109,8 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
                 .map_or(saved_count, |&held_count| held_count.max(saved_count)),
         )
     });
-    let (Range { start, end }, floor_ms) = (request.time_ms.clone(), processing.get_joinable_from_ms());
+    let Range { start, end } = request.time_ms.clone();
+    let floor_ms = processing.get_joinable_from_ms();
     let withdrawal = Withdrawal {
         request,
         index: withdrawal_index,

@@ -98,7 +98,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()> {
-    let (mut capacities, mut groups) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    let mut capacities = BTreeMap::new();
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
     for (link, (group, capacity_gbit)) in trace.tap_names().iter().zip(LINKS) {
         capacities.insert(link.clone(), capacity_gbit * 1_000_000_000);
         groups.entry(group.to_owned()).or_default().insert(link.clone());
@@ -114,7 +115,8 @@ async fn configure_links(cluster: &LocalCluster<'_>, trace: &Trace) -> Result<()
 
 /// Sends the on-time records, issues the bills, and then sends the late records, which correct reports and one bill.
 async fn send_traffic(cluster: &mut LocalCluster<'_>, trace: &Arc<Trace>) -> Result<GroundTruth> {
-    let (directory, written_trace) = (cluster.layout.directory.join("trace"), trace.clone());
+    let directory = cluster.layout.directory.join("trace");
+    let written_trace = trace.clone();
     let write_files = move || {
         let progress = Progress::new("generating a day of traffic");
         let files = write_trace_files(&written_trace, &directory, FileFormat::Csv, |fraction| {
@@ -139,7 +141,8 @@ async fn send_files(
     paths: impl IntoIterator<Item = (usize, &PathBuf)>,
     is_late: bool,
 ) -> Result<()> {
-    let (until, mut taps) = (format!("--until={}", trace.get_final_watermark_ms()), Vec::new());
+    let until = format!("--until={}", trace.get_final_watermark_ms());
+    let mut taps = Vec::new();
     for (index, path) in paths {
         let history_path = path.with_extension("history.csv");
         planning::write_history(&history_path, index, is_late)?;
@@ -159,7 +162,8 @@ async fn send_files(
 
 /// Moves the records that start in `period_ms` from the generated CSV file `path` to a new file, and returns its path.
 fn extract_records(path: &Path, period_ms: Range<u64>) -> Result<PathBuf> {
-    let (kept_path, extracted_path) = (path.with_extension("kept.csv"), path.with_extension("late.csv"));
+    let kept_path = path.with_extension("kept.csv");
+    let extracted_path = path.with_extension("late.csv");
     let mut outputs = [File::create(&kept_path)?, File::create(&extracted_path)?].map(BufWriter::new);
     let mut lines = BufReader::new(File::open(path)?).lines();
     let header = lines.next().context("the generated file is empty")??;
@@ -219,10 +223,8 @@ async fn print_summary(cluster: &LocalCluster<'_>, trace: &Trace, truth: &Ground
         },
     )
     .await?;
-    let (late_bytes, late_tap) = (
-        format_bytes(diff.total.change.bytes),
-        &trace.tap_names()[LATE_TAP_INDEX],
-    );
+    let late_bytes = format_bytes(diff.total.change.bytes);
+    let late_tap = &trace.tap_names()[LATE_TAP_INDEX];
     println!(
         "Correction: {late_tap} sent {late_bytes} late, which made version {} of hour {}.",
         diff.new_version, diff.hour

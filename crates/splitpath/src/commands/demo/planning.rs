@@ -66,11 +66,9 @@ pub fn write_history(path: &Path, link_index: usize, is_late: bool) -> Result<()
         for (index, (server_name, shares)) in APPLICATIONS.into_iter().enumerate() {
             if is_late == ((link_index, index) == (1, 0) && LATE_DAYS_MS.contains(&start_ms)) {
                 let [(in_bytes, in_packets), (out_bytes, out_packets)] = compute_traffic(link_index, shares, start_ms);
-                let (end_ms, client, server) = (
-                    start_ms + HOUR_MS,
-                    format!("192.0.2.{link_index},5000{index}"),
-                    "192.0.2.200,443",
-                );
+                let end_ms = start_ms + HOUR_MS;
+                let client = format!("192.0.2.{link_index},5000{index}");
+                let server = "192.0.2.200,443";
                 content +=
                     &format!("{start_ms},{end_ms},udp,{client},{server},{out_bytes},{out_packets},out,{server_name}\n");
                 content += &format!("{start_ms},{end_ms},udp,{server},{client},{in_bytes},{in_packets},in,\n");
@@ -167,7 +165,9 @@ pub async fn print_planning_summary(cluster: &LocalCluster<'_>) -> Result<()> {
         "\nThe {HISTORY_WEEK_COUNT} weeks before that day have hourly traffic of {} applications.",
         APPLICATIONS.len()
     );
-    let (client, link, path) = (&cluster.client, BILLED_GROUP.to_owned(), write_peer_samples(cluster)?);
+    let client = &cluster.client;
+    let link = BILLED_GROUP.to_owned();
+    let path = write_peer_samples(cluster)?;
     let bill = fetch_result(
         client,
         BillQuery {
