@@ -560,6 +560,24 @@ proptest! {
     }
 }
 
+#[test]
+fn json_lines_with_more_layouts_than_the_vector_path_remembers_give_all_records() {
+    let format_line = |index: usize| {
+        let optional_members = (0..12)
+            .filter(|bit| index >> bit & 1 == 1)
+            .map(|bit| format!(r#""x{bit}":1,"#));
+        format!(
+            r#"{{"y{}":1,{}"start":1799405700,"end":1799405701,"protocol":6,"src_ip":"192.0.2.1","dst_ip":"192.0.2.2","src_port":1,"dst_port":2,"bytes":{index}}}"#,
+            index.min(200),
+            String::from_iter(optional_members),
+        ) + "\n"
+    };
+    let input = String::from_iter((0..1000).map(format_line));
+    let outcomes = decode_input(&input);
+    assert_eq!(outcomes.iter().flatten().count(), 1000);
+    assert_eq!(outcomes, decode_in_parts(input.as_bytes(), 40));
+}
+
 /// Returns rows with usual values, in which a few characters are then inserted, replaced or removed.
 fn generate_rows() -> impl Strategy<Value = Vec<Vec<String>>> {
     let address = || {

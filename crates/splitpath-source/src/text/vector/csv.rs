@@ -62,14 +62,37 @@ impl CsvSplitter {
     fn remove_quotes(&self, group: &mut RowGroup, row_count: usize, quote_count: usize) -> usize {
         let removed_counts = &mut [0; MAX_ROW_COUNT][..row_count];
         for (field_index, &column_index) in self.column_indexes.iter().enumerate() {
-            for (row, removed_count) in removed_counts.iter_mut().enumerate() {
-                let (bounds, count) = group.remove_quotes(self.get_field_bounds(group, row, field_index));
-                *removed_count += count;
-                column_index.inspect(|&index| group.store_bounds(index, row, bounds));
+            // Separate calls compile to loops without these conditions.
+            match column_index {
+                Some(_) if field_index + 1 < self.column_indexes.len() => {
+                    self.remove_field_quotes(group, field_index, column_index, removed_counts);
+                }
+                _ => self.remove_field_quotes(group, field_index, column_index, removed_counts),
             }
-            column_index.inspect(|&index| group.columns[index] = BoundsLocation::from_stored(index));
         }
         group.count_rows_without_excess(b'"', quote_count, removed_counts)
+    }
+
+    /// Adds the quotes that enclose one field of each row to `removed_counts`.
+    #[inline(always)]
+    fn remove_field_quotes(
+        &self,
+        group: &mut RowGroup,
+        field_index: usize,
+        column_index: Option<usize>,
+        removed_counts: &mut [usize],
+    ) {
+        for (row, removed_count) in removed_counts.iter_mut().enumerate() {
+            let mut bounds = self.get_field_bounds(group, row, field_index);
+            let is_quoted = (group.get_bytes_after(bounds.before) == b"\"")
+                & (group.get_bytes_near(bounds.end, -1) == b"\"")
+                & (bounds.get_length() > 1);
+            bounds.before += u16::from(is_quoted);
+            bounds.end -= u16::from(is_quoted);
+            *removed_count += 2 * usize::from(is_quoted);
+            column_index.inspect(|&index| group.store_bounds(index, row, bounds));
+        }
+        column_index.inspect(|&index| group.columns[index] = BoundsLocation::from_stored(index));
     }
 }
 

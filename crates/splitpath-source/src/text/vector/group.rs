@@ -160,6 +160,13 @@ impl RowGroup {
         self.offsets[index.into()..][..2].copy_from_slice(&[bounds.before, bounds.end]);
     }
 
+    /// Stores empty bounds for all columns of `row`.
+    #[inline(always)]
+    pub(super) fn clear_stored_bounds(&mut self, row: usize) {
+        let rows = self.offsets[STORED_BOUNDS_INDEX..].as_chunks_mut().0.as_chunks_mut().0;
+        rows[row] = [[FieldBounds::EMPTY.before, FieldBounds::EMPTY.end]; STANDARD_COLUMN_COUNT];
+    }
+
     #[inline(always)]
     pub(super) fn get_bounds(&self, location: BoundsLocation, row: usize) -> FieldBounds {
         self.get_span_bounds(location, 1, row)
@@ -218,19 +225,6 @@ impl RowGroup {
             .zip(&self.row_ends)
             .take_while(has_known_count)
             .count()
-    }
-
-    /// Returns the bounds inside the quotes that enclose the field, if any, and their number.
-    #[inline(always)]
-    pub(super) fn remove_quotes(&self, bounds: FieldBounds) -> (FieldBounds, usize) {
-        let is_quoted = (self.get_byte(bounds.before + 1) == b'"')
-            & (self.get_byte(bounds.end - 1) == b'"')
-            & (bounds.get_length() > 1);
-        let inner = FieldBounds {
-            before: bounds.before + u16::from(is_quoted),
-            end: bounds.end - u16::from(is_quoted),
-        };
-        (inner, 2 * usize::from(is_quoted))
     }
 }
 
