@@ -81,17 +81,9 @@ impl Coordinator {
             "a commit changes an hour before {}",
             format_time(first_open_ms)
         );
-        let get_labelled_ms = |time_ms: u64| time_ms.saturating_sub(state.settings.join.get_lookahead_ms());
-        for step in track
-            .steps
-            .iter()
-            .filter(|step| span.time_ms.contains(&step.time_ms.start))
-        {
-            sums.recent.add_rules(
-                get_labelled_ms(step.time_ms.start)..get_labelled_ms(step.time_ms.end),
-                &step.rules,
-            );
-        }
+        // The rules of the span's steps are out of date if a reclassification was published since they were planned.
+        sums.recent
+            .set_rules(&state.processing.rules.applied, &state.settings.join);
         span.position
             .iter()
             .for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));

@@ -4,9 +4,11 @@ use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use splitpath_control::state::processing::{BlobPurpose, InputCounters, StoredSums, Withdrawal, subtract_counters};
+use splitpath_control::state::processing::{
+    BlobPurpose, InputCounters, PolicySchedule, StoredSums, Withdrawal, subtract_counters,
+};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{BlobRef, Digest, StreamId};
+use splitpath_record::{BlobRef, JoinSettings, StreamId};
 use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_concatenated, encode_versioned};
 use splitpath_runtime::{WorkClass, get_limits};
 use std::collections::BTreeMap;
@@ -105,6 +107,9 @@ impl HourSums {
                 .batches
                 .iter()
                 .for_each(|range| cover_batches(hour, range.clone()));
+            for rules in &added.rules_digests {
+                push_unique(&mut hour.rules_digests, rules);
+            }
             added.notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
         }
     }
@@ -131,10 +136,13 @@ impl HourSums {
         });
     }
 
-    /// Records that `rules` labelled the flows that start in `time_ms`.
-    pub fn add_rules(&mut self, time_ms: Range<u64>, rules: &Digest) {
-        for (_, hour) in self.0.range_mut(align_down(time_ms.start, HOUR_MS)..time_ms.end) {
-            push_unique(&mut hour.rules_digests, rules);
+    /// Makes each hour name the rules that `policies` has for its flows.
+    ///
+    /// An open hour gets its final list from the span that closes it.
+    pub fn set_rules(&mut self, policies: &PolicySchedule, settings: &JoinSettings) {
+        for (hour_start_ms, hour) in &mut self.0 {
+            let input_start_ms = hour_start_ms + settings.get_lookahead_ms();
+            hour.rules_digests = policies.list_rules(input_start_ms..input_start_ms + HOUR_MS);
         }
     }
 

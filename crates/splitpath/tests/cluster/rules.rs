@@ -1,9 +1,12 @@
 //! Rule changes on a running cluster.
 
-use crate::late_records::{START_MS, fetch_hours, wait_for_hours};
-use crate::support::{TestCluster, TestTrace, build_command, expect_failure, expect_success};
+use crate::late_records::{START_MS, UnsentRows, fetch_hours, wait_for_hours};
+use crate::support::{
+    FINAL_WATERMARK, TestCluster, TestTrace, build_command, expect_failure, expect_success, wait_until,
+};
 use serde_json::Value;
-use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::Digest;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS, format_time};
 use std::fs;
 
 const CATCH_ALL_RULES: &str = "[[rule]]\nlabel = \"everything\"\nprotocol = [\"tcp\", \"udp\"]\n";
@@ -68,6 +71,50 @@ fn activation_labels_new_flows_and_reclassification_does_what_its_dry_run_showed
         (diffs.len(), &diffs[0]),
         (2, &serde_json::from_str::<Value>(&diff).unwrap())
     );
+}
+
+#[test]
+fn hour_that_is_reclassified_while_open_names_only_the_rules_that_label_it() {
+    let trace = TestTrace::generate("--taps 1 --rate 5 --duration 3h");
+    let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
+    let mut rows = UnsentRows::send_other_taps(&cluster, &trace);
+    let rules_path = cluster.directory.path().join("new.toml");
+    let mut digests = Vec::new();
+    // At the second change, the hour has input but no labelled flow. The third leaves the hour's first interval alone.
+    for (hour_index, from_offset_ms, until_offset_ms) in [
+        (0, 0, 4 * INTERVAL_MS),
+        (1, 0, SLICE_MS),
+        (2, INTERVAL_MS, 4 * INTERVAL_MS),
+    ] {
+        let hour_start_ms = START_MS + hour_index * HOUR_MS;
+        let until_ms = hour_start_ms + until_offset_ms;
+        let wait_until_planned = || {
+            wait_for_hours(&cluster, hour_index as usize);
+            wait_until(|| {
+                let status = cluster.fetch_status();
+                let is_planned = status["processed_until"] == *format_time(until_ms) || status["pending_bytes"] != 0;
+                (is_planned && status["is_caught_up"] == true)
+                    .then_some(())
+                    .ok_or(status.to_string())
+            })
+        };
+        rows.send_rows(&cluster, &format_time(until_ms), |start_ms| start_ms < until_ms);
+        wait_until_planned();
+        let text = CATCH_ALL_RULES.replace("everything", &format!("label-{hour_index}"));
+        fs::write(&rules_path, &text).unwrap();
+        digests.push(Digest::from_content(text.as_bytes()).to_string());
+        let command = format!(
+            "rules reclassify --from {}",
+            format_time(hour_start_ms + from_offset_ms)
+        );
+        expect_success(cluster.build_command(&command).arg(&rules_path));
+        wait_until_planned();
+    }
+    rows.send_rows(&cluster, FINAL_WATERMARK, |_| true);
+    let hours = wait_for_hours(&cluster, 3);
+    for (hour, expected) in hours.iter().zip([&digests[..1], &digests[1..2], &digests[1..]]) {
+        assert_eq!(hour["rules_digests"], Value::from(expected), "{}", hour["hour"]);
+    }
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl PolicySchedule {
     }
 
     /// Removes the periods that start at `time_ms` or later.
-    pub(crate) fn drop_from(mut self, time_ms: u64) -> Self {
+    pub fn drop_from(mut self, time_ms: u64) -> Self {
         self.0.split_off(&time_ms);
         self
     }

@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, PublicationDraft, VersionListQuery, VersionSelection};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
-    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, StoredSums, SumsLocation, Withdrawal,
-    get_closed_until_ms,
+    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, PolicySchedule, StoredSums,
+    SumsLocation, Withdrawal, get_closed_until_ms,
 };
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::{HourContent, HourDiff};
@@ -174,13 +174,8 @@ impl SumsEditor<'_> {
                     SumsLocation::Checkpoint { time_ms },
                     get_closed_until_ms(time_ms, settings)..u64::MAX,
                 );
-                self.correct_sums(
-                    (location, &checkpoint.open_hours),
-                    &reader.differences,
-                    hours_ms,
-                    time_ms,
-                )
-                .await?;
+                self.correct_sums((location, &checkpoint.open_hours), &reader.differences, hours_ms)
+                    .await?;
             }
         }
         let mut from_ms = state.archive.published_until_ms;
@@ -191,7 +186,7 @@ impl SumsEditor<'_> {
                 },
                 from_ms..hours.until_ms,
             );
-            self.correct_sums((location, &hours.sums), &reader.differences, hours_ms, u64::MAX)
+            self.correct_sums((location, &hours.sums), &reader.differences, hours_ms)
                 .await?;
             from_ms = hours.until_ms;
         }
@@ -199,7 +194,6 @@ impl SumsEditor<'_> {
             (SumsLocation::OpenHours, &live.open_hours),
             &reader.differences,
             from_ms..u64::MAX,
-            live.summed_until_ms,
         )
         .await
     }
@@ -213,6 +207,10 @@ impl SumsEditor<'_> {
         );
         reader.advance_to(u64::MAX).await?;
         let mut differences = reader.differences;
+        let settings = &self.state.settings.join;
+        let joinable_from_ms = processing.get_joinable_from_ms() + settings.get_lookahead_ms();
+        let policies = PolicySchedule::from_rules(&processing.rules.schedule, settings).drop_from(joinable_from_ms);
+        differences.added.set_rules(&policies, settings);
         for hour in differences
             .added
             .0
@@ -243,7 +241,7 @@ impl SumsEditor<'_> {
                 .split_off(&published_until_ms),
         );
         sums.apply_masks(&masks);
-        self.apply_differences(&mut sums, &differences, published_until_ms..u64::MAX, u64::MAX);
+        self.apply_differences(&mut sums, &differences, published_until_ms..u64::MAX);
         self.store_sums(SumsLocation::ExpiredRecords, sums).await
     }
 
@@ -255,7 +253,7 @@ impl SumsEditor<'_> {
     ) -> Result<()> {
         let mut sums = read_published_hour(self.services, hour_start_ms).await?;
         sums.apply_masks(masks);
-        self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1, u64::MAX);
+        self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1);
         let hours = sums.0.into_values().map(|hour| {
             describe_hour(
                 &self.services.archive,
@@ -273,7 +271,6 @@ impl SumsEditor<'_> {
         (location, stored): (SumsLocation, &StoredSums),
         differences: &HourDifferences,
         hours_ms: Range<u64>,
-        until_ms: u64,
     ) -> Result<()> {
         let has_new_rules = self
             .correction
@@ -284,7 +281,7 @@ impl SumsEditor<'_> {
             return Ok(());
         }
         let mut sums = HourSums::load_blobs(self.services, stored).await?;
-        self.apply_differences(&mut sums, differences, hours_ms, until_ms);
+        self.apply_differences(&mut sums, differences, hours_ms);
         self.store_sums(location, sums).await
     }
 
@@ -298,31 +295,19 @@ impl SumsEditor<'_> {
         Ok(())
     }
 
-    /// Also updates the batches that `sums` cover, and the rules that labelled their input before `until_ms`.
-    fn apply_differences(
-        &self,
-        sums: &mut HourSums,
-        differences: &HourDifferences,
-        hours_ms: Range<u64>,
-        until_ms: u64,
-    ) {
-        let (processing, lookahead_ms) = (&self.state.processing, self.state.settings.join.get_lookahead_ms());
+    /// Also updates the batches that `sums` cover, and the rules that labelled them.
+    fn apply_differences(&self, sums: &mut HourSums, differences: &HourDifferences, hours_ms: Range<u64>) {
+        let processing = &self.state.processing;
         differences.apply_to(sums, hours_ms);
         processing
             .planned_batch_counts
             .iter()
             .for_each(|(&stream, &batch_count)| sums.add_batches(stream, batch_count));
-        let new_policies = self.correction.get_new_policies(&processing.rules.applied);
-        for hour in sums
-            .0
-            .values_mut()
-            .filter(|hour| new_policies.is_some() || hour.rules_digests.is_empty())
-        {
-            let input_ms = hour.hour_start_ms + lookahead_ms..until_ms.min(hour.hour_start_ms + lookahead_ms + HOUR_MS);
-            hour.rules_digests = new_policies
-                .as_ref()
-                .unwrap_or(&processing.rules.applied)
-                .list_rules(input_ms);
+        // The control state no longer has the rules of an hour past retention.
+        if !self.correction.is_expired() {
+            let applied = &processing.rules.applied;
+            let new_policies = self.correction.get_new_policies(applied);
+            sums.set_rules(new_policies.as_ref().unwrap_or(applied), &self.state.settings.join);
         }
     }
 }
