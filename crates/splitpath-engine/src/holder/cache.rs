@@ -74,20 +74,25 @@ impl<T> ChunkCache<T> {
         }
     }
 
+    /// Returns the cell of the chunk of `request`, once the cache has space for it.
+    pub async fn wait_for_entry(&self, request: &FetchRecords) -> ChunkCell<T> {
+        loop {
+            let reservation_end = self.reservation_end.notified();
+            if let Some(cell) = self.state.lock().find_or_admit(request, self.capacity_bytes) {
+                return cell;
+            }
+            // After a timeout, the next attempt evicts the expired reservations.
+            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, reservation_end).await;
+        }
+    }
+
     /// Returns the chunk of `request`. `load`, which yields a chunk and its size, is polled only on a miss.
     pub async fn get_or_load(
         &self,
         request: &FetchRecords,
         load: impl Future<Output = Result<(T, usize)>>,
     ) -> Result<Arc<T>> {
-        let cell = loop {
-            let reservation_end = self.reservation_end.notified();
-            if let Some(cell) = self.state.lock().find_or_admit(request, self.capacity_bytes) {
-                break cell;
-            }
-            // After a timeout, the next attempt evicts the expired reservations.
-            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, reservation_end).await;
-        };
+        let cell = self.wait_for_entry(request).await;
         let result = cell
             .get_or_try_init(|| async { load.await.map(|(chunk, size)| (Arc::new(chunk), size)) })
             .await;

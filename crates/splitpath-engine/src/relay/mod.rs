@@ -78,14 +78,17 @@ impl Relay {
         relay
     }
 
+    /// Returns whether the cluster is large enough for relays, and all its nodes know them.
+    pub fn is_enabled(&self) -> bool {
+        let state = self.control.get_state();
+        state.membership.members.len() >= get_limits().relayed_cluster_member_count && state.cluster_version >= 3
+    }
+
     /// Returns the node through which this node calls `target`, or `None` if it calls directly.
     pub fn find_relay(&self, target: NodeId) -> Option<NodeId> {
         let state = self.control.get_state();
         let own_id = self.control.node_id();
-        if state.membership.members.len() < get_limits().relayed_cluster_member_count
-            || state.cluster_version < 3
-            || target == own_id
-        {
+        if !self.is_enabled() || target == own_id {
             return None;
         }
         let mut grid = self.grid.lock();
