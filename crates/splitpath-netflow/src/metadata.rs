@@ -30,7 +30,7 @@ pub(crate) struct ProcessMetadata {
     pub sampling: SamplingTable,
     pub address: Option<IpAddr>,
     pub application_names: ApplicationNames,
-    boot_ms: Option<u64>,
+    pub boot_ms: Option<u64>,
     active_timeout_ms: Option<u64>,
     /// The current message has announced a sampling rate.
     #[serde(skip)]

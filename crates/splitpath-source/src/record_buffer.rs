@@ -32,6 +32,13 @@ impl RecordBuffer {
             .unwrap_or_default()
     }
 
+    pub fn sum_bytes(&self) -> u128 {
+        self.records
+            .iter()
+            .map(|(record, _)| u128::from(record.byte_count))
+            .sum()
+    }
+
     pub fn push_record(&mut self, record: &Record) {
         if self.is_empty() {
             self.text.clear();

@@ -11,7 +11,7 @@ use super::running_totals::{discard_flows, has_totals, mark_flows_unknown};
 use super::session_progress::{
     MAX_ARRIVAL_DIFFERENCE_MS, MessageDigest, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
-use super::session_state::restore_session_state;
+use super::session_state::{complete_session_state, restore_session_state};
 use crate::message::ExportMessage;
 use crate::sequence::MessageSummary;
 use crate::session_table::SessionKey;
@@ -114,6 +114,18 @@ impl InheritedSession {
     }
 }
 
+fn list_inherited_sessions(saved: &ExportProgress) -> Vec<InheritedSession> {
+    let inherit_session = |(&key, saved): (_, &SessionProgress)| InheritedSession {
+        key,
+        saved: saved.clone(),
+        anchor: None,
+        phase: OverlapPhase::BeforeAnchor,
+        successor: None,
+        continued_ms: 0,
+    };
+    saved.sessions.iter().map(inherit_session).collect()
+}
+
 /// The arrival times, on this host's clock, of the messages that another process can have saved.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct HandoverBounds {
@@ -134,16 +146,8 @@ pub struct AnchorSearch {
 impl AnchorSearch {
     /// `saved` is the progress of the other process, which was fenced before `now_ms`.
     pub fn new(saved: &ExportProgress, bounds: HandoverBounds, now_ms: u64) -> Self {
-        let inherit_session = |(&key, saved): (_, &SessionProgress)| InheritedSession {
-            key,
-            saved: saved.clone(),
-            anchor: None,
-            phase: OverlapPhase::BeforeAnchor,
-            successor: None,
-            continued_ms: 0,
-        };
         let handover = Handover {
-            sessions: saved.sessions.iter().map(inherit_session).collect(),
+            sessions: list_inherited_sessions(saved),
             bounds,
             drained_ms: saved.drained_ms,
             end_ms: now_ms + MAX_ARRIVAL_DIFFERENCE_MS,
@@ -277,6 +281,9 @@ pub struct Handover {
     /// The export time of the latest unseen message that was reported.
     #[serde(skip)]
     reported_export_ms: u64,
+    /// The arguments with which `complete_session_state` was called. Another such call would have no effect.
+    #[serde(skip)]
+    completed_keys: BTreeSet<(SessionKey, bool)>,
 }
 
 impl Handover {
@@ -285,14 +292,15 @@ impl Handover {
         saved.drained_ms.saturating_sub(RETAINED_OVERLAP_MS)
     }
 
-    /// Returns the handover of a standby, for which every message is saved.
-    pub fn for_standby() -> Self {
+    /// Returns the handover of a standby, for which every message is saved. `saved` is the active tap's progress.
+    pub fn for_standby(saved: &ExportProgress) -> Self {
         let bounds = HandoverBounds {
             shared_from_ms: 0,
             shared_until_ms: u64::MAX,
             is_standby: true,
         };
         Self {
+            sessions: list_inherited_sessions(saved),
             bounds,
             drained_ms: u64::MAX,
             end_ms: u64::MAX,
@@ -335,6 +343,37 @@ impl Handover {
         }
     }
 
+    /// Discards the data that waits in `collector` from before the handover. Another process has saved it, or has
+    /// reported it as lost, and the saved templates would release it.
+    pub fn discard_pending_sets(collector: &mut Collector) {
+        for key in collector.sessions.list_keys(|entry| entry.session.pending_bytes > 0) {
+            let discarded = &mut DiscardingOutput::default();
+            let (session, context) = collector.open_session(key, discarded);
+            session.discard_pending_sets(context.destination.output);
+            let export_ms = session.sequence.get_newest().map_or(0, |newest| newest.time.unix_ms);
+            mark_flows_unknown(collector, key, export_ms);
+        }
+    }
+
+    /// Gives `collector` the saved state that it lacks for a message that precedes the new ones.
+    pub fn complete_state(&mut self, collector: &mut Collector, exporter: Exporter, bytes: &[u8]) {
+        if let Ok(message) = ExportMessage::parse(bytes)
+            && let Some(index) = find_inherited_session(&self.sessions, SenderKey::new(exporter, &message), &message)
+            && self.sessions[index].successor.is_none()
+        {
+            let InheritedSession { key, saved, anchor, .. } = &self.sessions[index];
+            let session_key = collector.select_session(exporter, &message, &mut DiscardingOutput::default());
+            // Without an anchor, the state may be that of another process of the exporter. The takeover would replace
+            // a wrong template, but it would keep a wrong sampling rate.
+            let is_rival = |other: &InheritedSession| other.key != *key && other.key.has_same_origin(key);
+            if self.completed_keys.insert((session_key, anchor.is_some()))
+                && (anchor.is_some() || !self.sessions.iter().any(is_rival))
+            {
+                complete_session_state(collector, session_key, &saved.state, anchor.is_some());
+            }
+        }
+    }
+
     /// Returns whether the other process had read its own input at `time_ms`.
     pub fn covers_arrival_time(&self, time_ms: u64) -> bool {
         (self.bounds.shared_from_ms..self.bounds.shared_until_ms.min(self.drained_ms)).contains(&time_ms)
@@ -357,6 +396,7 @@ impl Handover {
         let can_be_saved = received_ms < self.bounds.shared_until_ms
             && (self.bounds.is_standby || matches!(exporter, Exporter::Udp(_)));
         let index = find_inherited_session(&self.sessions, key, &message);
+        let is_for_standby = self.is_for_standby();
         let mut inherited = index.map(|index| &mut self.sessions[index]);
         let shared_from_ms = self.bounds.shared_from_ms;
         if received_ms < shared_from_ms
@@ -368,6 +408,7 @@ impl Handover {
         }
         let is_saved = match &mut inherited {
             _ if self.has_overlap_ended => false,
+            _ if is_for_standby => true,
             Some(session) if can_be_saved || session.anchor.is_some() => {
                 let sessions = &collector.sessions;
                 let has_number = |key| {
@@ -406,6 +447,7 @@ impl Handover {
             .as_ref()
             .is_some_and(|session| session.anchor.is_some() && session.saved.has_missed(&message));
         let has_successor = inherited.is_some_and(|session| session.successor.is_some());
+        self.complete_state(collector, exporter, bytes);
         let records = (is_split || is_missed).then_some(&mut *output as &mut dyn RecordOutput);
         let expected = self.follow_message(
             collector,
@@ -424,6 +466,7 @@ impl Handover {
         }
         let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
         if self.bounds.is_standby
+            && !is_for_standby
             && self.reported_export_ms != message.time.unix_ms
             && find_message_status(sessions, self.drained_ms, collector, (exporter, bytes, received_ms))
                 == MessageStatus::Unseen
@@ -500,14 +543,18 @@ impl Handover {
         session.report_gaps(u64::MAX, 0, &mut context);
         let saved = &inherited.saved;
         let own_sequence = std::mem::replace(&mut session.sequence, saved.sequence.clone());
+        // An IPFIX message without records has the number of the next one.
+        let identify_message = |message: MessageSummary| (message.sequence, message.counts.flow_count > 0);
         let [own_number, saved_number] =
-            [&own_sequence, &saved.sequence].map(|sequence| Some(sequence.get_newest()?.sequence));
+            [&own_sequence, &saved.sequence].map(|sequence| sequence.get_newest().map(identify_message));
+        // A saved message is still to come, and this one may have a total of the same flow.
+        let is_reordered = own_number != saved_number && inherited.phase == OverlapPhase::BeforeAnchor;
         let had_totals = has_totals(collector, session_key);
         let has_state = restore_session_state(collector, session_key, &saved.state, is_process_continued);
         if discarded.has_gap
             || had_totals != has_totals(collector, session_key)
             || inherited.anchor.is_none()
-            || own_number != saved_number && inherited.phase != OverlapPhase::BeforeAnchor
+            || own_number != saved_number && !is_reordered
         {
             discard_flows(collector, session_key, message.time.unix_ms);
         }
@@ -515,16 +562,20 @@ impl Handover {
         // An exporter may number each destination's messages separately (RFC 7011 section 3.1). A replacement, unlike
         // a standby, is the same destination.
         let has_same_numbering = !self.bounds.is_standby && saved.sequence.measure_distance(message).is_some();
-        if inherited.anchor.is_none() && !has_same_numbering {
-            saved.report_listening_gap(&inherited.key, received_ms.min(self.end_ms), output);
+        let cause = if inherited.anchor.is_none() && !has_same_numbering {
+            return saved.report_listening_gap(&inherited.key, received_ms.min(self.end_ms), output);
         } else if !has_state {
-            let cause = format!("the previous tap saved no options of {exporter}, so its sampling rate may be missing");
-            let quality = SourceQuality {
-                listening_gaps: 1,
-                ..SourceQuality::default()
-            };
-            saved.report_loss(quality, &cause, received_ms..received_ms, output);
-        }
+            format!("the previous tap saved no options of {exporter}, so its sampling rate may be missing")
+        } else if is_reordered && inherited.anchor.is_some() && has_totals(collector, session_key) {
+            format!("the previous tap got the running totals of {exporter} in another order, so some may count twice")
+        } else {
+            return;
+        };
+        let quality = SourceQuality {
+            listening_gaps: 1,
+            ..SourceQuality::default()
+        };
+        saved.report_loss(quality, &cause, received_ms.min(saved.received_ms)..received_ms, output);
     }
 
     /// Must precede `Collector::expire_pending_sets` with the same `now_ms`. Returns false once it has no effect.

@@ -6,6 +6,7 @@ use super::session_progress::{
     CLOSED_SESSION_LIFETIME_MS, MAX_SESSION_COUNT, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
 use super::session_state::encode_session_state;
+use super::text_stream::TEXT_STREAM_KEY;
 use crate::message::ExportMessage;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
@@ -119,6 +120,7 @@ impl ExportProgress {
                 self.require_proof(&key, started_ms);
             }
         }
+        self.require_proof(&TEXT_STREAM_KEY, started_ms);
         let inherited = self
             .sessions
             .iter()

@@ -62,15 +62,43 @@ pub(super) fn restore_session_state(
     session.has_wait_timed_out = saved.has_wait_timed_out;
     // This copy of the export can have options that the other one lacked.
     let own = std::mem::replace(&mut session.metadata, saved.metadata);
-    session.metadata.boot_ms = session.metadata.boot_ms.or(own.boot_ms);
-    session.metadata.is_sampling_announced |= own.is_sampling_announced;
-    add_missing_rates(&mut session.metadata.sampling, own.sampling);
+    add_missing_options(&mut session.metadata, own);
     if !is_process_continued {
         let own_process = std::mem::replace(process, saved.process);
         process.application_names = own_process.application_names;
         add_missing_rates(&mut process.sampling, own_process.sampling);
     }
     true
+}
+
+/// Gives the session `key` the templates of the `encoded` state that it lacks, and with `includes_options` the options
+/// too. Its own ones stay, because `encoded` can be from a later message.
+pub(super) fn complete_session_state(
+    collector: &mut Collector,
+    key: SessionKey,
+    encoded: &[u8],
+    includes_options: bool,
+) {
+    let Ok(saved) = postcard::from_bytes::<SessionState>(encoded) else {
+        return;
+    };
+    let process = collector.sessions.processes.entry(key.process_id).or_default();
+    let session = &mut collector.sessions.entries.entry(key).or_default().session;
+    for (id, definition) in saved.templates {
+        session.templates.entry(id).or_insert_with(|| definition.into());
+    }
+    if includes_options {
+        session.has_wait_timed_out |= saved.has_wait_timed_out;
+        add_missing_options(&mut session.metadata, saved.metadata);
+        process.boot_ms = process.boot_ms.or(saved.process.boot_ms);
+        add_missing_rates(&mut process.sampling, saved.process.sampling);
+    }
+}
+
+fn add_missing_options(metadata: &mut Metadata, other_metadata: Metadata) {
+    metadata.boot_ms = metadata.boot_ms.or(other_metadata.boot_ms);
+    metadata.is_sampling_announced |= other_metadata.is_sampling_announced;
+    add_missing_rates(&mut metadata.sampling, other_metadata.sampling);
 }
 
 fn add_missing_rates(table: &mut SamplingTable, other_table: SamplingTable) {

@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{
     Collector, Defect, ExportProgress, Handover, InterfaceMapping, LinkSelector, Observation, Output, RecordOutput,
-    RunBuffer, report_uncounted_totals,
+    RunBuffer, TextChunk, report_uncounted_totals,
 };
 use splitpath_record::{Record, with_schema_version};
 
@@ -207,8 +207,10 @@ impl SpoolDecoder {
                 progress.close_exporter(exporter, collector);
                 collector.close_exporter(exporter, output);
             }
-            Some(SpoolEntry::Records) => decode_trace(payload, records)?,
-            Some(SpoolEntry::ObservedRecords(observations)) => decode_observed_trace(payload, &observations, records)?,
+            Some(SpoolEntry::Records) => decode_trace(payload, &[], records, progress, *drained_ms)?,
+            Some(SpoolEntry::ObservedRecords(observations)) => {
+                decode_trace(payload, &observations, records, progress, *drained_ms)?
+            }
             Some(SpoolEntry::Defects(quality)) => output.defects.quality += quality,
             Some(SpoolEntry::Drained(time_ms)) => {
                 *drained_ms = time_ms;
@@ -222,6 +224,7 @@ impl SpoolDecoder {
                 progress.report_missed_messages(collector, u64::MAX, output);
                 collector.report_open_gaps(output);
                 progress.report_listening_gaps(output);
+                progress.close_text_stream();
             }
             Some(SpoolEntry::End(final_watermark_ms)) => {
                 collector.expire_pending_sets(u64::MAX, output);
@@ -244,19 +247,32 @@ impl SpoolDecoder {
     }
 }
 
-fn decode_trace(mut trace: &[u8], records: &mut dyn RecordOutput) -> Result<()> {
+/// Emits the records of `trace`, which arrived after `received_ms`, the first ones with their `observations`.
+fn decode_trace(
+    mut trace: &[u8],
+    observations: &[Observation],
+    output: &mut dyn RecordOutput,
+    progress: &mut ExportProgress,
+    received_ms: u64,
+) -> Result<()> {
+    let mut observations = observations.iter();
+    let mut buffer = None;
+    let mut chunk = TextChunk::new(progress);
+    let mut emit_record = |record: &Record| {
+        chunk.add_record(record);
+        match observations.next() {
+            Some(observation) => output.emit_exported_run(
+                &buffer
+                    .get_or_insert_with(RunBuffer::default)
+                    .create_run(record, observation),
+            ),
+            None => output.emit_record(record),
+        }
+    };
     let mut decoder = TraceDecoder::default();
-    while let length @ 1.. = decoder.decode_unit(trace, true, records)? {
+    while let length @ 1.. = decoder.decode_unit(trace, true, &mut emit_record)? {
         trace = &trace[length..];
     }
+    chunk.update_progress(progress, received_ms);
     Ok(())
-}
-
-fn decode_observed_trace(trace: &[u8], observations: &[Observation], output: &mut dyn RecordOutput) -> Result<()> {
-    let mut observations = observations.iter();
-    let mut buffer = RunBuffer::default();
-    decode_trace(trace, &mut |record: &Record| match observations.next() {
-        Some(observation) => output.emit_exported_run(&buffer.create_run(record, observation)),
-        None => output.emit_record(record),
-    })
 }

@@ -41,6 +41,9 @@ pub(super) struct SplitFrame {
     pub time_ms: Range<u64>,
     /// The watermark that holds after them, or 0.
     pub watermark_ms: u64,
+    /// The bytes of those records. They show whether another decoder has the same sampling rates and running totals.
+    #[serde(with = "splitpath_record::since_v3")]
+    pub remaining_bytes: Option<u128>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -44,7 +44,8 @@ impl StandbyState {
             && !cursor.intake.is_spool_full.load(Ordering::Acquire);
         let mut losses = Defects::default();
         self.is_retaining = false;
-        cursor.decoder.handover = Some(Handover::for_standby().continue_after(cursor.decoder.handover.take()));
+        let handover = Handover::for_standby(&cursor.position.progress);
+        cursor.decoder.handover = Some(handover.continue_after(cursor.decoder.handover.take()));
         for _ in 0..MAX_DISCARDED_FRAME_COUNT {
             let decoder = &mut cursor.decoder;
             if decoder.drained_ms >= end_ms {

@@ -87,15 +87,49 @@ async fn running_total_with_an_unknown_predecessor_is_reported_and_not_counted()
         }
     }
     // The standby starts, or restarts, just before the last saved message.
-    for early_count in [0, 4] {
+    for (early_count, lost_count) in [(0, 2), (4, 3)] {
         let (mut fixture, mut standby) = save_on_first_host(&messages[..7], 3).await;
         standby.receive_messages(0, &messages[..early_count]);
         standby.receive_messages(0, &messages[6..]);
         standby.take_over(&fixture);
         standby.save_after(&mut fixture, 30).await;
-        assert_eq!(fixture.saved_byte_counts, [&[0; 3][..], &[100; 9]].concat());
-        assert_eq!(fixture.quality.lost_records, 3);
+        assert_eq!(
+            fixture.saved_byte_counts,
+            [vec![0; lost_count], vec![100; 12 - lost_count]].concat()
+        );
+        assert_eq!(fixture.quality.lost_records, lost_count as u64);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_follows_running_totals_with_the_saved_template() {
+    let mut exporter = TestExporter {
+        has_totals: true,
+        ..TestExporter::new(10, START_MS)
+    };
+    let mut fixture = LiveFixture::new();
+    fixture.options.is_standby = true;
+    let mut taps = [0, 1].map(|index| TapHost::start(&ManualClockHost::new(index), &fixture));
+    taps[0].take_over(&fixture);
+    taps[0].receive_messages(0, &[exporter.encode_record_templates()]);
+    for minute in 1..=4 {
+        exporter.export_seconds += 60;
+        let total = Record {
+            byte_count: minute * 100,
+            end_ms: START_MS + minute * 60_000,
+            ..create_record(0)
+        };
+        let messages = [exporter.encode_records(&[total])];
+        taps.iter_mut().for_each(|tap| tap.receive_messages(0, &messages));
+        if minute < 4 {
+            taps[0].save_after(&mut fixture, 60).await;
+            taps[1].source.follow_position(&fixture.position).unwrap();
+        }
+    }
+    taps[1].take_over(&fixture);
+    taps[1].save_after(&mut fixture, 30).await;
+    assert_eq!(fixture.saved_byte_counts, [100; 4]);
+    assert!(!fixture.quality.has_loss(), "{:?}", fixture.quality);
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,6 +8,8 @@ mod fixture;
 mod inputs;
 mod recovery;
 mod simulated_host;
+mod split_takeover;
 mod takeover;
 mod tap_host;
+mod text_stream;
 mod unsaved_input;

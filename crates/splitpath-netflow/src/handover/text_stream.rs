@@ -1,0 +1,81 @@
+//! Tells whether a crash has lost text of standard input, which has no sequence numbers.
+//!
+//! While the stream is open, the position lists it as a session. The next process then has a listening gap, unless its
+//! input begins early enough to repeat the last record of its predecessor.
+
+use super::progress::ExportProgress;
+use super::session_progress::{MessageDigest, SenderKey, compute_digest};
+use crate::Exporter;
+use splitpath_record::Record;
+use splitpath_record::time::HOUR_MS;
+use std::ops::Range;
+
+/// No export has this version.
+pub(super) const TEXT_STREAM_KEY: SenderKey = SenderKey {
+    version: 0,
+    domain: 0,
+    exporter: Exporter::Local,
+};
+
+/// Summarizes the records of one read from standard input.
+pub struct TextChunk {
+    awaited_digest: Option<MessageDigest>,
+    last_fields: [u64; 4],
+    time_ms: Option<Range<u64>>,
+}
+
+impl TextChunk {
+    pub fn new(progress: &ExportProgress) -> Self {
+        let session = progress.sessions.get(&TEXT_STREAM_KEY);
+        let unproven = session.filter(|session| session.unproven_until_ms.is_some());
+        Self {
+            awaited_digest: unproven.map(|session| session.recent_digests[0]),
+            last_fields: [0; 4],
+            time_ms: None,
+        }
+    }
+
+    #[inline]
+    pub fn add_record(&mut self, record: &Record) {
+        let ports = u64::from(record.source.port) << 16 | u64::from(record.destination.port);
+        self.last_fields = [record.start_ms, record.end_ms, record.byte_count, ports];
+        if self
+            .awaited_digest
+            .is_some_and(|digest| digest == self.digest_last_record())
+        {
+            self.awaited_digest = None;
+        }
+        let time_ms = self.time_ms.get_or_insert(record.start_ms..record.end_ms);
+        *time_ms = time_ms.start.min(record.start_ms)..time_ms.end.max(record.end_ms + 1);
+    }
+
+    fn digest_last_record(&self) -> MessageDigest {
+        compute_digest(self.last_fields.map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// Adds the records to `progress`. They arrived after `received_ms`.
+    pub fn update_progress(self, progress: &mut ExportProgress, received_ms: u64) {
+        let Some(time_ms) = self.time_ms.clone() else {
+            return;
+        };
+        let session = progress.sessions.entry(TEXT_STREAM_KEY).or_default();
+        session.is_inherited = false;
+        // Until a gap is disproved or reported, the session describes the input before it.
+        if self.awaited_digest.is_none() {
+            session.recent_digests[0] = self.digest_last_record();
+            // A lost record can be as much older than the latest one as any earlier record was.
+            let previous_ms = session.event_times_ms.take().unwrap_or_default();
+            let max_age_ms = (time_ms.end - time_ms.start).max(previous_ms.end - previous_ms.start);
+            session.event_times_ms = Some(time_ms.end - max_age_ms.min(HOUR_MS)..time_ms.end);
+            session.received_ms = received_ms;
+            session.unproven_until_ms = None;
+        }
+    }
+}
+
+impl ExportProgress {
+    /// Records that all text of standard input is spooled.
+    pub fn close_text_stream(&mut self) {
+        self.sessions.remove(&TEXT_STREAM_KEY);
+    }
+}
