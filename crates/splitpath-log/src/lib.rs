@@ -24,5 +24,4 @@ pub use inventory::StreamInventory;
 pub use log::Log;
 pub use options::LogOptions;
 pub use reader::StoredBlock;
-pub use requests::Append;
-pub use requests::Expiry;
+pub use requests::{Append, DiskDurations, Expiry};

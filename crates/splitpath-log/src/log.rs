@@ -5,8 +5,7 @@ use crate::inventory::StreamInventory;
 use crate::options::LogOptions;
 use crate::reader::{BatchReader, StoredBlock, UnreadableSegment};
 use crate::recovery::{load_catalog, scan_segment};
-use crate::requests::Append;
-use crate::requests::Expiry;
+use crate::requests::{Append, DiskDurations, Expiry};
 use crate::segment::{SegmentDirectory, SegmentId};
 use crate::writer::Writer;
 use anyhow::{Context, Result, anyhow};
@@ -30,7 +29,7 @@ const BATCH_OVERHEAD_BYTES: usize = 1024;
 #[derive(Default)]
 struct Queue {
     appends: Vec<Append>,
-    waiters: Vec<oneshot::Sender<Result<(), String>>>,
+    waiters: Vec<oneshot::Sender<Result<DiskDurations, String>>>,
     size_bytes: usize,
     has_committer: bool,
 }
@@ -83,7 +82,7 @@ impl Log {
     }
 
     /// Returns once every batch of `append` is synced. Batches that are already held are not written again.
-    pub async fn append_batches(&self, append: Append) -> Result<()> {
+    pub async fn append_batches(&self, append: Append) -> Result<DiskDurations> {
         let (sender, receiver) = oneshot::channel();
         let had_committer = {
             let mut queue = self.shared.queue.lock();

@@ -1,7 +1,9 @@
 //! The changes that callers ask of a log.
 
+use serde::{Deserialize, Serialize};
 use splitpath_record::{Batch, SavedPrefix, SequenceSet, StreamId};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Batches of one stream that become durable together.
 pub struct Append {
@@ -9,6 +11,13 @@ pub struct Append {
     pub saved_prefix: Option<SavedPrefix>,
     /// Sequence numbers and batches that have passed [`validate_batch`](crate::validate_batch).
     pub batches: Vec<(u64, Batch)>,
+}
+
+/// The time that the disk took for the group of an [`Append`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskDurations {
+    pub write: Duration,
+    pub sync: Duration,
 }
 
 /// What the log may delete.

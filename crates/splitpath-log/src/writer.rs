@@ -3,7 +3,7 @@
 use crate::catalog::{Segment, SegmentCatalog};
 use crate::frame::{FrameBounds, LogEntry, encode_frame_header};
 use crate::recovery::write_index;
-use crate::requests::Append;
+use crate::requests::{Append, DiskDurations};
 use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use splitpath_record::{Batch, StreamId};
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, Host, OpenMode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tokio::time::Instant;
 
 struct ActiveSegment {
     id: SegmentId,
@@ -40,7 +41,7 @@ impl Writer {
     }
 
     /// Writes and syncs the batches of `appends` that are not held yet. Only then do they enter the catalog.
-    pub fn commit_group(&mut self, appends: Vec<Append>) -> Result<()> {
+    pub fn commit_group(&mut self, appends: Vec<Append>) -> Result<DiskDurations> {
         let mut entries = Vec::new();
         let mut added_names = BTreeSet::new();
         let catalog = self.catalog.read();
@@ -81,6 +82,7 @@ impl Writer {
             )
         };
         self.write_entries(&Vec::from_iter(batches.into_iter().map(create_entry)))
+            .map(drop)
     }
 
     /// Writes and syncs the saved prefix of each of `streams` whose longest stored prefix is in segment `id`.
@@ -99,12 +101,12 @@ impl Writer {
             })
         };
         let entries: Vec<_> = streams.iter().filter_map(create_entry).collect();
-        self.write_entries(&entries)
+        self.write_entries(&entries).map(drop)
     }
 
-    fn write_entries(&mut self, entries: &[(LogEntry, Bytes)]) -> Result<()> {
+    fn write_entries(&mut self, entries: &[(LogEntry, Bytes)]) -> Result<DiskDurations> {
         if entries.is_empty() {
-            return Ok(());
+            return Ok(DiskDurations::default());
         }
         let mut active = self.active.take().map_or_else(|| self.create_segment(), Ok)?;
         let mut parts = Vec::with_capacity(2 * entries.len());
@@ -126,10 +128,9 @@ impl Writer {
             });
             parts.extend([Bytes::from(header), payload.clone()]);
         }
-        if let Err(error) = self.write_durably(&active, offset, &parts, is_direct) {
-            self.abandon_segment(&active);
-            return Err(error);
-        }
+        let durations = self
+            .write_durably(&active, offset, &parts, is_direct)
+            .inspect_err(|_| self.abandon_segment(&active))?;
         active.synced_length = end;
 
         let mut catalog = self.catalog.write();
@@ -146,7 +147,7 @@ impl Writer {
         } else {
             self.active = Some(active);
         }
-        Ok(())
+        Ok(durations)
     }
 
     fn create_segment(&mut self) -> Result<ActiveSegment> {
@@ -163,7 +164,14 @@ impl Writer {
         })
     }
 
-    fn write_durably(&self, active: &ActiveSegment, offset: u64, parts: &[Bytes], is_direct: bool) -> Result<()> {
+    fn write_durably(
+        &self,
+        active: &ActiveSegment,
+        offset: u64,
+        parts: &[Bytes],
+        is_direct: bool,
+    ) -> Result<DiskDurations> {
+        let started_at = Instant::now();
         if active.synced_length == 0 {
             self.directory.sync_entries()?;
         }
@@ -172,11 +180,16 @@ impl Writer {
         } else {
             active.file.write_at(offset, &parts.concat())
         };
+        let written_at = Instant::now();
         result.and_then(|()| active.file.sync_data()).with_context(|| {
             format!(
                 "cannot append to {}",
                 self.directory.get_segment_path(active.id).display()
             )
+        })?;
+        Ok(DiskDurations {
+            write: written_at - started_at,
+            sync: written_at.elapsed(),
         })
     }
 

@@ -61,6 +61,7 @@ impl Storage {
             sequences: missing,
         };
         let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
+        let size_bytes = body.len() as u64;
         let batches = AppendBatches::split_body(headers, body)?;
         ensure!(
             !batches.is_empty(),
@@ -75,7 +76,7 @@ impl Storage {
             },
             priority,
         )
-        .await
-        .map(Some)
+        .await?;
+        Ok(Some(size_bytes))
     }
 }

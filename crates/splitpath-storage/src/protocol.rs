@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use splitpath_control::state::streams::SavedPrefix;
+pub use splitpath_log::DiskDurations;
 use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, PieceFilter, StreamId, TapId};
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 use std::ops::Range;
@@ -47,6 +48,12 @@ pub enum AppendResponse {
         incarnation: u64,
         /// The first sequence, at or after the node's saved prefix, that the node has not synced.
         synced_until: u64,
+        /// From the arrival of the whole request to this response.
+        #[serde(with = "splitpath_record::since_v3")]
+        node_duration: Duration,
+        /// A part of `node_duration`.
+        #[serde(with = "splitpath_record::since_v3")]
+        disk_durations: DiskDurations,
     },
     /// The stream is fenced or sealed. The node checks this again after the sync, just before it acknowledges.
     Fenced,

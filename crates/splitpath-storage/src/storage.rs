@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::processing::BlobPurpose;
 use splitpath_control::{ClusterState, Control};
-use splitpath_log::{Append, BlobStore, Log, StoredBlock, StreamInventory, validate_batch};
+use splitpath_log::{Append, BlobStore, DiskDurations, Log, StoredBlock, StreamInventory, validate_batch};
 use splitpath_record::{DatedQuality, Digest, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, Rpc};
 use std::collections::{BTreeMap, BTreeSet};
@@ -156,7 +156,7 @@ impl Storage {
     }
 
     /// Raises or clears the alarm of the disk `activity`.
-    pub(crate) fn record_outcome(&self, activity: &'static str, result: &Result<()>) {
+    pub(crate) fn record_outcome<T>(&self, activity: &'static str, result: &Result<T>) {
         let Err(error) = result else {
             self.failures.lock().remove(activity);
             return;
@@ -168,16 +168,16 @@ impl Storage {
     }
 
     /// Awaits `write`, and records its outcome. A hung disk returns no error, so a long wait also raises the alarm.
-    pub(crate) async fn monitor_write(
+    pub(crate) async fn monitor_write<T>(
         &self,
         activity: &'static str,
-        write: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+        write: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let mut write = pin!(write);
         let result = match timeout(WRITE_ALARM_DELAY, &mut write).await {
             Ok(result) => result,
             Err(_) => {
-                self.record_outcome(
+                self.record_outcome::<()>(
                     activity,
                     &Err(anyhow!("the disk has not responded for {WRITE_ALARM_DELAY:?}")),
                 );
@@ -188,8 +188,8 @@ impl Storage {
         result
     }
 
-    /// Validates and syncs the batches of `append`, if there is space at `priority`. Returns their payload bytes.
-    pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<u64> {
+    /// Validates and syncs the batches of `append`, if there is space at `priority`.
+    pub(crate) async fn store_batches(&self, append: Append, priority: WritePriority) -> Result<DiskDurations> {
         append.batches.iter().try_for_each(|(_, batch)| validate_batch(batch))?;
         let size_bytes = append.batches.iter().map(|(_, batch)| batch.payload.len() as u64).sum();
         // An empty batch only carries a watermark, which lets processing go on.
@@ -202,8 +202,7 @@ impl Storage {
             size_bytes,
         )?;
         self.monitor_write("appending to the log", self.log.append_batches(append))
-            .await?;
-        Ok(size_bytes)
+            .await
     }
 
     /// Returns the local control state once it satisfies `is_expected`.

@@ -9,7 +9,7 @@ use crate::protocol::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_control::state::streams::StreamStatus;
-use splitpath_log::Append;
+use splitpath_log::{Append, DiskDurations};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{Batch, NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Peer, Request, Router};
@@ -109,15 +109,17 @@ impl StreamService {
             first_sequence,
             headers,
         } = request.header;
+        let received_at = Instant::now();
+        let size_bytes = request.body.len() as u64;
         self.admit_request(&request.peer, node, stream, |_| true).await?;
         if !self.is_open(stream) {
             return Ok(AppendResponse::Fenced);
         }
         if crosses_zones {
-            self.storage.counters.lock().cross_zone_append_bytes += request.body.len() as u64;
+            self.storage.counters.lock().cross_zone_append_bytes += size_bytes;
         }
         if is_from_home_tap {
-            self.storage.counters.lock().home_tap_bytes += request.body.len() as u64;
+            self.storage.counters.lock().home_tap_bytes += size_bytes;
         }
         let batches = AppendBatches::split_body(headers, request.body)?;
         let end_sequence = first_sequence
@@ -132,9 +134,14 @@ impl StreamService {
             self.confirmed_streams.lock().insert(stream);
         }
         let (saved_prefix, synced_until) = self.get_progress(stream);
+        let mut disk_durations = DiskDurations::default();
         if !batches.is_empty() && first_sequence <= synced_until {
             let batches = (first_sequence..end_sequence).zip(batches).collect();
-            self.store_batches(stream, saved_prefix, batches).await?;
+            disk_durations = self.store_batches(stream, saved_prefix, batches).await?;
+            let mut counters = self.storage.counters.lock();
+            counters.appended_bytes += size_bytes;
+            counters.append_count += 1;
+            counters.append_duration += received_at.elapsed();
         }
         // The fence is checked after the log is read, so that any later `ReadStreamTail` sees what is acknowledged.
         let (_, synced_until) = self.get_progress(stream);
@@ -144,6 +151,8 @@ impl StreamService {
         Ok(AppendResponse::Acknowledged {
             incarnation: self.incarnation,
             synced_until,
+            node_duration: received_at.elapsed(),
+            disk_durations,
         })
     }
 
@@ -161,7 +170,7 @@ impl StreamService {
         stream: StreamId,
         saved_prefix: SavedPrefix,
         batches: Vec<(u64, Batch)>,
-    ) -> Result<()> {
+    ) -> Result<DiskDurations> {
         let ready_until_ms = self.storage.control.get_state().processing.live.ready_until_ms;
         let is_awaited = |watermark_ms| watermark_ms < ready_until_ms + SLICE_MS;
         // While the other holder refuses a tap, its saved watermark stays behind however much this node accepts.
@@ -174,23 +183,12 @@ impl StreamService {
         } else {
             WritePriority::Ordinary
         };
-        let started_at = Instant::now();
-        let size_bytes = self
-            .storage
-            .store_batches(
-                Append {
-                    stream,
-                    saved_prefix: Some(saved_prefix),
-                    batches,
-                },
-                priority,
-            )
-            .await?;
-        let mut counters = self.storage.counters.lock();
-        counters.appended_bytes += size_bytes;
-        counters.append_count += 1;
-        counters.append_duration += started_at.elapsed();
-        Ok(())
+        let append = Append {
+            stream,
+            saved_prefix: Some(saved_prefix),
+            batches,
+        };
+        self.storage.store_batches(append, priority).await
     }
 
     async fn read_stream_tail(self: Arc<Self>, request: Request<ReadStreamTail>) -> Result<StreamTail> {

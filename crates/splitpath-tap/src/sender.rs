@@ -6,9 +6,9 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use splitpath_record::{SavedPrefix, StreamId};
+use splitpath_record::{NodeId, SavedPrefix, StreamId};
 use splitpath_runtime::{Environment, RpcError};
-use splitpath_storage::protocol::AppendResponse;
+use splitpath_storage::protocol::{AppendResponse, DiskDurations};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -21,6 +21,25 @@ const STALL_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Debug, thiserror::Error)]
 #[error("stream {0} was fenced: another process has started under this tap's name, or the tap was retired")]
 pub struct FencedError(pub StreamId);
+
+/// A request that has its response, or has failed.
+struct CompletedAppend {
+    request_id: u64,
+    node: NodeId,
+    sent_at: Instant,
+    response: Result<AppendResponse, RpcError>,
+}
+
+/// The steps of an acknowledged request.
+struct AppendTiming {
+    node: NodeId,
+    sent_at: Instant,
+    /// Encryption, transmission and decryption, in both directions.
+    transfer: Duration,
+    /// Validation, and the wait for the previous group of appends and for the node's threads.
+    node_queue: Duration,
+    disk: DiskDurations,
+}
 
 pub(crate) struct Sender {
     pub environment: Environment,
@@ -59,9 +78,10 @@ impl Sender {
             let previous_batch_count = summary.batch_count;
             tokio::select! {
                 biased;
-                Some((request_id, response)) = responses.next() => {
-                    self.record_response(request_id, response)?;
-                    self.drop_saved_batches(&mut summary);
+                Some(append) = responses.next() => {
+                    if let Some(timing) = self.record_response(append)? {
+                        self.drop_saved_batches(&timing, &mut summary);
+                    }
                 }
                 pending = input.recv(), if is_input_open && !is_full => match pending {
                     Some(pending) => self.add_batch(pending),
@@ -80,18 +100,24 @@ impl Sender {
         }
     }
 
-    async fn send_request(&self, request: OutgoingRequest) -> (u64, Result<AppendResponse, RpcError>) {
+    async fn send_request(&self, request: OutgoingRequest) -> CompletedAppend {
         let OutgoingRequest {
             request_id,
             address,
             header,
             body,
         } = request;
+        let sent_at = Instant::now();
         let result = self
             .environment
             .call_with_body(&address, &header, body, APPEND_TIMEOUT)
             .await;
-        (request_id, result.map(|(response, _)| response))
+        CompletedAppend {
+            request_id,
+            node: header.node,
+            sent_at,
+            response: result.map(|(response, _)| response),
+        }
     }
 
     fn add_batch(&self, pending: PendingBatch) {
@@ -105,12 +131,20 @@ impl Sender {
         window.push_batch(pending);
     }
 
-    fn record_response(&self, request_id: u64, response: Result<AppendResponse, RpcError>) -> Result<()> {
+    fn record_response(&self, append: CompletedAppend) -> Result<Option<AppendTiming>> {
+        let CompletedAppend {
+            request_id,
+            node,
+            sent_at,
+            response,
+        } = append;
         let mut window = self.window.lock();
         match response {
             Ok(AppendResponse::Acknowledged {
                 incarnation,
                 synced_until,
+                node_duration,
+                disk_durations: disk,
             }) => {
                 if let Some(node) = window.record_acknowledgement(request_id, incarnation, synced_until, Instant::now())
                 {
@@ -120,15 +154,24 @@ impl Sender {
                         synced_until,
                     });
                 }
+                Ok(Some(AppendTiming {
+                    node,
+                    sent_at,
+                    transfer: sent_at.elapsed().saturating_sub(node_duration),
+                    node_queue: node_duration.saturating_sub(disk.write + disk.sync),
+                    disk,
+                }))
             }
-            Ok(AppendResponse::Fenced) => return Err(FencedError(self.stream).into()),
-            Err(error @ (RpcError::Denied(_) | RpcError::Permanent(_))) => return Err(error.into()),
-            Err(error) => window.record_failure(request_id, error.to_string(), Instant::now()),
+            Ok(AppendResponse::Fenced) => Err(FencedError(self.stream).into()),
+            Err(error @ (RpcError::Denied(_) | RpcError::Permanent(_))) => Err(error.into()),
+            Err(error) => {
+                window.record_failure(request_id, error.to_string(), Instant::now());
+                Ok(None)
+            }
         }
-        Ok(())
     }
 
-    fn drop_saved_batches(&self, summary: &mut TapSummary) {
+    fn drop_saved_batches(&self, timing: &AppendTiming, summary: &mut TapSummary) {
         let mut window = self.window.lock();
         while let Some((sequence, pending)) = window.pop_saved_batch() {
             let PendingBatch {
@@ -138,6 +181,19 @@ impl Sender {
                 scheduled_at,
             } = pending;
             let (stream, header, latency) = (self.stream, &batch.header, scheduled_at.elapsed());
+            tracing::debug!(
+                %stream,
+                sequence,
+                size_bytes = batch.payload.len(),
+                last_node = timing.node,
+                latency_us = latency.as_micros() as u64,
+                tap_queue_us = (timing.sent_at - scheduled_at).as_micros() as u64,
+                transfer_us = timing.transfer.as_micros() as u64,
+                node_queue_us = timing.node_queue.as_micros() as u64,
+                write_us = timing.disk.write.as_micros() as u64,
+                sync_us = timing.disk.sync.as_micros() as u64,
+                "saved a batch"
+            );
             summary.add_batch(header, record_count, latency);
             (self.observer)(TapEvent::BatchSaved {
                 stream,
