@@ -15,7 +15,7 @@ use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Three heartbeats of an idle writer.
+/// Over two heartbeats of an idle writer.
 pub const APPEND_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Tells a node the saved prefix, and stores zero or more consecutive batches. The body is their payloads.

@@ -11,7 +11,7 @@ use splitpath_record::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -114,6 +114,10 @@ pub(crate) async fn maintain_eligible_set(
     let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
     let mut membership = MembershipState::default();
     loop {
+        if !needs_refresh && !sender.window.lock().has_suspect_node(Instant::now()) {
+            let deadline = refreshed_at + REFRESH_INTERVAL - CHECK_INTERVAL;
+            _ = timeout_at(deadline, sender.node_suspected.notified()).await;
+        }
         sleep(CHECK_INTERVAL).await;
         let now = Instant::now();
         let failing_nodes = sender.window.lock().list_failing_nodes(now);

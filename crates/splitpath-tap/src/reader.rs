@@ -182,7 +182,12 @@ impl SourceReader {
     }
 
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
-    pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
+    pub async fn read_batches(
+        &mut self,
+        config: &TapConfig,
+        output: mpsc::Sender<PendingBatch>,
+        get_batch_scale: impl Fn() -> u32,
+    ) -> Result<()> {
         let (watermark_ms, position) = self.end.clone();
         let follows_clock = config.is_live || config.event_time_schedule.is_some();
         let max_delay_ms = if follows_clock { config.max_extra_delay_ms } else { 0 };
@@ -190,7 +195,7 @@ impl SourceReader {
         let position = split_position(&position).0;
         self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
             .await?;
-        self.read_until_end(config, &output).await?;
+        self.read_until_end(config, &output, get_batch_scale).await?;
         self.wait_until_saved().await?;
         self.release_saved().await?;
         loop {
@@ -210,14 +215,19 @@ impl SourceReader {
         Ok(())
     }
 
-    async fn read_until_end(&mut self, config: &TapConfig, output: &mpsc::Sender<PendingBatch>) -> Result<()> {
+    async fn read_until_end(
+        &mut self,
+        config: &TapConfig,
+        output: &mpsc::Sender<PendingBatch>,
+        get_batch_scale: impl Fn() -> u32,
+    ) -> Result<()> {
         let rate = config.records_per_second.map(|rate| rate.get() as f64);
         let paced_count = rate.map_or(u64::MAX, |rate| (rate * config.batch_interval.as_secs_f64()) as u64);
         let max_record_count = paced_count.min(config.max_batch_records as u64).max(1);
         let mut schedule_start = None;
         let mut total_record_count = 0;
         while !config.shutdown.is_cancelled() {
-            let (progress, batch) = self.read_batch(max_record_count, config).await?;
+            let (progress, batch) = self.read_batch(max_record_count, get_batch_scale(), config).await?;
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
             if let Some(schedule) = &config.event_time_schedule {
@@ -280,17 +290,23 @@ impl SourceReader {
             .await
     }
 
-    async fn read_batch(&mut self, max_record_count: u64, config: &TapConfig) -> Result<(SourceProgress, Batch)> {
+    async fn read_batch(
+        &mut self,
+        max_record_count: u64,
+        scale: u32,
+        config: &TapConfig,
+    ) -> Result<(SourceProgress, Batch)> {
         let started_at = Instant::now();
+        // A spool delivers its input once per interval, and the margin makes the last delivery complete the batch.
+        let due_at = started_at + config.batch_interval * scale - config.batch_interval / 4;
         let mut previous = SourceProgress::default();
         loop {
             self.requests.run_request().await;
             let saved_position = self.take_saved_position()?;
             let limits = BatchLimits {
-                max_record_count,
-                // A spool delivers its input once per interval, and the margin makes each delivery one batch.
-                due_at: started_at + config.batch_interval * 3 / 4,
-                idle_due_at: started_at + IDLE_BATCH_INTERVAL.max(config.batch_interval) * 3 / 4,
+                max_record_count: max_record_count * u64::from(scale),
+                due_at,
+                idle_due_at: due_at.max(started_at + IDLE_BATCH_INTERVAL * 3 / 4),
                 watermark_bound: WatermarkBound {
                     options: config.watermark,
                     clock_ms: self.get_clock_ms(),

@@ -1,5 +1,6 @@
 //! Carries out the window's requests, and reports what they save.
 
+use crate::batch_scale::adapt_batch_scale;
 use crate::window::{OutgoingRequest, PendingBatch, SendWindow};
 use crate::{TapEvent, TapObserver, TapSummary};
 use anyhow::Result;
@@ -46,6 +47,9 @@ pub(crate) struct Sender {
     pub stream: StreamId,
     pub window: Mutex<SendWindow>,
     pub destinations_changed: Notify,
+    /// Notified while [`SendWindow::has_suspect_node`] holds.
+    pub node_suspected: Notify,
+    pub max_batch_scale: u32,
     pub saved_prefix: watch::Sender<SavedPrefix>,
     pub observer: TapObserver,
 }
@@ -70,6 +74,9 @@ impl Sender {
                         .into_iter()
                         .map(|request| self.send_request(request)),
                 );
+                if window.has_suspect_node(now) {
+                    self.node_suspected.notify_one();
+                }
                 (window.is_empty(), window.is_full(), window.get_next_deadline(now))
             };
             if is_empty && !is_input_open {
@@ -194,6 +201,7 @@ impl Sender {
                 sync_us = timing.disk.sync.as_micros() as u64,
                 "saved a batch"
             );
+            window.batch_scale = adapt_batch_scale(window.batch_scale, self.max_batch_scale, timing.transfer);
             summary.add_batch(header, record_count, latency);
             (self.observer)(TapEvent::BatchSaved {
                 stream,

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 /// A node that has not responded after this long is replaced by the next eligible one.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// The bytes of a request beyond this size extend its hedge delay, at [`SLOW_BYTES_PER_SECOND`].
+/// The bytes of a request beyond this size times the batch scale extend its hedge delay, at [`SLOW_BYTES_PER_SECOND`].
 const SMALL_REQUEST_BYTES: usize = 1 << 20;
 const SLOW_BYTES_PER_SECOND: f64 = 12e6;
 /// How long a slow or failed node stays behind the others. Each switch fragments the nodes' sequence ranges.
@@ -26,7 +26,10 @@ const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The other zones are unreachable once a batch has waited this long for a copy in one of them.
 const ZONE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest time without a request. It keeps every node authoritative, and tells it the saved prefix.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// It exceeds the default time between batches, so that the nodes which get them need no heartbeats.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
+/// A heartbeat is sent up to this much early together with a batch, which saves a wake-up.
+const HEARTBEAT_SLACK: Duration = Duration::from_millis(400);
 /// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
 const MAX_WINDOW_BYTES: usize = 48 << 20;
 /// The window grows from this size with the saved bytes, so that a short run does not pay for the page faults.
@@ -35,9 +38,9 @@ const WINDOW_GROWTH_DIVISOR: usize = 8;
 const MAX_WINDOW_BATCHES: usize = 64;
 
 /// Hedging the large requests of a backlog would add traffic to links that are slow because they are full.
-fn get_hedge_delay(body_length: usize) -> Duration {
-    HEDGE_DELAY
-        + Duration::from_secs_f64(body_length.saturating_sub(SMALL_REQUEST_BYTES) as f64 / SLOW_BYTES_PER_SECOND)
+fn get_hedge_delay(body_length: usize, batch_scale: u32) -> Duration {
+    let excess_bytes = body_length.saturating_sub(SMALL_REQUEST_BYTES * batch_scale as usize);
+    HEDGE_DELAY + Duration::from_secs_f64(excess_bytes as f64 / SLOW_BYTES_PER_SECOND)
 }
 
 /// A batch that is not saved yet.
@@ -137,6 +140,8 @@ pub(crate) struct SendWindow {
     saved_bytes: u64,
     /// Since when the oldest batch has had a copy.
     first_copy_at: Option<Instant>,
+    /// See [`adapt_batch_scale`](crate::batch_scale::adapt_batch_scale).
+    pub batch_scale: u32,
 }
 
 impl SendWindow {
@@ -150,6 +155,7 @@ impl SendWindow {
             request_count: 0,
             saved_bytes: 0,
             first_copy_at: None,
+            batch_scale: 1,
         }
     }
 
@@ -280,7 +286,9 @@ impl SendWindow {
             self.batches.len()
         };
         let has_update = held_count < self.batches.len() || replica.announced_count < self.urgent_count;
-        let is_due = now >= replica.next_request_at || (has_update && !replica.has_last_request_failed);
+        let shares_wake_up = !self.batches.is_empty() && now + HEARTBEAT_SLACK >= replica.next_request_at;
+        let is_due =
+            now >= replica.next_request_at || ((has_update || shares_wake_up) && !replica.has_last_request_failed);
         if replica.in_flight.is_some() || !is_due {
             return None;
         }
@@ -294,7 +302,7 @@ impl SendWindow {
             body.push(batch.payload.clone());
         }
         self.request_count += 1;
-        let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum());
+        let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum(), self.batch_scale);
         replica.in_flight = Some(InFlightRequest {
             request_id: self.request_count,
             sent_at: now,
@@ -380,6 +388,13 @@ impl SendWindow {
         self.replicas
             .iter()
             .filter_map(|replica| Some((&replica.destination, replica.failures.as_ref()?)))
+    }
+
+    /// Returns whether a node is slow or has failed recently, as it is before it or its zone counts as failing.
+    pub fn has_suspect_node(&self, now: Instant) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.is_slow(now) || replica.failures.is_some())
     }
 
     /// Returns the nodes that should leave the eligible set. Until they do, a second slow node has no hedge.

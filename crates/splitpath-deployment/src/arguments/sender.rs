@@ -5,7 +5,7 @@ use crate::progress::Progress;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::parse_duration_ms;
-use splitpath_tap::{DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver};
+use splitpath_tap::{TapConfig, TapEvent, TapObserver};
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,10 +21,11 @@ pub struct SenderArguments {
     /// The node on this machine, which gets the first copy of each batch [default: `home_node` in CLIENT_TOML]
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
-    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
-    #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
+    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU [default: 250,
+    /// and up to 1000 while the network transfers a batch within 5 ms]
+    #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
-    batch_interval_ms: u64,
+    batch_interval_ms: Option<u64>,
     /// If live records steadily arrive after --max-delay, delay the watermark and the reports by up to this much more
     #[arg(long = "max-extra-delay", value_name = "DURATION", default_value = "5m", value_parser = parse_duration_ms)]
     max_extra_delay_ms: u64,
@@ -63,12 +64,15 @@ impl SaveReport {
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        let batch_interval = Duration::from_millis(self.batch_interval_ms);
+        let defaults = TapConfig::new(&self.name);
         Ok(TapConfig {
             home_node,
-            batch_interval,
+            batch_interval: self
+                .batch_interval_ms
+                .map_or(defaults.batch_interval, Duration::from_millis),
+            is_batch_interval_fixed: self.batch_interval_ms.is_some(),
             max_extra_delay_ms: self.max_extra_delay_ms,
-            ..TapConfig::new(&self.name)
+            ..defaults
         })
     }
 
@@ -76,11 +80,14 @@ impl SenderArguments {
     pub fn list_options(&self) -> Vec<OsString> {
         let options = [
             format!("--name={}", self.name),
-            format!("--batch-interval-ms={}", self.batch_interval_ms),
             format!("--max-extra-delay={}ms", self.max_extra_delay_ms),
         ];
         let options = options
             .into_iter()
+            .chain(
+                self.batch_interval_ms
+                    .map(|interval_ms| format!("--batch-interval-ms={interval_ms}")),
+            )
             .chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
         options
             .map(OsString::from)

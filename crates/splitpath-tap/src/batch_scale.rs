@@ -1,0 +1,45 @@
+//! Sizes batches by the speed of the network (journal/save-cost.md).
+//!
+//! Each batch costs two syncs and many wake-ups, whatever its size, so larger ones save CPU. Their price is the transfer
+//! time, which adds to the save latency.
+
+use std::time::Duration;
+
+/// A tenth of the target for the save latency.
+const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(5);
+pub(crate) const MAX_BATCH_SCALE: u32 = 4;
+
+/// Returns the next multiple of the batch interval and record limit, after a batch of `scale` took `transfer_duration`.
+pub(crate) fn adapt_batch_scale(scale: u32, max_scale: u32, transfer_duration: Duration) -> u32 {
+    let next_scale = if transfer_duration > TARGET_TRANSFER_DURATION {
+        scale - 1
+    } else if transfer_duration * (scale + 1) <= TARGET_TRANSFER_DURATION * scale {
+        scale + 1
+    } else {
+        scale
+    };
+    next_scale.clamp(1, max_scale)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scale_converges_to_the_largest_within_the_target() {
+        for (interval_transfer_us, expected_scale) in [(0, 4), (1250, 4), (1300, 3), (2500, 2), (4000, 1), (90_000, 1)]
+        {
+            for mut scale in 1..=MAX_BATCH_SCALE {
+                for batch_count in 1..10 {
+                    let transfer_duration = Duration::from_micros(interval_transfer_us) * scale;
+                    scale = adapt_batch_scale(scale, MAX_BATCH_SCALE, transfer_duration);
+                    assert!(
+                        batch_count < 3 || scale == expected_scale,
+                        "{interval_transfer_us}: {scale}"
+                    );
+                }
+            }
+        }
+        assert_eq!(adapt_batch_scale(1, 1, Duration::ZERO), 1);
+    }
+}
