@@ -15,8 +15,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::{fmt, io};
 
-/// Two extents share a read if the gap between them is cheaper to copy than a second system call.
-const MAX_READ_GAP_BYTES: u64 = 8 << 10;
+/// Two extents share a read if the gap between them is cheaper to transfer than a second request to the disk.
+const MAX_READ_GAP_BYTES: u64 = 16 << 10;
 /// A shared read ends at this size.
 const MAX_SHARED_READ_BYTES: u64 = 4 << 20;
 

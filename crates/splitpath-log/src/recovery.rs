@@ -73,7 +73,8 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
     let mut skipped_bytes = 0;
     for (entry, bounds) in scan_frames(id.marker, get_entry_decoder(id), &content) {
         let gap = &content[scan.index.summary.length as usize..bounds.start as usize];
-        let is_padding = gap.len() < DIRECT_IO_ALIGNMENT as usize && gap.iter().all(|&byte| byte == 0);
+        // A direct write pads its end, and can pad its start.
+        let is_padding = gap.len() < 2 * DIRECT_IO_ALIGNMENT as usize && gap.iter().all(|&byte| byte == 0);
         skipped_bytes += if is_padding { 0 } else { gap.len() };
         scan.index.add_frame(&entry, bounds);
     }

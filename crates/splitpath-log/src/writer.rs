@@ -8,11 +8,44 @@ use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
-use splitpath_record::{Batch, StreamId};
+use splitpath_record::{Batch, SavedPrefix, StreamId};
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, Host, OpenMode};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::Instant;
+
+/// A payload of this size is padded to the alignment of its buffer. That takes under 1% on average, and saves a copy.
+const MIN_ALIGNED_PAYLOAD_BYTES: usize = 256 << 10;
+static PADDING: [u8; DIRECT_IO_ALIGNMENT as usize] = [0; _];
+
+struct PendingFrame {
+    entry: LogEntry,
+    payload: Bytes,
+    /// The offset of `payload` in the body of its request, whose buffer is aligned for direct I/O.
+    body_offset: Option<u64>,
+}
+
+impl PendingFrame {
+    fn from_prefix(stream: StreamId, prefix: SavedPrefix) -> Self {
+        Self {
+            entry: LogEntry::SavedPrefix { stream, prefix },
+            payload: Bytes::new(),
+            body_offset: None,
+        }
+    }
+
+    fn from_batch(stream: StreamId, sequence: u64, Batch { header, payload }: Batch, body_offset: Option<u64>) -> Self {
+        Self {
+            entry: LogEntry::Batch {
+                stream,
+                sequence,
+                header,
+            },
+            payload,
+            body_offset,
+        }
+    }
+}
 
 struct ActiveSegment {
     id: SegmentId,
@@ -42,7 +75,7 @@ impl Writer {
 
     /// Writes and syncs the batches of `appends` that are not held yet. Only then do they enter the catalog.
     pub fn commit_group(&mut self, appends: Vec<Append>) -> Result<DiskDurations> {
-        let mut entries = Vec::new();
+        let mut frames = Vec::new();
         let mut added_names = BTreeSet::new();
         let catalog = self.catalog.read();
         for Append {
@@ -51,82 +84,76 @@ impl Writer {
             batches,
         } in appends
         {
-            entries.extend(saved_prefix.map(|prefix| (LogEntry::SavedPrefix { stream, prefix }, Bytes::new())));
+            frames.extend(saved_prefix.map(|prefix| PendingFrame::from_prefix(stream, prefix)));
+            let mut body_length = 0;
             for (sequence, batch) in batches {
+                let body_offset = Some(body_length);
+                body_length += batch.payload.len() as u64;
                 if !catalog.is_held(stream, sequence) && added_names.insert((stream, sequence)) {
-                    entries.push((
-                        LogEntry::Batch {
-                            stream,
-                            sequence,
-                            header: batch.header,
-                        },
-                        batch.payload,
-                    ));
+                    frames.push(PendingFrame::from_batch(stream, sequence, batch, body_offset));
                 }
             }
         }
         drop(catalog);
-        self.write_entries(&entries)
+        self.write_frames(&frames)
     }
 
     /// Writes and syncs another copy of held batches.
     pub fn rewrite_batches(&mut self, stream: StreamId, batches: Vec<(u64, Batch)>) -> Result<()> {
-        let create_entry = |(sequence, Batch { header, payload })| {
-            (
-                LogEntry::Batch {
-                    stream,
-                    sequence,
-                    header,
-                },
-                payload,
-            )
-        };
-        self.write_entries(&Vec::from_iter(batches.into_iter().map(create_entry)))
+        let create_frame = |(sequence, batch)| PendingFrame::from_batch(stream, sequence, batch, None);
+        self.write_frames(&Vec::from_iter(batches.into_iter().map(create_frame)))
             .map(drop)
     }
 
     /// Writes and syncs the saved prefix of each of `streams` whose longest stored prefix is in segment `id`.
     pub fn rewrite_prefixes(&mut self, id: SegmentId, streams: &[StreamId]) -> Result<()> {
-        let create_entry = |&stream| {
+        let create_frame = |&stream| {
             let catalog = self.catalog.read();
             let state = catalog.streams.get(&stream)?;
-            (state.stored_prefix?.1 == id).then(|| {
-                (
-                    LogEntry::SavedPrefix {
-                        stream,
-                        prefix: state.saved_prefix.clone(),
-                    },
-                    Bytes::new(),
-                )
-            })
+            (state.stored_prefix?.1 == id).then(|| PendingFrame::from_prefix(stream, state.saved_prefix.clone()))
         };
-        let entries: Vec<_> = streams.iter().filter_map(create_entry).collect();
-        self.write_entries(&entries).map(drop)
+        let frames: Vec<_> = streams.iter().filter_map(create_frame).collect();
+        self.write_frames(&frames).map(drop)
     }
 
-    fn write_entries(&mut self, entries: &[(LogEntry, Bytes)]) -> Result<DiskDurations> {
-        if entries.is_empty() {
+    fn write_frames(&mut self, frames: &[PendingFrame]) -> Result<DiskDurations> {
+        if frames.is_empty() {
             return Ok(DiskDurations::default());
         }
         let mut active = self.active.take().map_or_else(|| self.create_segment(), Ok)?;
-        let mut parts = Vec::with_capacity(2 * entries.len());
-        let mut frame_bounds = Vec::with_capacity(entries.len());
-        let payload_bytes: u64 = entries.iter().map(|(_, payload)| payload.len() as u64).sum();
+        let mut parts = Vec::with_capacity(3 * frames.len());
+        let mut frame_bounds = Vec::with_capacity(frames.len());
+        let payload_bytes: u64 = frames.iter().map(|frame| frame.payload.len() as u64).sum();
         let is_direct = payload_bytes >= self.directory.options.min_direct_io_bytes;
         let offset = active
             .synced_length
             .next_multiple_of(if is_direct { DIRECT_IO_ALIGNMENT } else { 1 });
         let mut end = offset;
-        for (entry, payload) in entries {
+        for PendingFrame {
+            entry,
+            payload,
+            body_offset,
+        } in frames
+        {
             let header = encode_frame_header(active.id.marker, entry);
-            let (start, payload_start) = (end, end + header.len() as u64);
+            let padding_length = body_offset
+                .filter(|_| is_direct && payload.len() >= MIN_ALIGNED_PAYLOAD_BYTES)
+                .map_or(0, |body_offset| {
+                    body_offset.wrapping_sub(end + header.len() as u64) % DIRECT_IO_ALIGNMENT
+                });
+            let start = end + padding_length;
+            let payload_start = start + header.len() as u64;
             end = payload_start + payload.len() as u64;
             frame_bounds.push(FrameBounds {
                 start,
                 payload_start,
                 end,
             });
-            parts.extend([Bytes::from(header), payload.clone()]);
+            parts.extend([
+                Bytes::from_static(&PADDING[..padding_length as usize]),
+                Bytes::from(header),
+                payload.clone(),
+            ]);
         }
         let durations = self
             .write_durably(&active, offset, &parts, is_direct)
@@ -134,10 +161,10 @@ impl Writer {
         active.synced_length = end;
 
         let mut catalog = self.catalog.write();
-        entries
+        frames
             .iter()
             .zip(frame_bounds)
-            .for_each(|((entry, _), bounds)| catalog.add_frame(active.id, entry, bounds));
+            .for_each(|(frame, bounds)| catalog.add_frame(active.id, &frame.entry, bounds));
         let is_index_full = matches!(
             &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.is_full()
         );

@@ -8,6 +8,14 @@ use std::sync::Arc;
 /// The alignment of offsets, lengths and buffers in direct I/O.
 pub const DIRECT_IO_ALIGNMENT: u64 = 4096;
 
+/// Returns a vector with at least `length` bytes of spare capacity that is aligned for direct I/O, and its length.
+pub fn allocate_aligned(length: usize) -> (Vec<u8>, usize) {
+    let mut allocation = Vec::<u8>::with_capacity(length + DIRECT_IO_ALIGNMENT as usize);
+    let start = allocation.as_ptr().align_offset(DIRECT_IO_ALIGNMENT as usize);
+    allocation.resize(start, 0);
+    (allocation, start)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Fails with `NotFound` if the file does not exist.
@@ -64,6 +72,7 @@ pub trait File: Send + Sync {
     }
     /// Writes `parts` and then zeros up to a multiple of [`DIRECT_IO_ALIGNMENT`], which `offset` must also be.
     /// Bypasses the page cache, and still needs `sync_data`. No other call on this handle may overlap it.
+    /// A part is not copied if its address and its offset in the file are equal modulo the alignment.
     fn write_direct_at(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
         let mut content = parts.concat();
         content.resize(content.len().next_multiple_of(DIRECT_IO_ALIGNMENT as usize), 0);

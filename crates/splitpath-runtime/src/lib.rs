@@ -14,7 +14,7 @@ mod rpc;
 mod version;
 mod worker;
 
-pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode, is_disk_full};
+pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode, allocate_aligned, is_disk_full};
 pub use environment::{Environment, Host, WorkClass, WorkSender};
 pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;

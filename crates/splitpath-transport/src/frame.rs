@@ -3,7 +3,7 @@
 //! The prefix holds the format version (u16), method (u16), call id (u32), header length (u32) and body length (u32).
 
 use bytes::{Buf, BufMut, Bytes};
-use splitpath_runtime::Message;
+use splitpath_runtime::{Message, allocate_aligned};
 use std::io;
 use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,6 +15,8 @@ const PREFIX_BYTES: usize = 16;
 const FRAME_TIMEOUT: Duration = Duration::from_secs(60);
 /// Parts up to this size are copied together, so that they share a write.
 const COALESCE_BYTES: usize = 64 << 10;
+/// Content of this size is received into an aligned buffer, from which direct I/O needs no copy.
+const MIN_ALIGNED_BYTES: usize = 64 << 10;
 
 /// The `method` of a response whose header is the handler's result.
 pub const SUCCESS: u16 = 0;
@@ -63,13 +65,18 @@ pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Rpc
 }
 
 async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
-    let mut buffer = Vec::with_capacity(length).limit(length);
+    let (buffer, start) = if length >= MIN_ALIGNED_BYTES {
+        allocate_aligned(length)
+    } else {
+        (Vec::with_capacity(length), 0)
+    };
+    let mut buffer = buffer.limit(length);
     while buffer.has_remaining_mut() {
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(buffer.into_inner().into())
+    Ok(Bytes::from(buffer.into_inner()).split_off(start))
 }
 
 /// Writes and flushes one frame.
