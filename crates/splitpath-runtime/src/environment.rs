@@ -6,6 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
+/// Periodic timers expire at multiples of this wall time.
+const TIMER_ALIGNMENT_MS: u64 = 500;
+
 /// The scheduling class of blocking work, in the order of priority under overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
@@ -43,6 +46,13 @@ pub trait Host: Send + Sync {
     /// Cryptographically secure, except in the simulator.
     fn generate_random(&self) -> u64;
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
+
+    /// Changes `delay`, a multiple of 500 ms, by up to 250 ms, so that all periodic timers of a thread expire together.
+    /// A wake-up with cold caches costs more than the work of most timers (journal/save-cost.md).
+    fn align_delay(&self, delay: Duration) -> Duration {
+        let phase_ms = (self.get_wall_time_ms() + TIMER_ALIGNMENT_MS / 2) % TIMER_ALIGNMENT_MS;
+        (delay + Duration::from_millis(TIMER_ALIGNMENT_MS / 2)).saturating_sub(Duration::from_millis(phase_ms))
+    }
 
     /// Starts a thread that runs the work sent to it. Returns `None` if this host has no real threads.
     fn start_thread(&self, _name: &str) -> Option<WorkSender> {

@@ -51,7 +51,7 @@ impl Storage {
                 drop(tokio::time::timeout(MAX_PASS_INTERVAL, states.changed()).await);
             } else {
                 let excess = states.wait_for(|_| self.get_disk_usage().get_excess_bytes() > 0);
-                drop(tokio::time::timeout(MAX_PASS_INTERVAL, excess).await);
+                drop(tokio::time::timeout(self.environment.host.align_delay(MAX_PASS_INTERVAL), excess).await);
             }
         }
     }

@@ -99,7 +99,7 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
                 tracing::warn!("cannot update the membership: {error:#}");
             }
         }
-        tokio::time::sleep(TICK_INTERVAL).await;
+        tokio::time::sleep(service.environment.host.align_delay(TICK_INTERVAL)).await;
         // Without a quorum the leader answers no poll, so only silence that began well before that counts.
         if service.raft.ensure_linearizable(create_lease_policy()).await.is_err() {
             tracing::warn!("the leader has no recent acknowledgement from a majority of the voters");

@@ -186,7 +186,7 @@ async fn write_command(service: &ControlService, command: &Command) -> LeaderRes
 
 async fn wait_for_version_after(service: &ControlService, version: u64) {
     _ = timeout(
-        POLL_DURATION,
+        service.environment.host.align_delay(POLL_DURATION),
         service
             .applied
             .clone()

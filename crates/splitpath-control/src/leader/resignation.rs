@@ -15,7 +15,7 @@ pub async fn resign_on_disk_failure(service: &ControlService) {
     let (metrics, own_id) = (service.raft.metrics(), service.node.id);
     loop {
         let committed = metrics.borrow_watched().last_applied;
-        sleep(SYNC_TIMEOUT).await;
+        sleep(service.environment.host.align_delay(SYNC_TIMEOUT)).await;
         let synced = metrics
             .borrow_watched()
             .replication

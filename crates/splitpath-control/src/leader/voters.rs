@@ -32,7 +32,7 @@ pub async fn maintain_voters(service: &ControlService) {
         if let Err(error) = update_voters(service, &state.membership, has_failed).await {
             tracing::warn!("cannot change the voters: {error:#}");
         }
-        sleep(CHECK_INTERVAL).await;
+        sleep(service.environment.host.align_delay(CHECK_INTERVAL)).await;
     }
 }
 

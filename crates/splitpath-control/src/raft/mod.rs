@@ -104,8 +104,8 @@ pub type MovedAddresses = Arc<Mutex<BTreeMap<(NodeId, String), String>>>;
 pub fn create_config() -> Config {
     Config {
         cluster_name: "splitpath".into(),
-        heartbeat_interval: 250,
-        heartbeat_min_interval: Some(150),
+        heartbeat_interval: 500,
+        heartbeat_min_interval: Some(0),
         // A voter campaigns after the leader's lease (the maximum) plus a timeout: 1.8 to 2.4 s of silence.
         election_timeout_min: 600,
         election_timeout_max: 1200,

@@ -13,9 +13,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Calls `apply_text` with the content of `path`, and again whenever that changes.
 pub async fn follow_certificate_file(path: PathBuf, apply_text: impl Fn(&str) -> Result<()>) {
+    let host = OsHost::default();
     let mut previous_text = None;
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(host.align_delay(POLL_INTERVAL)).await;
         let read_path = path.clone();
         let Ok(text) = tokio::task::spawn_blocking(move || read_text(&read_path)).await else {
             return;

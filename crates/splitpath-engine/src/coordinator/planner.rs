@@ -22,7 +22,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// How often new batches are checked for late records and for a prefetch, while no further slice becomes ready.
-const INDEX_READ_INTERVAL: Duration = Duration::from_secs(2);
+/// Slightly shorter than the period of the nodes' reports, which start the check.
+const INDEX_READ_INTERVAL: Duration = Duration::from_millis(1900);
 /// Each member adds this to the least time between two idle passes. A pass is linear in the stream count, so one for
 /// each node's report would be quadratic.
 const PASS_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);

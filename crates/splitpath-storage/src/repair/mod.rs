@@ -64,7 +64,7 @@ impl Storage {
                 tokio::time::sleep(if matches!(result, Ok(true)) {
                     BUSY_ROUND_INTERVAL
                 } else {
-                    ROUND_INTERVAL
+                    self.environment.host.align_delay(ROUND_INTERVAL)
                 })
                 .await;
             }

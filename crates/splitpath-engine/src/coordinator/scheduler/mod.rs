@@ -51,7 +51,8 @@ impl Coordinator {
             } else {
                 retry.check_result(Ok(())).await;
             }
-            if let Ok(Err(_)) = tokio::time::timeout(TICK_INTERVAL, states.changed()).await {
+            let delay = self.services.environment.host.align_delay(TICK_INTERVAL);
+            if let Ok(Err(_)) = tokio::time::timeout(delay, states.changed()).await {
                 return;
             }
         }
