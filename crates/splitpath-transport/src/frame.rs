@@ -4,7 +4,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use splitpath_runtime::{Message, allocate_aligned};
-use std::io;
+use std::io::{self, IoSlice};
 use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -13,8 +13,8 @@ const FORMAT_VERSION: u16 = 1;
 const PREFIX_BYTES: usize = 16;
 /// The time limit for transferring one frame, once it has begun.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(60);
-/// Parts up to this size are copied together, so that they share a write.
-const COALESCE_BYTES: usize = 64 << 10;
+/// rustls iterates over all parts of a write for each of its records.
+const MAX_PARTS_PER_WRITE: usize = 256;
 /// Content of this size is received into an aligned buffer, from which direct I/O needs no copy.
 const MIN_ALIGNED_BYTES: usize = 64 << 10;
 
@@ -83,25 +83,23 @@ async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io:
 pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &RpcFrame) -> io::Result<()> {
     let Message { header, body } = &frame.message;
     let body_length = frame.message.get_body_length();
-    let mut buffer = Vec::with_capacity((PREFIX_BYTES + header.len() + body_length).min(COALESCE_BYTES));
+    let mut prefix = [0; PREFIX_BYTES];
+    let mut buffer = &mut prefix[..];
     buffer.put_u16_le(FORMAT_VERSION);
     buffer.put_u16_le(frame.method);
     buffer.put_u32_le(frame.call_id);
     buffer.put_u32_le(header.len() as u32);
     buffer.put_u32_le(body_length as u32);
+    let parts = [&prefix[..], header].into_iter().chain(body.iter().map(|part| &part[..]));
+    let mut slices = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
+    let mut unwritten = &mut slices[..];
     timeout(FRAME_TIMEOUT, async {
-        for part in std::iter::once(header).chain(body) {
-            if buffer.len() + part.len() > COALESCE_BYTES {
-                writer.write_all(&buffer).await?;
-                buffer.clear();
-            }
-            if part.len() > COALESCE_BYTES {
-                writer.write_all(part).await?;
-            } else {
-                buffer.extend_from_slice(part);
+        while let Some(parts) = unwritten.chunks(MAX_PARTS_PER_WRITE).next() {
+            match writer.write_vectored(parts).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                size_bytes => IoSlice::advance_slices(&mut unwritten, size_bytes),
             }
         }
-        writer.write_all(&buffer).await?;
         writer.flush().await
     })
     .await?
