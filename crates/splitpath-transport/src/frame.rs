@@ -90,7 +90,9 @@ pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &RpcFram
     buffer.put_u32_le(frame.call_id);
     buffer.put_u32_le(header.len() as u32);
     buffer.put_u32_le(body_length as u32);
-    let parts = [&prefix[..], header].into_iter().chain(body.iter().map(|part| &part[..]));
+    let parts = [&prefix[..], header]
+        .into_iter()
+        .chain(body.iter().map(|part| &part[..]));
     let mut slices = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
     let mut unwritten = &mut slices[..];
     timeout(FRAME_TIMEOUT, async {
