@@ -170,6 +170,13 @@ impl RowSelection {
         self.row_count += usize::from(is_selected);
     }
 
+    /// Replaces the content by the first `row_count` of `rows`.
+    #[inline(always)]
+    pub fn set_rows(&mut self, rows: impl Iterator<Item = SelectedRow>, row_count: usize) {
+        self.rows.iter_mut().zip(rows).for_each(|(slot, row)| *slot = row);
+        self.row_count = row_count;
+    }
+
     #[inline(always)]
     pub fn retain_rows(&mut self, mut is_kept: impl FnMut(SelectedRow) -> bool) {
         for index in 0..std::mem::take(&mut self.row_count) {

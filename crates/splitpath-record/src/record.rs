@@ -16,6 +16,8 @@ pub mod protocol {
     pub const TCP: u8 = 6;
     pub const UDP: u8 = 17;
     pub const SCTP: u8 = 132;
+    /// The protocols whose records keep their ports.
+    pub const WITH_PORTS: [u8; 3] = [TCP, UDP, SCTP];
     const NAMES: [(&str, u8); 7] = [
         ("tcp", TCP),
         ("udp", UDP),
@@ -40,7 +42,11 @@ pub mod protocol {
         // Comparisons compile to branches, which a mix of TCP and UDP mispredicts.
         const HAS_PORTS: &[bool; 256] = &{
             let mut table = [false; _];
-            (table[TCP as usize], table[UDP as usize], table[SCTP as usize]) = (true, true, true);
+            let mut index = 0;
+            while index < WITH_PORTS.len() {
+                table[WITH_PORTS[index] as usize] = true;
+                index += 1;
+            }
             table
         };
         HAS_PORTS[protocol as usize]
@@ -62,16 +68,7 @@ pub struct Address(pub [u8; 16]);
 impl Address {
     #[inline]
     pub fn is_ipv4(&self) -> bool {
-        u128::from_be_bytes(self.0) >> 32 == 0xffff
-    }
-
-    /// Orders addresses as their `as_octets` do, without a call to compare memory.
-    #[inline(always)]
-    pub(crate) fn to_sort_key(self) -> (u128, bool) {
-        (
-            u128::from_be_bytes(self.0) << if self.is_ipv4() { 96 } else { 0 },
-            !self.is_ipv4(),
-        )
+        self.0[..12] == [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff]
     }
 
     /// Returns the 4 bytes of an IPv4 address, or the 16 bytes of an IPv6 address.
@@ -183,6 +180,8 @@ impl Record<'_> {
         let prorate = |total: u64, time_ms: u64| {
             (u128::from(total) * u128::from(time_ms - self.start_ms) / u128::from(self.end_ms - self.start_ms)) as u64
         };
+        let totals = [self.byte_count, self.packet_count];
+        let mut counts_at_start = [0; 2];
         let mut start_ms = self.start_ms;
         while start_ms < self.end_ms {
             let end_ms = boundary_ms.min(self.end_ms);
@@ -190,17 +189,20 @@ impl Record<'_> {
             if start_ms != self.start_ms {
                 flags &= !tcp_flags::SYN;
             }
+            let mut counts_at_end = totals;
             if end_ms != self.end_ms {
+                counts_at_end = totals.map(|total| prorate(total, end_ms));
                 flags &= !(tcp_flags::FIN | tcp_flags::RST);
             }
             emit_piece(&Self {
                 start_ms,
                 end_ms,
-                byte_count: prorate(self.byte_count, end_ms) - prorate(self.byte_count, start_ms),
-                packet_count: prorate(self.packet_count, end_ms) - prorate(self.packet_count, start_ms),
+                byte_count: counts_at_end[0] - counts_at_start[0],
+                packet_count: counts_at_end[1] - counts_at_start[1],
                 tcp_flags: flags,
                 ..*self
             });
+            counts_at_start = counts_at_end;
             start_ms = end_ms;
             boundary_ms += INTERVAL_MS;
         }

@@ -2,12 +2,15 @@
 //!
 //! A chunk is a width byte, then `BitPacker4x` data. A chunk with fewer values omits the zero bytes at its end.
 
+use super::lanes::LANE_COUNT;
 use bitpacking::{BitPacker, BitPacker4x};
+use fearless_simd::prelude::*;
+use fearless_simd::u32x8;
 
 pub(super) const COLUMN_CAPACITY: usize = 1024;
 const CHUNK_VALUE_COUNT: usize = BitPacker4x::BLOCK_LEN;
 const MAX_CHUNK_BYTES: usize = CHUNK_VALUE_COUNT * size_of::<u32>();
-/// Keeps equal indexes of adjacent columns in different cache sets.
+/// Keeps equal indexes of adjacent columns in different cache sets, and lets a vector begin at any index.
 const CACHE_LINE_VALUE_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -45,7 +48,18 @@ impl ColumnBuffer {
         &mut self.0[..value_count]
     }
 
+    #[inline(always)]
+    pub fn load_lanes<S: Simd>(&self, simd: S, first_index: usize) -> u32x8<S> {
+        u32x8::from_slice(simd, &self.0[first_index % COLUMN_CAPACITY..][..LANE_COUNT])
+    }
+
+    #[inline(always)]
+    pub fn store_lanes<S: Simd>(&mut self, first_index: usize, values: u32x8<S>) {
+        values.store_slice(&mut self.0[first_index % COLUMN_CAPACITY..][..LANE_COUNT]);
+    }
+
     /// Appends the first `value_count` values to `output`, and leaves arbitrary values in the column.
+    #[inline(always)]
     pub fn pack_values(&mut self, value_count: usize, encoding: Encoding, output: &mut Vec<u8>) {
         let values = &mut self.0[..value_count];
         let min_width = match encoding {
