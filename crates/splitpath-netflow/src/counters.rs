@@ -3,7 +3,7 @@
 use crate::element::Target;
 use crate::profile::ExporterProfile;
 use crate::template::Template;
-use crate::values::{CHUNK_ROW_COUNT, RowChunk, Values};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk, Values};
 use crate::warning::Warning;
 use splitpath_record::RecordColumns;
 
@@ -82,6 +82,7 @@ impl CounterLayout {
     }
 
     /// Stores the kind of each row's counters, and returns whether any can be other than a delta.
+    #[inline(always)]
     pub fn read_kinds(&self, chunk: &RowChunk, kinds: &mut [CounterKind; CHUNK_ROW_COUNT]) -> bool {
         kinds.fill(if self.has_totals {
             CounterKind::Total
@@ -100,6 +101,7 @@ impl CounterLayout {
     /// Sets the counters and estimate marks of both halves, and returns an upper bound of the counters.
     ///
     /// `is_collected` says that another collector has stored both post counters and replies as elements 23/24.
+    #[inline(always)]
     pub fn read_counters(
         &self,
         chunk: &RowChunk,
@@ -124,13 +126,7 @@ impl CounterLayout {
             .fill(matches!(self.forward[0], Target::InitiatorBytes | Target::FrameBytes));
         records.is_estimate[CHUNK_ROW_COUNT..].fill(matches!(self.reverse, Some([Target::ResponderBytes, _])));
         if self.has_post_counters {
-            for values in chunk.iter_rows() {
-                let post_counters = [Target::PostBytes, Target::PostPackets].map(|target| values.get_or_zero(target));
-                if post_counters[0] > 0 && !is_from_fortigate(values) {
-                    bound |= post_counters[0] | post_counters[1];
-                    interpret_post_counters(records, values.index, post_counters, is_collected, profile);
-                }
-            }
+            bound |= read_post_counters(chunk, is_collected, profile, records);
         }
         bound
     }
@@ -139,13 +135,27 @@ impl CounterLayout {
 /// Returns the bitwise OR of the counts.
 #[inline(always)]
 fn read_counts(chunk: &RowChunk, target: Target, counts: &mut [u64]) -> u64 {
+    chunk.read_or_zero(target, counts, u64::from_field);
+    counts[..chunk.get_padded_row_count()]
+        .iter()
+        .fold(0, |bits, count| bits | count)
+}
+
+/// Returns the bitwise OR of the counts that may apply.
+#[inline(never)]
+fn read_post_counters(
+    chunk: &RowChunk,
+    is_collected: bool,
+    profile: &mut ExporterProfile,
+    records: &mut RecordColumns,
+) -> u64 {
     let mut bits = 0;
-    let has_counts = chunk.read_column(target, counts, |field, count| {
-        *count = field.to_integer();
-        bits |= *count;
-    });
-    if !has_counts {
-        counts[..chunk.row_count()].fill(0);
+    for values in chunk.iter_rows() {
+        let post_counters = [Target::PostBytes, Target::PostPackets].map(|target| values.get_or_zero(target));
+        if post_counters[0] > 0 && !is_from_fortigate(values) {
+            bits |= post_counters[0] | post_counters[1];
+            interpret_post_counters(records, values.index, post_counters, is_collected, profile);
+        }
     }
     bits
 }

@@ -1,7 +1,7 @@
 //! Where a router saw the packets of a record.
 
 use crate::element::Target;
-use crate::values::RowChunk;
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Address;
 
@@ -52,6 +52,8 @@ fn pack_vlan(id: u16) -> u64 {
 }
 
 impl RouterPath {
+    pub const NONE: Self = Self([0; 2]);
+
     pub fn from_observation(observation: &Observation) -> Self {
         let sides = [
             (
@@ -105,7 +107,7 @@ impl RouterPath {
     /// Only the high bits of the result are well mixed.
     #[inline(always)]
     pub fn compute_hash(self) -> u64 {
-        self.0[0].wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ self.0[1].wrapping_mul(0xa076_1d64_78bd_642f)
+        (self.0[0] ^ self.0[1].rotate_left(19)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
     /// Returns a bit for each interface index modulo 64. A missing index counts as 0.
@@ -116,6 +118,7 @@ impl RouterPath {
 }
 
 /// Sets the paths of the forward halves. Returns false, and sets nothing, if the template has no such fields.
+#[inline(always)]
 pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     use Target::*;
     if ![IngressInterface, EgressInterface, ForwardingStatus]
@@ -124,28 +127,35 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     {
         return false;
     }
-    for (side, [index_target, vlan_target]) in [[IngressInterface, IngressVlan], [EgressInterface, EgressVlan]]
-        .into_iter()
-        .enumerate()
-    {
-        if !chunk.read_column(index_target, paths, |field, path| {
-            path.0[side] = pack_index(field.to_integer() as u32)
-        }) {
-            paths[..chunk.row_count()].iter_mut().for_each(|path| path.0[side] = 0);
+    let paths = &mut paths[..chunk.get_padded_row_count()];
+    let mut indexes = [[0; CHUNK_ROW_COUNT]; 2];
+    let index_flags = [
+        HAS_INDEX * u64::from(chunk.read_values(IngressInterface, &mut indexes[0], u32::from_field)),
+        HAS_INDEX * u64::from(chunk.read_values(EgressInterface, &mut indexes[1], u32::from_field)),
+    ];
+    let metered_sides = chunk.read_codes(MeteringPoint, u8::MAX);
+    for (row, path) in paths.iter_mut().enumerate() {
+        for side in 0..2 {
+            let is_metered = metered_sides[row] == side as u8;
+            path.0[side] = u64::from(indexes[side][row]) | index_flags[side] | (IS_METERED * u64::from(is_metered));
         }
-        chunk.read_column(vlan_target, paths, |field, path| {
-            path.0[side] |= pack_vlan(field.to_integer() as u16)
-        });
     }
-    chunk.read_column(MeteringPoint, paths, |field, path| {
-        if let Some(word) = path.0.get_mut(field.to_integer() as usize) {
-            *word |= IS_METERED;
+    let mut vlans = [0; CHUNK_ROW_COUNT];
+    for (side, target) in [IngressVlan, EgressVlan].into_iter().enumerate() {
+        if chunk.read_values(target, &mut vlans, u16::from_field) {
+            paths
+                .iter_mut()
+                .zip(&vlans)
+                .for_each(|(path, &vlan)| path.0[side] |= pack_vlan(vlan));
         }
-    });
-    chunk.read_column(ForwardingStatus, paths, |field, path| {
-        if field.to_integer() as u8 >> 6 == DROPPED_STATUS {
-            path.0 = path.0.map(|word| word | IS_DROPPED);
+    }
+    let mut statuses = [0; CHUNK_ROW_COUNT];
+    if chunk.read_values(ForwardingStatus, &mut statuses, u8::from_field) {
+        for (path, status) in paths.iter_mut().zip(&statuses) {
+            path.0 = path
+                .0
+                .map(|word| word | (IS_DROPPED * u64::from(status >> 6 == DROPPED_STATUS)));
         }
-    });
+    }
     true
 }

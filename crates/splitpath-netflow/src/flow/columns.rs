@@ -3,7 +3,7 @@
 use crate::counters::CounterKind;
 use crate::observation::RouterPath;
 use crate::sampling::Sampling;
-use crate::values::CHUNK_ROW_COUNT;
+use crate::values::{CHUNK_ROW_COUNT, GROUP_ROW_COUNT, RowChunk};
 use splitpath_record::{ROW_CAPACITY, RecordColumns};
 use std::collections::BTreeMap;
 
@@ -73,22 +73,26 @@ impl Rejections {
 
 impl FlowColumns {
     /// Gives the reverse halves what they share with the forward ones. Their counters, flags and roles are set.
-    pub fn complete_reverse_halves(&mut self, row_count: usize) {
+    #[inline(always)]
+    pub fn complete_reverse_halves(&mut self, chunk: &RowChunk, has_paths: bool) {
         let Self { records, paths, .. } = self;
-        for forward in 0..row_count.min(CHUNK_ROW_COUNT) {
-            let reverse = CHUNK_ROW_COUNT + forward;
-            records.start_ms[reverse] = records.start_ms[forward];
-            records.end_ms[reverse] = records.end_ms[forward];
-            for side in 0..2 {
-                records.addresses[side][reverse] = records.addresses[1 - side][forward];
-                records.ports[side][reverse] = records.ports[1 - side][forward];
+        let [source_addresses, destination_addresses] = &mut records.addresses;
+        let [source_ports, destination_ports] = &mut records.ports;
+        for index in (0..chunk.row_count()).step_by(GROUP_ROW_COUNT) {
+            macro_rules! copy_to_reverse {
+                ($($forward:expr => $reverse:expr),*) => {$(
+                    let group: [_; GROUP_ROW_COUNT] = $forward.as_chunks().0[index / GROUP_ROW_COUNT];
+                    $reverse.as_chunks_mut().0[(CHUNK_ROW_COUNT + index) / GROUP_ROW_COUNT] = group;
+                )*};
+                ($($column:ident),*) => { copy_to_reverse!($(records.$column => records.$column),*) };
             }
-            records.protocols[reverse] = records.protocols[forward];
-            records.is_bypassed[reverse] = records.is_bypassed[forward];
-            records.app_protocols[reverse] = records.app_protocols[forward];
-            records.server_names[reverse] = records.server_names[forward];
-            records.content_types[reverse] = records.content_types[forward];
-            paths[reverse] = paths[forward].to_reverse();
+            copy_to_reverse!(source_addresses => destination_addresses, destination_addresses => source_addresses);
+            copy_to_reverse!(source_ports => destination_ports, destination_ports => source_ports);
+            copy_to_reverse!(start_ms, end_ms, protocols, is_bypassed);
+            copy_to_reverse!(app_protocols, server_names, content_types);
+        }
+        if has_paths {
+            (0..chunk.row_count()).for_each(|index| paths[CHUNK_ROW_COUNT + index] = paths[index].to_reverse());
         }
     }
 }

@@ -16,8 +16,10 @@ use crate::profile::ExporterProfile;
 use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader};
 use crate::{Defect, DefectKind, ExportedRun, ExporterOptions, Output};
 use anyhow::{Result, anyhow};
+use fearless_simd::{Level, dispatch};
 use splitpath_record::{Address, Direction, RecordColumns, RecordRun, RowSelection, SelectedRow};
 use std::cell::RefCell;
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 thread_local! {
@@ -57,9 +59,12 @@ impl FlowConverter<'_, '_> {
     ///
     /// An invalid row of another collector is an error. One of an exporter is reported as a defect.
     pub fn convert_chunk(&mut self, reader: &mut SetReader, scales: &[Scale]) -> Result<()> {
-        BUFFERS.with_borrow_mut(|buffers| self.convert_into(reader, scales, &mut buffers.0, &mut buffers.1))
+        BUFFERS.with_borrow_mut(
+            |buffers| dispatch!(Level::new(), _ => self.convert_into(reader, scales, &mut buffers.0, &mut buffers.1)),
+        )
     }
 
+    #[inline(always)]
     fn convert_into(
         &mut self,
         reader: &mut SetReader,
@@ -99,18 +104,14 @@ impl FlowConverter<'_, '_> {
         read_times(chunk, time, boot_ms, columns);
         read_keys(chunk, columns);
         read_flags_and_roles(chunk, &layout, is_collected, &mut columns.records);
-        columns.records.is_bypassed.fill(false);
-        chunk.read_column(
-            Target::Inspected,
-            &mut columns.records.is_bypassed,
-            |field, is_bypassed| {
-                *is_bypassed = field.to_integer() != 1;
-            },
-        );
+        let inspected_codes = chunk.read_codes(Target::Inspected, 1);
+        for (is_bypassed, &code) in columns.records.is_bypassed.iter_mut().zip(&inspected_codes) {
+            *is_bypassed = code != 1;
+        }
         let has_evidence = read_evidence(chunk, self.context.application_names, extra_text, &mut columns.records);
         let has_paths = read_paths(chunk, &mut columns.paths);
         if is_two_way {
-            columns.complete_reverse_halves(chunk.row_count());
+            columns.complete_reverse_halves(chunk, has_paths);
         }
 
         let mut selection = RowSelection::default();
@@ -230,26 +231,29 @@ fn has_traffic(records: &RecordColumns, index: usize) -> bool {
 /// Lists the halves in input order. In a two-way row, a half without bytes and packets does not exist.
 #[inline(always)]
 fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, selection: &mut RowSelection) {
-    const DIRECTIONS: [[Direction; 2]; 3] = [
-        [Direction::In, Direction::Out],
-        [Direction::Out, Direction::In],
-        [Direction::Unknown; 2],
-    ];
-    let mut directions = [[Direction::Unknown; 2]; CHUNK_ROW_COUNT];
-    chunk.read_column(Target::Direction, &mut directions, |field, pair| {
-        *pair = DIRECTIONS[field.to_integer().min(2) as usize]
-    });
-    for (index, &[forward, reverse]) in directions[..chunk.row_count()].iter().enumerate() {
-        if is_two_way {
-            selection.push_if(has_traffic(records, index), SelectedRow::new(index, forward));
-            let reverse_index = CHUNK_ROW_COUNT + index;
-            selection.push_if(
-                has_traffic(records, reverse_index),
-                SelectedRow::new(reverse_index, reverse),
-            );
-        } else {
-            selection.push_if(true, SelectedRow::new(index, forward));
-        }
+    let codes = chunk.read_codes(Target::Direction, u8::MAX);
+    let select_half = |index: usize, half: usize| {
+        let code = codes[index] ^ half as u8;
+        let direction = select_unpredictable(
+            code == 0,
+            Direction::In,
+            select_unpredictable(code == 1, Direction::Out, Direction::Unknown),
+        );
+        SelectedRow::new(half * CHUNK_ROW_COUNT + index, direction)
+    };
+    if !is_two_way {
+        return selection.set_rows(
+            (0..CHUNK_ROW_COUNT).map(|index| select_half(index, 0)),
+            chunk.row_count(),
+        );
+    }
+    let mut halves = [[SelectedRow::default(); 2]; CHUNK_ROW_COUNT];
+    for (index, halves) in halves.iter_mut().enumerate() {
+        *halves = [select_half(index, 0), select_half(index, 1)];
+    }
+    for (index, &[forward, reverse]) in halves[..chunk.row_count()].iter().enumerate() {
+        selection.push_if(has_traffic(records, index), forward);
+        selection.push_if(has_traffic(records, CHUNK_ROW_COUNT + index), reverse);
     }
 }
 

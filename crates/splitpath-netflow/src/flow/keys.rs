@@ -4,78 +4,72 @@ use super::columns::FlowColumns;
 use crate::counters::{CounterKind, is_from_fortigate};
 use crate::element::Target;
 use crate::message::is_padding;
-use crate::values::{RowChunk, Values};
-use splitpath_record::protocol;
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, FieldValue, RowChunk, Values};
+use splitpath_record::{Address, protocol};
 
+const ADDRESS_TARGETS: [Target; 2] = [Target::SourceAddress, Target::DestinationAddress];
 const PORT_TARGETS: [Target; 2] = [Target::SourcePort, Target::DestinationPort];
 
+#[inline(always)]
 pub(super) fn read_keys(chunk: &RowChunk, columns: &mut FlowColumns) {
+    let records = &mut columns.records;
+    let mut is_too_large = false;
+    let mut is_complete = chunk.read_values(Target::Protocol, &mut records.protocols, |field: FieldValue| {
+        is_too_large |= field.to_integer() > u8::MAX.into();
+        u8::from_field(field)
+    });
+    for side in 0..2 {
+        is_complete &= chunk.read_values(ADDRESS_TARGETS[side], &mut records.addresses[side], Address::from_field);
+        chunk.read_or_zero(PORT_TARGETS[side], &mut records.ports[side], |field| {
+            is_too_large |= field.to_integer() > u16::MAX.into();
+            u16::from_field(field)
+        });
+    }
+    if !is_complete || is_too_large || chunk.has_target(Target::TranslatedDestinationAddress) {
+        translate_and_check_keys(chunk, columns);
+    }
+    let records = &mut columns.records;
+    // A loop over the whole capacity compiles to a few vector instructions.
+    for index in 0..CHUNK_ROW_COUNT {
+        let match_count = protocol::WITH_PORTS.map(|protocol| u8::from(records.protocols[index] == protocol));
+        let mask = u16::from(match_count[0] + match_count[1] + match_count[2]).wrapping_neg();
+        records.ports[0][index] &= mask;
+        records.ports[1][index] &= mask;
+    }
+}
+
+#[inline(never)]
+fn translate_and_check_keys(chunk: &RowChunk, columns: &mut FlowColumns) {
     let FlowColumns {
         records,
         counter_kinds,
         rejections,
         ..
     } = columns;
-    let row_count = chunk.row_count();
-    // The bitwise OR of all values shows whether any is too large.
-    let mut protocol_bits = 0;
-    let has_protocol = chunk.read_column(Target::Protocol, &mut records.protocols, |field, protocol| {
-        protocol_bits |= field.to_integer();
-        *protocol = field.to_integer() as u8;
-    });
-    if !has_protocol {
-        rejections.reject_all(row_count, "the template has no protocol");
-    } else if protocol_bits > u8::MAX.into() {
-        for values in chunk
-            .iter_rows()
-            .filter(|values| values.get_or_zero(Target::Protocol) > u8::MAX.into())
+    let [has_source, has_destination] = ADDRESS_TARGETS.map(|target| chunk.has_target(target));
+    for values in chunk.iter_rows() {
+        let index = values.index;
+        match values.get_integer(Target::Protocol) {
+            None => rejections.reject_row(index, "the template has no protocol"),
+            Some(256..) => rejections.reject_row(index, "the protocol exceeds 255"),
+            Some(_) => {}
+        }
+        let mut ports = PORT_TARGETS.map(|target| values.get_or_zero(target));
+        if let Some(address) = values.get_address(Target::TranslatedDestinationAddress)
+            && has_source
+            && is_translated(values, counter_kinds[index])
         {
-            rejections.reject_row(values.index, "the protocol exceeds 255");
+            records.addresses[1][index] = address;
+            ports[1] = values
+                .get_integer(Target::TranslatedDestinationPort)
+                .filter(|&port| port > 0)
+                .unwrap_or(ports[1]);
+            records.ports[1][index] = ports[1] as u16;
+        } else if !(has_source && has_destination) {
+            rejections.reject_row(index, "the template lacks a source or destination address");
         }
-    }
-    let mut port_bits = 0;
-    for (side, target) in [Target::SourceAddress, Target::DestinationAddress]
-        .into_iter()
-        .enumerate()
-    {
-        chunk.read_column(target, &mut records.addresses[side], |field, address| {
-            *address = field.to_address()
-        });
-        let has_ports = chunk.read_column(PORT_TARGETS[side], &mut records.ports[side], |field, port| {
-            port_bits |= field.to_integer();
-            *port = field.to_integer() as u16;
-        });
-        if !has_ports {
-            records.ports[side].fill(0);
-        }
-    }
-    let has_source = chunk.has_target(Target::SourceAddress);
-    let has_addresses = has_source && chunk.has_target(Target::DestinationAddress);
-    if !has_addresses || chunk.has_target(Target::TranslatedDestinationAddress) || port_bits > u16::MAX.into() {
-        for values in chunk.iter_rows() {
-            let index = values.index;
-            let mut ports = PORT_TARGETS.map(|target| values.get_or_zero(target));
-            if let Some(address) = values.get_address(Target::TranslatedDestinationAddress)
-                && has_source
-                && is_translated(values, counter_kinds[index])
-            {
-                records.addresses[1][index] = address;
-                ports[1] = values
-                    .get_integer(Target::TranslatedDestinationPort)
-                    .filter(|&port| port > 0)
-                    .unwrap_or(ports[1]);
-                records.ports[1][index] = ports[1] as u16;
-            } else if !has_addresses {
-                rejections.reject_row(index, "the template lacks a source or destination address");
-            }
-            if ports[0] | ports[1] > u16::MAX.into() && protocol::has_ports(records.protocols[index]) {
-                rejections.reject_row(index, "a port exceeds 65535");
-            }
-        }
-    }
-    for index in 0..row_count {
-        if !protocol::has_ports(records.protocols[index]) {
-            records.ports.iter_mut().for_each(|ports| ports[index] = 0);
+        if ports[0] | ports[1] > u16::MAX.into() && protocol::has_ports(records.protocols[index]) {
+            rejections.reject_row(index, "a port exceeds 65535");
         }
     }
 }

@@ -9,11 +9,15 @@ use crate::counters::CounterKind;
 use crate::element::Target;
 use crate::interim::{DirectedKey, InterimTable, encode_directed_key};
 use crate::profile::ExporterProfile;
-use crate::values::{CHUNK_ROW_COUNT, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, RowChunk, collect_bits};
 use splitpath_record::{ROW_CAPACITY, Record, RecordColumns, RecordRun, RowSelection, SelectedRow};
 
-/// Scratch space, with one element for each half that needs a look-up.
+/// Scratch space for one chunk.
 pub(super) struct HalfLookups {
+    end_reasons: [u8; CHUNK_ROW_COUNT],
+    /// A bit for each row whose halves are tracked.
+    tracked_bits: u64,
+    /// One element for each half that needs a look-up, like `lookups`.
     directed_keys: [DirectedKey; ROW_CAPACITY],
     lookups: [HalfLookup; ROW_CAPACITY],
 }
@@ -21,6 +25,8 @@ pub(super) struct HalfLookups {
 impl Default for HalfLookups {
     fn default() -> Self {
         Self {
+            end_reasons: [0; _],
+            tracked_bits: 0,
             directed_keys: [[0; _]; _],
             lookups: [HalfLookup::default(); _],
         }
@@ -39,6 +45,7 @@ fn get_record_without_evidence(columns: &RecordColumns, row: SelectedRow) -> Rec
 
 impl HalfLookups {
     /// Removes from each of `rows` what earlier records of its half already stated.
+    #[inline(always)]
     pub fn convert_to_deltas(
         &mut self,
         rules: &InterimRules,
@@ -48,21 +55,34 @@ impl HalfLookups {
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
     ) {
-        let records = &mut columns.records;
-        let mut end_reasons = [0; CHUNK_ROW_COUNT];
-        chunk.read_integers(Target::EndReason, &mut end_reasons, |reason| {
-            reason.min(u8::MAX.into()) as u8
-        });
-        let lacks_predecessors =
-            table.deltas.is_empty() && !end_reasons[..chunk.row_count()].iter().copied().any(may_leave_open);
+        self.end_reasons = chunk.read_codes(Target::EndReason, 0);
+        let row_bits = u64::MAX.unbounded_shr(u64::BITS - chunk.row_count() as u32);
+        let open_bits = collect_bits(|index| may_leave_open(self.end_reasons[index])) & row_bits;
+        let lacks_predecessors = table.deltas.is_empty() && open_bits == 0;
         let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals, lacks_predecessors);
-        let is_tracked = filter.find_tracked_rows(records, &end_reasons, chunk.row_count());
-        if !is_tracked[..chunk.row_count()].contains(&true) {
-            return;
+        self.tracked_bits =
+            filter.find_tracked_rows(&columns.records, open_bits, chunk.get_padded_row_count()) & row_bits;
+        if self.tracked_bits != 0 {
+            self.convert_tracked_rows(rules, chunk, rows, columns, table, profile);
         }
+    }
+
+    #[inline(never)]
+    fn convert_tracked_rows(
+        &mut self,
+        rules: &InterimRules,
+        chunk: &RowChunk,
+        rows: &[SelectedRow],
+        columns: &mut FlowColumns,
+        table: &mut InterimTable,
+        profile: &mut ExporterProfile,
+    ) {
+        let records = &mut columns.records;
+        let end_reasons = &self.end_reasons;
         let mut selection = RowSelection::default();
-        rows.iter()
-            .for_each(|&row| selection.push_if(is_tracked[row.index() % CHUNK_ROW_COUNT], row));
+        for &row in rows {
+            selection.push_if(self.tracked_bits >> (row.index() % CHUNK_ROW_COUNT) & 1 != 0, row);
+        }
         selection.retain_rows(|row| {
             let index = row.index() % CHUNK_ROW_COUNT;
             may_be_interim(&get_record_without_evidence(records, row), end_reasons[index])

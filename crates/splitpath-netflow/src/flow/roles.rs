@@ -2,7 +2,7 @@
 
 use crate::counters::CounterLayout;
 use crate::element::Target;
-use crate::values::{CHUNK_ROW_COUNT, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
 use splitpath_record::tcp_flags::SYN;
 use splitpath_record::{RecordColumns, Role, protocol};
 use std::hint::select_unpredictable;
@@ -17,18 +17,24 @@ const REVERSE_INITIATOR: u8 = 2;
 fn read_flags(chunk: &RowChunk, target: Target) -> [u8; CHUNK_ROW_COUNT] {
     let mut flags = [0; _];
     if chunk.template.locations[target as usize].is_repeated {
-        for values in chunk.iter_rows() {
-            flags[values.index] = values
-                .iter_fields(target)
-                .fold(0, |flags, field| flags | field.to_integer() as u8);
-        }
+        merge_flags(chunk, target, &mut flags);
     } else {
-        chunk.read_integers(target, &mut flags, |value| value as u8);
+        chunk.read_values(target, &mut flags, u8::from_field);
     }
     flags
 }
 
+#[inline(never)]
+fn merge_flags(chunk: &RowChunk, target: Target, flags: &mut [u8]) {
+    for values in chunk.iter_rows() {
+        flags[values.index] = values
+            .iter_fields(target)
+            .fold(0, |flags, field| flags | u8::from_field(field));
+    }
+}
+
 /// Sets both halves. With `has_merged_flags`, another collector has stored the flags of both halves in one field.
+#[inline(always)]
 pub(super) fn read_flags_and_roles(
     chunk: &RowChunk,
     layout: &CounterLayout,
@@ -38,11 +44,8 @@ pub(super) fn read_flags_and_roles(
     let mut forward_flags = read_flags(chunk, Target::TcpFlags);
     let mut reverse_flags = read_flags(chunk, Target::ReverseTcpFlags);
     let mut initial_flags = [0; CHUNK_ROW_COUNT];
-    chunk.read_integers(Target::InitialTcpFlags, &mut initial_flags, |value| value as u8);
-    let mut initiators = [0; CHUNK_ROW_COUNT];
-    chunk.read_integers(Target::BiflowDirection, &mut initiators, |value| {
-        value.min(u8::MAX.into()) as u8
-    });
+    chunk.read_values(Target::InitialTcpFlags, &mut initial_flags, u8::from_field);
+    let initiators = chunk.read_codes(Target::BiflowDirection, 0);
     if has_merged_flags {
         reverse_flags = forward_flags;
         for (index, flags) in forward_flags[..chunk.row_count()].iter_mut().enumerate() {

@@ -3,7 +3,7 @@
 use super::columns::{FlowColumns, Rejections};
 use crate::element::Target;
 use crate::message::ExportTime;
-use crate::values::{CHUNK_ROW_COUNT, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 
 const START_TARGETS: [Target; 4] = [
@@ -26,12 +26,13 @@ const MAX_INVERSION_MS: u64 = 60_000;
 
 #[inline(always)]
 pub(super) fn are_times_valid(start_ms: u64, end_ms: u64) -> bool {
-    MIN_TIME_MS <= start_ms && start_ms <= end_ms && end_ms < MAX_TIME_MS
+    (MIN_TIME_MS <= start_ms) & (start_ms <= end_ms) & (end_ms < MAX_TIME_MS)
 }
 
 /// `boot_ms` is the boot time from the exporter's options.
+#[inline(always)]
 pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u64>, columns: &mut FlowColumns) {
-    let row_count = chunk.row_count();
+    let row_count = chunk.get_padded_row_count();
     let stated_starts = &mut columns.stated_starts;
     let starts_ms = &mut columns.records.start_ms;
     let ends_ms = &mut columns.records.end_ms;
@@ -43,60 +44,72 @@ pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u
             false => read_uptimes(chunk, Target::StartUptime, export, boot_ms, stated_starts),
         };
     if !has_ends {
-        for values in chunk.iter_rows() {
-            let start_ms = has_starts.then_some(stated_starts[values.index]);
-            ends_ms[values.index] = match start_ms.zip(values.get_integer(Target::DurationMilliseconds)) {
-                Some((start_ms, duration_ms)) => start_ms.saturating_add(duration_ms),
-                None => values
-                    .get_integer(Target::EventTime)
-                    .unwrap_or(export.unix_ms)
-                    .max(start_ms.unwrap_or(0)),
-            };
-        }
+        derive_ends(chunk, has_starts.then_some(stated_starts), export, ends_ms);
     }
     if has_starts {
         starts_ms[..row_count].copy_from_slice(&stated_starts[..row_count]);
     } else {
-        chunk.read_integers(Target::DurationMilliseconds, starts_ms, |duration_ms| duration_ms);
+        chunk.read_or_zero(Target::DurationMilliseconds, starts_ms, u64::from_field);
         (0..row_count).for_each(|index| starts_ms[index] = ends_ms[index].saturating_sub(starts_ms[index]));
     }
-    columns.has_starts = chunk.read_column(Target::StartUptime, stated_starts, |field, start| {
-        *start = field.to_integer()
-    }) || has_starts;
-    for (index, (start_ms, &end_ms)) in starts_ms[..row_count].iter_mut().zip(&*ends_ms).enumerate() {
-        if !are_times_valid(*start_ms, end_ms) {
-            repair_times(start_ms, end_ms, index, &mut columns.rejections);
-        }
+    columns.has_starts = chunk.read_values(Target::StartUptime, stated_starts, u64::from_field) || has_starts;
+    let valid_count: usize = (0..row_count)
+        .map(|index| usize::from(are_times_valid(starts_ms[index], ends_ms[index])))
+        .sum();
+    if valid_count < row_count {
+        repair_times(&mut starts_ms[..chunk.row_count()], ends_ms, &mut columns.rejections);
+    }
+}
+
+#[inline(never)]
+fn derive_ends(chunk: &RowChunk, starts_ms: Option<&[u64; CHUNK_ROW_COUNT]>, export: ExportTime, ends_ms: &mut [u64]) {
+    for (index, end_ms) in ends_ms[..chunk.get_padded_row_count()].iter_mut().enumerate() {
+        let values = chunk.get_row(index);
+        let start_ms = starts_ms.map(|starts_ms| starts_ms[index]);
+        *end_ms = match start_ms.zip(values.get_integer(Target::DurationMilliseconds)) {
+            Some((start_ms, duration_ms)) => start_ms.saturating_add(duration_ms),
+            None => values
+                .get_integer(Target::EventTime)
+                .unwrap_or(export.unix_ms)
+                .max(start_ms.unwrap_or(0)),
+        };
     }
 }
 
 #[cold]
-fn repair_times(start_ms: &mut u64, end_ms: u64, index: usize, rejections: &mut Rejections) {
-    if start_ms.wrapping_sub(end_ms) <= MAX_INVERSION_MS {
-        *start_ms = end_ms;
-    }
-    if !are_times_valid(*start_ms, end_ms) {
-        let cause = format!("expected start <= end in the years 2000 to 2099, got {start_ms} and {end_ms} Unix ms");
-        rejections.reject_row(index, &cause);
+fn repair_times(starts_ms: &mut [u64], ends_ms: &[u64], rejections: &mut Rejections) {
+    for (index, (start_ms, &end_ms)) in starts_ms.iter_mut().zip(ends_ms).enumerate() {
+        if start_ms.wrapping_sub(end_ms) <= MAX_INVERSION_MS {
+            *start_ms = end_ms;
+        }
+        if !are_times_valid(*start_ms, end_ms) {
+            let cause = format!("expected start <= end in the years 2000 to 2099, got {start_ms} and {end_ms} Unix ms");
+            rejections.reject_row(index, &cause);
+        }
     }
 }
 
 #[inline(always)]
 fn read_absolute_times(chunk: &RowChunk, targets: [Target; 4], export: ExportTime, times_ms: &mut [u64]) -> bool {
     let [milliseconds, ntp, seconds, delta] = targets;
-    chunk.read_column(milliseconds, times_ms, |field, time_ms| *time_ms = field.to_integer())
-        || chunk.read_column(ntp, times_ms, |field, time_ms| {
-            *time_ms = convert_ntp_time(field.to_integer())
-        })
-        || chunk.read_column(seconds, times_ms, |field, time_ms| {
-            *time_ms = field.to_integer().saturating_mul(1000)
-        })
-        || chunk.read_column(delta, times_ms, |field, time_ms| {
-            *time_ms = export.unix_ms.saturating_sub(field.to_integer().div_ceil(1000));
-        })
+    chunk.read_values(milliseconds, times_ms, u64::from_field)
+        || chunk.has_target(ntp) && convert_times(chunk, ntp, times_ms, convert_ntp_time)
+        || chunk.has_target(seconds) && convert_times(chunk, seconds, times_ms, |time| time.saturating_mul(1000))
+        || chunk.has_target(delta)
+            && convert_times(chunk, delta, times_ms, |age| {
+                export.unix_ms.saturating_sub(age.div_ceil(1000))
+            })
+}
+
+#[inline(never)]
+fn convert_times(chunk: &RowChunk, target: Target, times_ms: &mut [u64], convert: impl Fn(u64) -> u64) -> bool {
+    chunk.read_column(target, times_ms, |field, time_ms| {
+        *time_ms = convert(field.to_integer())
+    })
 }
 
 /// Returns false if the template lacks `target`, or nothing relates its uptimes to the export time.
+#[inline(always)]
 fn read_uptimes(
     chunk: &RowChunk,
     target: Target,
@@ -107,13 +120,13 @@ fn read_uptimes(
     let to_export_uptime = |boot_ms: u64| export.unix_ms.wrapping_sub(boot_ms) as u32;
     let common_uptime = export.uptime_ms.or(boot_ms.map(to_export_uptime));
     let has_anchor = common_uptime.is_some() || chunk.has_target(Target::BootTime) || target == Target::EndUptime;
-    if !has_anchor || !chunk.read_column(target, times_ms, |field, uptime| *uptime = field.to_integer()) {
+    if !has_anchor || !chunk.read_values(target, times_ms, u64::from_field) {
         return false;
     }
     let mut export_uptimes = [common_uptime.unwrap_or(0); CHUNK_ROW_COUNT];
     if common_uptime.is_none() {
         // With no other anchor, the flow is taken to end at the export time.
-        chunk.read_integers(target, &mut export_uptimes, |uptime| uptime as u32);
+        chunk.read_values(target, &mut export_uptimes, u32::from_field);
     }
     if export.uptime_ms.is_none() {
         chunk.read_column(Target::BootTime, &mut export_uptimes, |field, export_uptime| {
@@ -122,7 +135,7 @@ fn read_uptimes(
             }
         });
     }
-    for (time_ms, export_uptime) in times_ms[..chunk.row_count()].iter_mut().zip(&export_uptimes) {
+    for (time_ms, export_uptime) in times_ms[..chunk.get_padded_row_count()].iter_mut().zip(&export_uptimes) {
         // The signed difference is right across the wrap after 49.7 days.
         let offset_ms = (*time_ms as u32).wrapping_sub(*export_uptime).cast_signed();
         *time_ms = export.unix_ms.saturating_add_signed(offset_ms.into());
@@ -131,19 +144,20 @@ fn read_uptimes(
 }
 
 /// Derives the starts from the difference of the two uptimes. Returns false if the template has no start in uptime.
+#[inline(always)]
 fn subtract_ages(chunk: &RowChunk, ends_ms: &[u64], starts_ms: &mut [u64]) -> bool {
-    // The age is unsigned, because a flow can be older than half of the uptime's range.
-    let mut shifted_ages_ms = [0; CHUNK_ROW_COUNT];
-    chunk.read_integers(Target::EndUptime, &mut shifted_ages_ms, |uptime| {
-        uptime.wrapping_add(MAX_INVERSION_MS) as u32
-    });
-    let has_starts = chunk.read_column(Target::StartUptime, &mut shifted_ages_ms, |field, age_ms| {
-        *age_ms = age_ms.wrapping_sub(field.to_integer() as u32);
-    });
-    for index in 0..chunk.row_count() {
+    let mut start_uptimes = [0; CHUNK_ROW_COUNT];
+    let mut end_uptimes = [0; CHUNK_ROW_COUNT];
+    let has_starts = chunk.read_values(Target::StartUptime, &mut start_uptimes, u32::from_field);
+    chunk.read_values(Target::EndUptime, &mut end_uptimes, u32::from_field);
+    for index in 0..chunk.get_padded_row_count() {
+        // The age is unsigned, because a flow can be older than half of the uptime's range.
+        let shifted_age_ms = end_uptimes[index]
+            .wrapping_add(MAX_INVERSION_MS as u32)
+            .wrapping_sub(start_uptimes[index]);
         starts_ms[index] = ends_ms[index]
             .saturating_add(MAX_INVERSION_MS)
-            .saturating_sub(shifted_ages_ms[index].into());
+            .saturating_sub(shifted_age_ms.into());
     }
     has_starts
 }

@@ -60,13 +60,6 @@ pub(super) struct Meter {
     point: MeteringPoint,
 }
 
-pub(super) enum CopyStatus {
-    Original,
-    Copy,
-    /// An original, whose meter replaces one that no longer reports. The given records were not copies after all.
-    FirstOfNewMeter(UnmatchedCopies),
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct CopyFilter(IndexMap<PairKey, PairState>);
 
@@ -91,21 +84,28 @@ impl CopyFilter {
         Some(Meter { pair_index, point })
     }
 
+    /// Returns false, and changes nothing, unless `meter` is the counted one of its pair.
     #[inline(always)]
-    pub fn classify_record(&mut self, record: &Record, Meter { pair_index, point }: Meter) -> CopyStatus {
-        let state = &mut self.0[pair_index as usize];
-        let status = if point == state.counted_point {
-            CopyStatus::Original
-        } else {
-            state.add_copy(record)
-        };
-        if !matches!(status, CopyStatus::Copy) {
-            state.counted_point = point;
+    pub fn try_add_original(&mut self, time_ms: Range<u64>, meter: Meter) -> bool {
+        let state = &mut self.0[meter.pair_index as usize];
+        let is_counted = meter.point == state.counted_point;
+        if is_counted {
             state.unmatched = None;
-            state.latest_end_ms = state.latest_end_ms.max(record.end_ms);
-            state.max_duration_ms = state.max_duration_ms.max(record.end_ms - record.start_ms);
+            state.latest_end_ms = state.latest_end_ms.max(time_ms.end);
+            state.max_duration_ms = state.max_duration_ms.max(time_ms.end - time_ms.start);
         }
-        status
+        is_counted
+    }
+
+    /// Takes a record that `try_add_original` has refused. If the counted meter no longer reports, `meter` replaces it:
+    /// `record` is then an original, and the returned records were not copies after all.
+    #[inline(always)]
+    pub fn add_copy(&mut self, record: &Record, meter: Meter) -> Option<UnmatchedCopies> {
+        let state = &mut self.0[meter.pair_index as usize];
+        let dropped = state.add_copy(record)?;
+        state.counted_point = meter.point;
+        self.try_add_original(record.start_ms..record.end_ms, meter);
+        Some(dropped)
     }
 
     pub fn list_counted_points(&self) -> CountedPoints {
@@ -150,7 +150,7 @@ impl PairState {
     }
 
     #[inline(always)]
-    fn add_copy(&mut self, record: &Record) -> CopyStatus {
+    fn add_copy(&mut self, record: &Record) -> Option<UnmatchedCopies> {
         let Record {
             start_ms,
             end_ms,
@@ -159,7 +159,7 @@ impl PairState {
         } = *record;
         self.has_copies = true;
         if end_ms <= self.latest_end_ms + MAX_TIME_DIFFERENCE_MS {
-            return CopyStatus::Copy;
+            return None;
         }
         let none = UnmatchedCopies {
             time_ms: start_ms..end_ms,
@@ -167,15 +167,15 @@ impl PairState {
             byte_count: 0,
             first_end_ms: end_ms,
         };
-        let copies = self.unmatched.get_or_insert(none.clone());
+        let copies = self.unmatched.get_or_insert(none);
         if copies.record_count >= MIN_UNMATCHED_COUNT
             && end_ms > copies.first_end_ms + METER_TIMEOUT_MS + self.max_duration_ms
         {
-            return CopyStatus::FirstOfNewMeter(std::mem::replace(copies, none));
+            return self.unmatched.take();
         }
         copies.time_ms = copies.time_ms.start.min(start_ms)..copies.time_ms.end.max(end_ms);
         copies.record_count += 1;
         copies.byte_count += u128::from(byte_count);
-        CopyStatus::Copy
+        None
     }
 }

@@ -8,7 +8,7 @@ use crate::Observation;
 use crate::observation::RouterPath;
 use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::IndexMap;
-use splitpath_record::Address;
+use splitpath_record::{Address, Direction};
 
 /// A table with this many routes is emptied.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
@@ -21,9 +21,11 @@ const SLOTS_AS_ROUTE_COUNT: usize = 32;
 /// What becomes of the records with one `RouterPath`, on the selected link.
 #[derive(Clone, Default)]
 pub(super) struct Route {
-    /// Whether they are inbound, and whether they are outbound.
-    pub is_selected: [bool; 2],
     pub class: RowClass,
+    /// Applies if they are on the link.
+    pub direction: Direction,
+    /// They enter and leave by the link, so they are outbound as well.
+    pub is_hairpin: bool,
     /// They are on no link, and the selected link counts them.
     pub is_filtered: bool,
     pub meter: Option<Meter>,
@@ -61,8 +63,9 @@ impl Route {
         let is_filtered = options.extra_link_name().is_none() && matches!(mappings, [None, None]);
         let meter = (is_filtered || class == RowClass::OnLink).then(|| copy_filter.find_meter(observation));
         Self {
-            is_selected,
             class,
+            direction: if is_selected[0] { Direction::In } else { Direction::Out },
+            is_hairpin: is_selected == [true; 2],
             is_filtered,
             meter: meter.flatten(),
             ..Self::default()
@@ -99,27 +102,30 @@ impl Default for ExporterRoutes {
 
 impl ExporterRoutes {
     #[inline(always)]
-    pub fn open_route(&mut self, path: RouterPath, create_route: impl FnOnce() -> Route) -> &mut Route {
+    pub fn open_route(&mut self, path: &RouterPath, create_route: impl FnOnce(&RouterPath) -> Route) -> &mut Route {
         let slot = (path.compute_hash() >> (u64::BITS - RECENT_SLOT_BITS)) as usize;
-        let mut index = usize::from(self.recent_indexes[slot]);
+        let index = usize::from(self.recent_indexes[slot]);
         if self
             .routes
             .get_index(index)
-            .is_none_or(|(known_path, _)| *known_path != path)
+            .is_some_and(|(known_path, _)| known_path == path)
         {
-            index = self.find_index(path, slot, create_route);
+            return &mut self.routes[index];
         }
-        &mut self.routes[index]
+        self.find_route(*path, slot, create_route)
     }
 
     #[cold]
     #[inline(never)]
-    fn find_index(&mut self, path: RouterPath, slot: usize, create_route: impl FnOnce() -> Route) -> usize {
+    fn find_route(
+        &mut self,
+        path: RouterPath,
+        slot: usize,
+        create_route: impl FnOnce(&RouterPath) -> Route,
+    ) -> &mut Route {
         let entry = self.routes.entry(path);
-        let index = entry.index();
-        entry.or_insert_with(create_route);
-        self.recent_indexes[slot] = index as u16;
-        index
+        self.recent_indexes[slot] = entry.index() as u16;
+        entry.or_insert_with_key(create_route)
     }
 }
 

@@ -4,43 +4,65 @@ use ipnet::IpNet;
 use splitpath_record::{Address, Direction, Record};
 use std::sync::Arc;
 
-const EMPTY_RANGE: (u128, u128) = (1, 0);
+/// Sorted, disjoint (first, last) addresses of one family. There is at least one pair, which may be an empty range.
+#[derive(Debug)]
+struct AddressRanges<T>(Vec<(T, T)>);
+
+impl<T: Copy + Ord + From<u8>> AddressRanges<T> {
+    fn new(mut ranges: Vec<(T, T)>) -> Self {
+        // Two prefixes are disjoint or nested, and the outer one sorts first.
+        ranges.sort_by_key(|&(first, last)| (first, std::cmp::Reverse(last)));
+        ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
+        ranges.extend(ranges.is_empty().then_some((1.into(), 0.into())));
+        Self(ranges)
+    }
+
+    /// The result is unpredictable, so nothing here branches on it.
+    #[inline(always)]
+    fn contains(&self, number: T) -> bool {
+        let (first, last) = match &self.0[..] {
+            [range] => *range,
+            ranges => ranges[ranges[..ranges.len() - 1].partition_point(|&(_, last)| last < number)],
+        };
+        (first <= number) & (number <= last)
+    }
+}
 
 /// A set of addresses. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct SubscriberPrefixes {
-    /// Sorted, disjoint (first, last) addresses: those of IPv6, then of IPv4. Separate, so that `::/0` has no IPv4.
-    ranges: Arc<[Vec<(u128, u128)>; 2]>,
+    /// Those of IPv4 and of IPv6. They are separate, so that `::/0` has no IPv4.
+    ranges: Arc<(AddressRanges<u32>, AddressRanges<u128>)>,
+}
+
+#[inline(always)]
+fn get_ipv4_bits(address: &Address) -> u32 {
+    u32::from_be_bytes(address.0.as_chunks().0[3])
 }
 
 impl SubscriberPrefixes {
     /// Returns `None` if `prefixes` is empty.
     pub fn new(prefixes: &[IpNet]) -> Option<Self> {
-        let mut ranges: [Vec<(u128, u128)>; 2] = Default::default();
+        let mut ipv4_ranges = Vec::new();
+        let mut ipv6_ranges = Vec::new();
         for prefix in prefixes {
             let [first, last] = [prefix.network(), prefix.broadcast()].map(Address::from);
-            ranges[usize::from(first.is_ipv4())].push((u128::from_be_bytes(first.0), u128::from_be_bytes(last.0)));
-        }
-        for ranges in &mut ranges {
-            // Two prefixes are disjoint or nested, and the outer one sorts first.
-            ranges.sort_by_key(|&(first, last)| (first, std::cmp::Reverse(last)));
-            ranges.dedup_by(|inner, outer| inner.1 <= outer.1);
-            ranges.extend(ranges.is_empty().then_some(EMPTY_RANGE));
+            match first.is_ipv4() {
+                true => ipv4_ranges.push((get_ipv4_bits(&first), get_ipv4_bits(&last))),
+                false => ipv6_ranges.push((u128::from_be_bytes(first.0), u128::from_be_bytes(last.0))),
+            }
         }
         (!prefixes.is_empty()).then(|| Self {
-            ranges: Arc::new(ranges),
+            ranges: Arc::new((AddressRanges::new(ipv4_ranges), AddressRanges::new(ipv6_ranges))),
         })
     }
 
-    /// The result is unpredictable, so nothing here branches on it.
     #[inline(always)]
     fn contains(&self, address: &Address) -> bool {
-        let (ranges, number) = (
-            &self.ranges[usize::from(address.is_ipv4())],
-            u128::from_be_bytes(address.0),
-        );
-        let (first, last) = ranges[ranges[..ranges.len() - 1].partition_point(|&(_, last)| last < number)];
-        (first <= number) & (number <= last)
+        match address.is_ipv4() {
+            true => self.ranges.0.contains(get_ipv4_bits(address)),
+            false => self.ranges.1.contains(u128::from_be_bytes(address.0)),
+        }
     }
 
     /// Returns `record` with its own direction, or else the one that its addresses give.

@@ -63,13 +63,24 @@ impl PlacementCache {
     /// Returns the index of the block's writer, and the attributes in that block. Returns `None` if they are not
     /// cached, or if `end_ms` is after the block's interval.
     #[inline(always)]
-    pub fn find_placement(&self, block_key: BlockKey, attributes_key: AttributesKey, end_ms: u64) -> Option<(usize, StagedAttributes)> {
+    pub fn find_placement(
+        &self,
+        block_key: BlockKey,
+        attributes_key: AttributesKey,
+        end_ms: u64,
+    ) -> Option<(usize, StagedAttributes)> {
         let slot = &self.slots[get_slot_index(block_key, attributes_key)];
         (slot.attributes_key == attributes_key && slot.block_key == block_key.0 as u32 && end_ms < slot.end_limit_ms)
             .then_some((slot.writer_index as usize, slot.attributes))
     }
 
-    pub fn insert_placement(&mut self, block_key: BlockKey, attributes_key: AttributesKey, writer_index: usize, attributes: StagedAttributes) {
+    pub fn insert_placement(
+        &mut self,
+        block_key: BlockKey,
+        attributes_key: AttributesKey,
+        writer_index: usize,
+        attributes: StagedAttributes,
+    ) {
         let slot_index = get_slot_index(block_key, attributes_key);
         if self.slots[slot_index].end_limit_ms == 0 {
             self.used_slot_indexes.push(slot_index);
