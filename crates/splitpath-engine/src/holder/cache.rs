@@ -5,12 +5,13 @@
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
 //!
-//! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they catch up.
+//! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they catch up. Nor is
+//! anything reserved for those that have committed their stage of a correction, which they may do before its end.
 
 use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_control::state::processing::{BlockSelection, Revision};
+use splitpath_control::state::processing::{BlockSelection, Correction, Revision};
 use splitpath_record::{BlobRef, PartitionSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -42,6 +43,40 @@ struct CacheState<T> {
     /// The start of the furthest step requested so far, and the first sequence of each of its requested chunks.
     cursors: BTreeMap<(Revision, StreamId), (u64, BTreeSet<u64>)>,
     absent_partitions: BTreeMap<Revision, PartitionSet>,
+    stage_commits: BTreeMap<Revision, StageCommits>,
+}
+
+/// What the owners have committed of a correction.
+#[derive(Default, PartialEq)]
+pub(super) struct StageCommits {
+    /// The end of the last complete stage.
+    complete_until_ms: u64,
+    /// The end of the running stage, and the partitions that have committed it.
+    running_until_ms: u64,
+    partitions: PartitionSet,
+}
+
+impl StageCommits {
+    pub fn new(correction: &Correction) -> Self {
+        let mut commits = Self::default();
+        if let Some(result) = correction.results.last() {
+            commits.complete_until_ms = result.end_ms;
+        }
+        if let Some(stage) = correction.get_stage() {
+            commits.running_until_ms = stage.plan.time_ms.end;
+            commits.partitions = stage.totals.parts.iter().flat_map(|part| part.partitions.iter()).collect();
+        }
+        commits
+    }
+
+    /// Returns the partitions that have no further use for `selection`.
+    fn list_finished_partitions(&self, selection: &BlockSelection) -> PartitionSet {
+        match selection.time_ms.end {
+            end_ms if end_ms <= self.complete_until_ms => PartitionSet::all(),
+            end_ms if end_ms <= self.running_until_ms => self.partitions.clone(),
+            _ => PartitionSet::default(),
+        }
+    }
 }
 
 /// A chunk and its size in bytes.
@@ -66,6 +101,7 @@ impl<T> ChunkCache<T> {
             entries: VecDeque::new(),
             cursors: BTreeMap::new(),
             absent_partitions: BTreeMap::new(),
+            stage_commits: BTreeMap::new(),
         });
         Self {
             capacity_bytes,
@@ -129,7 +165,9 @@ impl<T> ChunkCache<T> {
             if entry.is_new {
                 *absent = absent.difference(&request.partitions);
             }
-            let reservation = entry.reservation.filter(|_| !served.union(absent).is_all());
+            let reservation = entry
+                .reservation
+                .filter(|&revision| state.is_awaited(revision, &entry.selection, &served));
             if reservation != entry.reservation {
                 self.reservation_end.notify_waiters();
             }
@@ -143,6 +181,23 @@ impl<T> ChunkCache<T> {
             }
         }
         state.evict_until_below(None, self.capacity_bytes / 2, Duration::ZERO);
+    }
+
+    /// Ends the reservations that only the partitions of `stage_commits` have not used.
+    pub fn set_stage_commits(&self, stage_commits: BTreeMap<Revision, StageCommits>) {
+        let mut state = self.state.lock();
+        if state.stage_commits == stage_commits {
+            return;
+        }
+        state.stage_commits = stage_commits;
+        let mut entries = std::mem::take(&mut state.entries);
+        for entry in &mut entries {
+            entry
+                .reservation
+                .take_if(|revision| !state.is_awaited(*revision, &entry.selection, &entry.served));
+        }
+        state.entries = entries;
+        self.reservation_end.notify_waiters();
     }
 
     /// Frees the chunks that nobody asks for any more. Never returns.
@@ -161,6 +216,14 @@ impl<T> ChunkCache<T> {
 }
 
 impl<T> CacheState<T> {
+    /// Whether a partition outside `served` is expected to request the chunk of `selection` for `revision`.
+    fn is_awaited(&self, revision: Revision, selection: &BlockSelection, served: &PartitionSet) -> bool {
+        let commits = self.stage_commits.get(&revision);
+        let finished = commits.map(|commits| commits.list_finished_partitions(selection));
+        let unexpected = finished.iter().chain(self.absent_partitions.get(&revision));
+        !unexpected.fold(served.clone(), |union, set| union.union(set)).is_all()
+    }
+
     fn get_absent_partitions(&mut self, revision: Revision) -> &mut PartitionSet {
         if self.absent_partitions.len() > MAX_REVISION_COUNT {
             self.absent_partitions.pop_first();
@@ -301,6 +364,35 @@ mod tests {
         ];
         assert_eq!(futures::future::join_all(owners).await, [20, 0]);
         assert!(cache.state.lock().entries.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn owner_that_commits_its_stage_early_delays_nobody() {
+        let running_stage = StageCommits {
+            running_until_ms: 1,
+            partitions: SECOND_HALF.into(),
+            ..StageCommits::default()
+        };
+        let complete_stage = StageCommits {
+            complete_until_ms: 1,
+            ..StageCommits::default()
+        };
+        for commits in [running_stage, complete_stage] {
+            const COMMIT_DELAY: Duration = Duration::from_millis(10);
+            let cache = ChunkCache::new(3 * CHUNK_BYTES);
+            let started_at = Instant::now();
+            let request_chunks = async {
+                for sequence in 0..20 {
+                    request_chunk(&cache, sequence, FIRST_HALF).await;
+                }
+            };
+            let commit_stage = async {
+                tokio::time::sleep(COMMIT_DELAY).await;
+                cache.set_stage_commits([(0, commits)].into());
+            };
+            tokio::join!(request_chunks, commit_stage);
+            assert_eq!(started_at.elapsed(), COMMIT_DELAY);
+        }
     }
 
     #[tokio::test(start_paused = true)]
