@@ -64,7 +64,12 @@ impl StageCommits {
         }
         if let Some(stage) = correction.get_stage() {
             commits.running_until_ms = stage.plan.time_ms.end;
-            commits.partitions = stage.totals.parts.iter().flat_map(|part| part.partitions.iter()).collect();
+            commits.partitions = stage
+                .totals
+                .parts
+                .iter()
+                .flat_map(|part| part.partitions.iter())
+                .collect();
         }
         commits
     }
