@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -34,12 +35,23 @@ IDLE_TIME_S = 15
 BACKLOG_TIMEOUT_S = 600
 RUN_TIMEOUT_S = 800
 BUSY_PROCESS_COUNT = 24
+HTTP_PORT = 7401
+CONNECT_TIMEOUT_S = 0.5
 
 
 def start_child(function: Callable[..., object], *arguments: object) -> multiprocessing.Process:
     process = multiprocessing.Process(target=function, args=arguments, daemon=True)
     process.start()
     return process
+
+
+def is_reachable(host: str) -> bool:
+    try:
+        with suppress(ConnectionRefusedError):
+            socket.create_connection((host, HTTP_PORT), CONNECT_TIMEOUT_S).close()
+    except OSError:
+        return False
+    return True
 
 
 class Machine(Supervisor):
@@ -127,7 +139,7 @@ class Machine(Supervisor):
         options = [f"--binary={self.binary}", "--cluster=client.toml", "--ca-file=authority/ca.pem"]
         options += [f"--history={self.output_directory}/reader.jsonl"]
         scheme = "http" if self.host.startswith("127.") else "https"
-        urls = [f"{scheme}://{host}:7401" for host in self.deployment.hosts[:-1]]
+        urls = [f"{scheme}://{host}:{HTTP_PORT}" for host in self.deployment.hosts[:-1]]
         self.add_service("reader", [*AUDIT_COMMAND, "read", *options, *urls])
         self.start_processes("reader")
 
@@ -244,11 +256,21 @@ class Machine(Supervisor):
             self.kill_processes(f"tap-{tap}")
 
     def record_isolation(self, duration_s: str) -> None:
-        start_ms = get_time_ms()
-        time.sleep(float(duration_s))
+        """Records the periods in which no other machine answers, since an injected partition can begin or end late."""
         taps = [tap if tap in PROBE_TAPS else f"{tap}@{self.index}" for tap in self.list_local_taps()]
-        if not self.is_shared:
-            append_event(self.history_path, "Isolation", taps=taps, start_ms=start_ms)
+        other_hosts = [host for host in self.deployment.hosts[:-1] if host != self.host]
+        deadline_s = time.monotonic() + float(duration_s)
+        # When each of the consecutive attempts began in which no host was reachable.
+        times_ms: list[int] = []
+        while times_ms or time.monotonic() < deadline_s:
+            time_ms = get_time_ms()
+            if not any(map(is_reachable, other_hosts)):
+                times_ms.append(time_ms)
+                continue
+            if len(times_ms) > 2:
+                append_event(self.history_path, "Isolation", taps=taps, start_ms=times_ms[1], time_ms=times_ms[-1])
+            times_ms.clear()
+            time.sleep(CONNECT_TIMEOUT_S)
 
     def step_clock(self, offset_s: str) -> None:
         time.clock_settime(time.CLOCK_REALTIME, time.time() + float(offset_s))

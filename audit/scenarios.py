@@ -93,7 +93,7 @@ SCENARIOS = {
             *interrupt_processes(20, 23, 0, "stop"),
             *interrupt_processes(50, 65, 1, "kill"),
             *interrupt_processes(90, 110, 2, "pause"),
-            Step(139, 0, "record_isolation 12"),
+            Step(130, 0, "record_isolation 50"),
             *interrupt_processes(148, 155, CLIENT, "kill"),
             repeat_live_input(175),
             *interrupt_processes(185, 200, 1, "kill"),

@@ -59,7 +59,8 @@ def describe_history(audit: Audit) -> Iterator[str]:
     yield from describe_live_taps(audit, start_ms)
     yield from describe_losses(audit)
     round_count = sum(len(rounds) for rounds in history.probe_rounds.values())
-    yield f"{round_count} probe rounds; {len(history.isolations)} recorded isolations"
+    durations_ms = [isolation.end_ms - isolation.start_ms for isolation in history.isolations]
+    yield f"{round_count} probe rounds; isolations of {durations_ms} ms"
     yield f"failed processes and commands: {dict(history.failure_counts)}"
     yield f"successful commands: {dict(Counter(' '.join(command.arguments[:2]) for command in history.commands))}"
     yield f"successful reads: {dict(sorted(Counter(read.endpoint for read in history.reads).items()))}"
