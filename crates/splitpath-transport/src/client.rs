@@ -53,7 +53,7 @@ impl TcpNetwork {
             let router = self.local_node.as_ref().map(|(_, router)| router);
             let runtime = router.map_or_else(Handle::current, |router| router.get_lane_runtime(lane));
             let permits = matches!(lane, Lane::Control | Lane::Bulk).then(|| self.connect_permits.clone());
-            Connection::open(address.to_owned(), self.credential.clone(), &runtime, permits)
+            Connection::open(address.to_owned(), lane, self.credential.clone(), &runtime, permits)
         };
         let mut pool = self.pool.lock();
         let certificate_id = self.credential.get_current_id();

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result};
 use socket2::{SockRef, TcpKeepalive};
-use splitpath_runtime::RetryPolicy;
+use splitpath_runtime::{Lane, RetryPolicy};
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::BufReader;
@@ -20,6 +21,10 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const LOCAL_READ_BUFFER_BYTES: usize = 256 << 10;
 /// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/transport.md).
 const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
+/// Bounds the bytes of a bulk connection that can wait in the network's queues ahead of a save. The kernel doubles it.
+const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
+/// With a longer round trip, that buffer would carry less than 85 MB/s, so the kernel's own sizing stays.
+const MAX_LIMITED_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// All owners connect to a holder at the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
 
@@ -58,6 +63,31 @@ pub async fn accept_connections<F: Future<Output = Result<()>> + Send + 'static>
     }
 }
 
+fn is_local(socket: &TcpStream) -> io::Result<bool> {
+    Ok(socket.local_addr()?.ip() == socket.peer_addr()?.ip())
+}
+
+fn get_min_round_trip(socket: &TcpStream) -> io::Result<Duration> {
+    // SAFETY: the structure consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let buffer = (&raw mut info).cast();
+    // SAFETY: `buffer` is valid for writes of `length` bytes.
+    match unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, buffer, &mut length) } {
+        0 => Ok(Duration::from_micros(info.tcpi_min_rtt.into())),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Sets the options that depend on `lane`. The handshake must be complete, because it measures the round trip.
+pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
+    let is_near = || get_min_round_trip(socket).is_ok_and(|round_trip| round_trip <= MAX_LIMITED_ROUND_TRIP);
+    if lane == Lane::Bulk && !is_local(socket)? && is_near() {
+        SockRef::from(socket).set_send_buffer_size(BULK_SEND_BUFFER_BYTES)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
@@ -67,11 +97,43 @@ pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
             .with_time(KEEPALIVE_TIME)
             .with_interval(ACKNOWLEDGEMENT_TIMEOUT),
     )?;
-    if socket.local_addr()?.ip() != socket.peer_addr()?.ip() {
+    if !is_local(&socket)? {
         return Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket));
     }
     if let Err(error) = options.set_tcp_congestion(LOCAL_CONGESTION_CONTROL) {
         tracing::debug!(%error, "cannot set the congestion control");
     }
     Ok(BufReader::with_capacity(LOCAL_READ_BUFFER_BYTES, socket))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_bulk_connections_between_hosts_get_a_small_send_buffer() {
+        // The source address is 127.0.0.1 in each case.
+        for (address, lane, is_limited) in [
+            ("127.0.0.2:0", Lane::Bulk, true),
+            ("127.0.0.2:0", Lane::Save, false),
+            ("127.0.0.1:0", Lane::Bulk, false),
+        ] {
+            let listener = bind_listener(address).await.unwrap();
+            let mut sockets = Vec::new();
+            for _ in 0..10 {
+                sockets.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            }
+            let socket = sockets
+                .iter()
+                .min_by_key(|socket| get_min_round_trip(socket).unwrap())
+                .unwrap();
+            configure_lane(socket, lane).unwrap();
+            let size_bytes = SockRef::from(socket).send_buffer_size().unwrap();
+            assert_eq!(
+                size_bytes == 2 * BULK_SEND_BUFFER_BYTES,
+                is_limited,
+                "{address} {lane:?}"
+            );
+        }
+    }
 }
