@@ -2,6 +2,7 @@
 
 mod direct_io;
 mod disk;
+#[cfg_attr(not(tokio_unstable), expect(dead_code, reason = "polls are not measured"))]
 mod event_loops;
 mod host;
 mod serial_pool;
