@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-/// A tenth of the target for the save latency.
-const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(5);
+/// A sixth of the target for the save latency.
+const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(8);
 pub(crate) const MAX_BATCH_SCALE: u32 = 4;
 
 /// Returns the next multiple of the batch interval and record limit, after a batch of `scale` took `transfer_duration`.
@@ -27,7 +27,7 @@ mod tests {
 
     #[test]
     fn scale_converges_to_the_largest_within_the_target() {
-        for (interval_transfer_us, expected_scale) in [(0, 4), (1250, 4), (1300, 3), (2500, 2), (4000, 1), (90_000, 1)]
+        for (interval_transfer_us, expected_scale) in [(0, 4), (2000, 4), (2100, 3), (4000, 2), (7000, 1), (90_000, 1)]
         {
             for mut scale in 1..=MAX_BATCH_SCALE {
                 for batch_count in 1..10 {

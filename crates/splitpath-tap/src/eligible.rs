@@ -88,10 +88,18 @@ impl CommittedSet<'_> {
     }
 }
 
-/// Whether `destinations` lack a hedge, or the second zone that the cluster has when all its nodes are available.
+/// Whether `destinations` lack the hedge or the second zone that the cluster has when all its nodes are available.
 fn is_degraded(membership: &MembershipState, destinations: &[Destination]) -> bool {
-    destinations.len() < COPY_COUNT + HEDGE_COUNT
+    destinations.len() < membership.members.len().min(COPY_COUNT + HEDGE_COUNT)
         || destinations[0].zone.is_none() && membership.list_storage_zones().len() > 1
+}
+
+fn get_refresh_interval(needs_refresh: bool) -> Duration {
+    if needs_refresh {
+        MIN_REFRESH_INTERVAL
+    } else {
+        REFRESH_INTERVAL
+    }
 }
 
 /// Keeps the eligible set healthy. Saving waits for it only when a whole zone fails.
@@ -114,8 +122,8 @@ pub(crate) async fn maintain_eligible_set(
     let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
     let mut membership = MembershipState::default();
     loop {
-        if !needs_refresh && !sender.window.lock().has_suspect_node(Instant::now()) {
-            let deadline = refreshed_at + REFRESH_INTERVAL - CHECK_INTERVAL;
+        if !sender.window.lock().has_suspect_node(Instant::now()) {
+            let deadline = refreshed_at + get_refresh_interval(needs_refresh) - CHECK_INTERVAL;
             _ = timeout_at(deadline, sender.node_suspected.notified()).await;
         }
         sleep(CHECK_INTERVAL).await;
@@ -123,14 +131,7 @@ pub(crate) async fn maintain_eligible_set(
         let failing_nodes = sender.window.lock().list_failing_nodes(now);
         avoided_until.extend(failing_nodes.iter().map(|&node| (node, now + AVOIDANCE_DURATION)));
         needs_refresh |= !failing_nodes.is_empty() || sender.window.lock().find_only_reachable_zone(now).is_some();
-        if now
-            < refreshed_at
-                + if needs_refresh {
-                    MIN_REFRESH_INTERVAL
-                } else {
-                    REFRESH_INTERVAL
-                }
-        {
+        if now < refreshed_at + get_refresh_interval(needs_refresh) {
             continue;
         }
         membership = retry_operation("read the membership", None, || client.fetch_membership(&membership)).await?;

@@ -74,6 +74,21 @@ impl SourceState {
         Ok((progress, batch))
     }
 
+    /// Reads while records arrive, so that the sender's thread wakes once per batch.
+    fn read_repeatedly(
+        &mut self,
+        mut previous: SourceProgress,
+        limits: BatchLimits,
+    ) -> Result<(SourceProgress, Option<Batch>)> {
+        loop {
+            let (progress, batch) = self.read_once(&previous, limits)?;
+            if batch.is_some() || progress.record_count == previous.record_count || self.requests.has_request() {
+                return Ok((progress, batch));
+            }
+            previous = progress;
+        }
+    }
+
     fn get_diagnostics(&self) -> TapDiagnostics {
         TapDiagnostics {
             extra_delay_ms: self.extra_delay.get_delay_ms(),
@@ -299,6 +314,7 @@ impl SourceReader {
         let started_at = Instant::now();
         // A spool delivers its input once per interval, and the margin makes the last delivery complete the batch.
         let due_at = started_at + config.batch_interval * scale - config.batch_interval / 4;
+        let has_thread = self.worker.has_thread();
         let mut previous = SourceProgress::default();
         loop {
             self.requests.run_request().await;
@@ -314,13 +330,17 @@ impl SourceReader {
                 },
                 is_live: config.is_live,
             };
-            let read_once = move |input: &mut SourceState| {
+            let read_input = move |input: &mut SourceState| {
                 saved_position
                     .iter()
                     .try_for_each(|position| input.source.release_saved(position))?;
-                input.read_once(&previous, limits)
+                if has_thread {
+                    input.read_repeatedly(previous, limits)
+                } else {
+                    input.read_once(&previous, limits)
+                }
             };
-            match self.access_input(read_once).await? {
+            match self.access_input(read_input).await? {
                 (progress, Some(batch)) => return Ok((progress, batch)),
                 (progress, None) => previous = progress,
             }

@@ -68,12 +68,10 @@ impl Sender {
             let now = Instant::now();
             let (is_empty, is_full, deadline) = {
                 let mut window = self.window.lock();
-                responses.extend(
-                    window
-                        .take_requests(now)
-                        .into_iter()
-                        .map(|request| self.send_request(request)),
-                );
+                let mut requests = window.take_requests(now);
+                // The copy for another machine then travels while the home node's is encrypted.
+                requests.sort_by_key(|request| request.header.is_from_home_tap);
+                responses.extend(requests.into_iter().map(|request| self.send_request(request)));
                 if window.has_suspect_node(now) {
                     self.node_suspected.notify_one();
                 }
