@@ -42,7 +42,7 @@ pub(crate) struct ListCopies(pub StreamId);
 
 define_rpc!(ListCopies => Vec<(NodeId, SequenceSet)>, method = 1701, lane = Control, access = Node);
 
-/// Returns the age, in milliseconds, of a holder's oldest unfinished read of its log.
+/// Returns for how many milliseconds a holder's oldest unfinished read of its log has waited for the disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReadDelay;
 

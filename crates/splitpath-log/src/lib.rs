@@ -12,6 +12,7 @@ mod inventory;
 mod legacy;
 mod log;
 mod options;
+mod pending_reads;
 mod reader;
 mod recovery;
 mod requests;

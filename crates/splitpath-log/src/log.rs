@@ -3,6 +3,7 @@
 use crate::catalog::Segment;
 use crate::inventory::StreamInventory;
 use crate::options::LogOptions;
+use crate::pending_reads::PendingReads;
 use crate::reader::{BatchReader, StoredBlock, UnreadableSegment};
 use crate::recovery::{load_catalog, scan_segment};
 use crate::requests::{Append, DiskDurations, Expiry};
@@ -19,12 +20,15 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use tokio::sync::{oneshot, watch};
 
 /// Appends are refused while this much waits behind the current group.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// What a batch adds to the queue apart from its payload, so that empty batches are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 1024;
+/// A younger read does not count as delayed, which saves inspecting the threads.
+const MIN_READ_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Queue {
@@ -41,6 +45,7 @@ pub(crate) struct Shared {
     pub writer: Mutex<Writer>,
     queue: Mutex<Queue>,
     damage_count: AtomicU64,
+    pending_reads: PendingReads,
 }
 
 /// The batches on one node's disk. Everything that it reports as held has been synced.
@@ -77,6 +82,7 @@ impl Log {
                 writer,
                 queue: Mutex::default(),
                 damage_count: 0.into(),
+                pending_reads: PendingReads::default(),
             }),
         })
     }
@@ -289,12 +295,27 @@ impl Log {
             .await
     }
 
+    /// Returns for how long the oldest unfinished read has waited for the disk, or zero if it may be waiting for a core.
+    pub fn get_read_delay(&self) -> Duration {
+        let age = self.shared.pending_reads.get_oldest_age();
+        if age >= MIN_READ_DELAY && !self.shared.environment.host.has_runnable_io_thread() {
+            age
+        } else {
+            Duration::ZERO
+        }
+    }
+
     async fn run_query<T: Send + 'static>(
         &self,
         query: impl Fn(&BatchReader) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.run_blocking(move |shared| shared.retry_after_rebuilds(|| query(&shared.reader)))
-            .await
+        let pending_read = self.shared.pending_reads.start_read();
+        self.run_blocking(move |shared| {
+            // The read ends on this thread, because a busy caller may take its result much later.
+            let _pending_read = pending_read;
+            shared.retry_after_rebuilds(|| query(&shared.reader))
+        })
+        .await
     }
 
     async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce(&Shared) -> T + Send + 'static) -> T {

@@ -70,6 +70,11 @@ pub trait Host: Send + Sync {
         thread_count.min(4).max(thread_count / 8)
     }
 
+    /// Whether a thread of [`WorkClass::Io`] is running or waiting for a core, rather than idle or blocked.
+    fn has_runnable_io_thread(&self) -> bool {
+        false
+    }
+
     /// The memory that the process may use.
     fn get_available_memory_bytes(&self) -> usize {
         usize::MAX

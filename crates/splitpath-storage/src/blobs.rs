@@ -64,7 +64,8 @@ impl Storage {
                 !member.is_up(),
                 member.is_draining,
                 node != own_id,
-                dedicated_voters.contains(&node),
+                // The leader's sums go to a standby leader, where no join competes for the cores.
+                dedicated_voters.contains(&node) != dedicated_voters.contains(&own_id),
             )
         });
         let write_copy = |node| self.write_copy(WriteBlob { node, digest, purpose }, content.clone());
@@ -99,16 +100,38 @@ impl Storage {
         })
     }
 
-    /// Returns the verified content of `blob` from this node, else from its first holders, else from any member.
+    /// Returns the verified content of `blob` from this node, else from its first holders, else from a copy by repair.
     pub async fn get_blob(&self, blob: &BlobRef) -> Result<Bytes> {
         let own_id = self.control.node_id();
-        let candidates = self.rank_members(blob.digest, |node, member| {
-            (node != own_id, !member.is_up(), !blob.holders.contains(&node))
-        });
-        let contents = run_hedged(candidates, 1, blob.length, |node| self.read_copy(node, blob.digest)).await;
-        Ok(contents
+        let mut nodes = self.rank_members(blob.digest, |node, member| (node != own_id, !member.is_up()));
+        let first_nodes = nodes.extract_if(.., |node| *node == own_id || blob.holders.contains(node));
+        // `None` stands for all other members. They are preferred to a first holder that is down.
+        let mut sources = Vec::from_iter(first_nodes.map(Some).chain([None]));
+        let is_down = |node| node != own_id && !self.control.get_state().membership.is_up(node);
+        sources.sort_by_cached_key(|source| source.is_some_and(is_down));
+        let other_nodes = &nodes;
+        let read_source = |source| async move {
+            match source {
+                Some(node) => self.read_copy(node, blob.digest).await,
+                None => self.read_additional_copy(blob, other_nodes.clone()).await,
+            }
+        };
+        Ok(run_hedged(sources, 1, blob.length, read_source)
+            .await
             .with_context(|| format!("no reachable node has blob {}", blob.digest))?
             .swap_remove(0))
+    }
+
+    /// Reads `blob` from those of `candidates` to which repair has copied it.
+    async fn read_additional_copy(&self, blob: &BlobRef, mut candidates: Vec<NodeId>) -> Result<Bytes> {
+        let holders = self.locate_blob(blob.digest).await?;
+        candidates.retain(|node| holders.contains(node));
+        ensure!(
+            !candidates.is_empty(),
+            "its first holders have failed, and no other copy is known"
+        );
+        let contents = run_hedged(candidates, 1, blob.length, |node| self.read_copy(node, blob.digest));
+        Ok(contents.await?.swap_remove(0))
     }
 
     /// Returns the members in ascending order of `get_rank`. Ties prefer this node's zone, and then follow a
@@ -214,11 +237,11 @@ fn get_hedge_delay(length: u64) -> Duration {
 
 /// Runs `transfer` on the first `required_count` of `candidates`, and on one more after each failure or hedge delay,
 /// until `required_count` have succeeded. `length` is the size of one transfer in bytes.
-async fn run_hedged<T, F: Future<Output = Result<T>>>(
-    candidates: Vec<NodeId>,
+async fn run_hedged<C, T, F: Future<Output = Result<T>>>(
+    candidates: Vec<C>,
     required_count: usize,
     length: u64,
-    transfer: impl Fn(NodeId) -> F,
+    transfer: impl Fn(C) -> F,
 ) -> Result<Vec<T>> {
     let mut last_error = anyhow!("the cluster has {} members", candidates.len());
     let mut candidates = candidates.into_iter();

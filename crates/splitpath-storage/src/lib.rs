@@ -8,7 +8,6 @@ mod budget;
 mod cleanup;
 mod config;
 mod ledger_service;
-mod pending_reads;
 pub mod protocol;
 mod repair;
 mod saved_prefixes;

@@ -1,7 +1,6 @@
 //! A node's handle to its log and to the cluster's blobs.
 
 use crate::budget::{DiskUsage, WritePriority};
-use crate::pending_reads::PendingReads;
 use crate::{ReplicationStatus, StorageConfig};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -81,7 +80,8 @@ pub struct SharedStorage {
     pub(crate) checkpoint_bytes: AtomicU64,
     pub(crate) counters: Mutex<StorageCounters>,
     pub(crate) replication_status: Mutex<Option<ReplicationStatus>>,
-    pending_reads: PendingReads,
+    /// The copies of blobs that the control state does not name, as of this node's last repair round.
+    pub(crate) additional_holders: Mutex<BTreeMap<Digest, Vec<NodeId>>>,
     /// The error of each disk activity whose latest attempt failed.
     failures: Mutex<BTreeMap<&'static str, String>>,
 }
@@ -115,7 +115,7 @@ impl Storage {
             file_system_bytes: AtomicU64::default(),
             checkpoint_bytes: AtomicU64::default(),
             counters: Mutex::default(),
-            pending_reads: PendingReads::default(),
+            additional_holders: Mutex::default(),
             replication_status: Mutex::default(),
             failures: Mutex::default(),
         })))
@@ -248,26 +248,22 @@ impl Storage {
         sequences: &SequenceSet,
         time_ms: Range<u64>,
     ) -> Result<Vec<StoredBlock>> {
-        self.pending_reads
-            .track_read(self.log.list_blocks(stream, sequences, time_ms))
-            .await
+        self.log.list_blocks(stream, sequences, time_ms).await
     }
 
     /// See [`Log::list_quality`].
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
-        self.pending_reads
-            .track_read(self.log.list_quality(stream, sequences))
-            .await
+        self.log.list_quality(stream, sequences).await
     }
 
     /// See [`Log::read_blocks`].
     pub async fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
-        self.pending_reads.track_read(self.log.read_blocks(blocks)).await
+        self.log.read_blocks(blocks).await
     }
 
-    /// Returns for how long the oldest unfinished read of the log has waited for the disk.
+    /// See [`Log::get_read_delay`].
     pub fn get_read_delay(&self) -> Duration {
-        self.pending_reads.get_oldest_age()
+        self.log.get_read_delay()
     }
 
     /// Fails unless `node` is this node. A node with an empty disk can reuse the address of another.

@@ -11,6 +11,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// The most threads that run [`WorkClass::Io`](crate::WorkClass::Io) for one event loop. The scheduler shares the cores
 /// among threads, so hundreds of them would starve Raft and saving.
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
+/// Those threads are named after their event loop, with this suffix.
+pub(super) const IO_THREAD_SUFFIX: &str = "-io";
 /// A poll counts as recent for one to two times this duration.
 const POLL_WINDOW: Duration = Duration::from_secs(60);
 /// A longer poll is logged with the location that spawned its task.
@@ -83,7 +85,7 @@ pub fn build_event_loop(name: &'static str) -> io::Result<Runtime> {
     builder
         .enable_all()
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .thread_name(format!("{name}-io"))
+        .thread_name(format!("{name}{IO_THREAD_SUFFIX}"))
         .build()
 }
 

@@ -1,5 +1,6 @@
 //! Real clocks, randomness and prioritized thread pools.
 
+use super::event_loops::IO_THREAD_SUFFIX;
 use super::serial_pool::SerialPool;
 use crate::{Host, WorkClass, WorkSender};
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
@@ -99,6 +100,15 @@ impl Host for OsHost {
             .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
+    fn has_runnable_io_thread(&self) -> bool {
+        // See proc_pid_stat(5): the state follows the thread's name, which is in parentheses.
+        let runnable_pattern = format!("{IO_THREAD_SUFFIX}) R ");
+        let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        threads
+            .filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok())
+            .any(|status| status.contains(&runnable_pattern))
+    }
+
     /// Returns the machine's memory, or the limit of the process's control group if that is lower.
     fn get_available_memory_bytes(&self) -> usize {
         let Ok(mut system) = System::new() else {
@@ -115,5 +125,30 @@ impl Host for OsHost {
         } else {
             size_bytes as usize
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::os::build_event_loop;
+    use std::sync::mpsc::{TryRecvError, channel};
+
+    #[test]
+    fn computing_io_thread_is_runnable_and_blocked_one_is_not() {
+        let host = OsHost::default();
+        let wait_for_state = |expected| {
+            let mut samples = std::iter::repeat_with(|| host.has_runnable_io_thread()).take(10_000_000);
+            assert!(samples.any(|is_runnable| is_runnable == expected));
+        };
+        let runtime = build_event_loop("test").unwrap();
+        let (sender, receiver) = channel::<()>();
+        runtime.spawn_blocking(move || {
+            while receiver.try_recv() == Err(TryRecvError::Empty) {}
+            receiver.recv()
+        });
+        wait_for_state(true);
+        sender.send(()).unwrap();
+        wait_for_state(false);
     }
 }

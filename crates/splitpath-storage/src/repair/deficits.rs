@@ -1,5 +1,6 @@
 //! Finds the retained data that has fewer than two copies on active nodes, or has both in one of several zones.
 
+use super::blob_locations::list_additional_holders;
 use super::inventories::NodeInventories;
 use serde::{Deserialize, Serialize};
 use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
@@ -114,13 +115,7 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories
 }
 
 fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
-    let mut additional_holders: BTreeMap<Digest, Vec<NodeId>> = BTreeMap::new();
-    for (&node, inventory) in inventories {
-        inventory
-            .additional_blobs
-            .iter()
-            .for_each(|digest| additional_holders.entry(*digest).or_default().push(node));
-    }
+    let additional_holders = list_additional_holders(inventories);
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
     let has_too_few_copies = create_deficit_check(&state.membership);
     let mut visited = BTreeSet::new();

@@ -4,6 +4,7 @@
 //! Repair only adds copies and keeps no durable state, so two leaders can at worst make a third copy.
 
 pub(crate) mod benchmark;
+mod blob_locations;
 pub(crate) mod deficits;
 pub(crate) mod inventories;
 pub(crate) mod loss;
@@ -34,6 +35,7 @@ const BUSY_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
     let [inventory_storage, repair_storage, status_storage] = [(); 3].map(|()| storage.clone());
+    blob_locations::register_handler(storage, router);
     lost_batches::register_handlers(storage, router);
     router.register_handler(move |request| status_storage.clone().serve_status(request));
     router.register_handler(move |request| inventory_storage.clone().serve_inventory(request));
@@ -79,6 +81,7 @@ impl Repair {
         let state = storage.control.get_state();
         let saved = SavedData::new(&state, &self.inventories);
         let inventories = fetch_inventories(&storage.environment, &state).await;
+        *storage.additional_holders.lock() = blob_locations::list_additional_holders(&inventories);
         let state = storage.control.fetch_state().await?;
         let previous_inventories = std::mem::replace(&mut self.inventories, inventories);
         self.slow_nodes

@@ -3,6 +3,7 @@
 use crate::cluster::*;
 use bytes::Bytes;
 use splitpath_control::state::processing::BlobPurpose;
+use splitpath_record::BlobRef;
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_storage::StorageConfig;
 
@@ -52,4 +53,15 @@ async fn broadcast_blob_reaches_the_last_nodes_without_its_holders() {
         assert!(node.storage.get_blob(&blob).await.is_err());
         assert_eq!(node.storage.get_broadcast_blob(&blob).await.unwrap(), CONTENT);
     }
+}
+
+#[tokio::test]
+async fn blob_is_not_sought_on_members_that_repair_does_not_name() {
+    let nodes: [StorageNode; 4] = start_cluster(StorageConfig::default()).await;
+    let stored = nodes[0].storage.put_blob(CONTENT, PURPOSE).await.unwrap();
+    let empty_nodes = Vec::from_iter(nodes.iter().filter(|node| !stored.holders.contains(&node.id)));
+    let reader = &empty_nodes[0].storage;
+    assert_eq!(reader.get_blob(&stored).await.unwrap(), CONTENT);
+    let holders = empty_nodes.iter().map(|node| node.id).collect();
+    assert!(reader.get_blob(&BlobRef { holders, ..stored }).await.is_err());
 }
