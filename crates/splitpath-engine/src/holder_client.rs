@@ -1,13 +1,14 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
+use crate::copy_lists::CopyList;
 use crate::holder_history::HolderCondition;
 use crate::node_client::call_node;
 use crate::protocol::{GetReadDelay, HolderPage, ListCopies, ReadSliceIndex, SliceIndex};
 use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::processing::BlockSelection;
 use splitpath_control::state::streams::COPY_COUNT;
@@ -26,8 +27,6 @@ const MAX_REPEAT_COUNT: usize = 8;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each owner adds this to the interval, which bounds the probes that a holder receives.
 const PROBE_INTERVAL_PER_OWNER: Duration = Duration::from_millis(10);
-/// How long the coordinator's list of a stream's copies is reused: while it names an untried holder, and otherwise.
-const COPY_LIST_MAX_AGES: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(1)];
 const COPY_LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A call is hedged once a read of the holder has waited this long for the disk.
@@ -276,51 +275,34 @@ impl Services {
         tried_nodes: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
         let history = &self.holder_history;
-        let choose_best = |candidates: &[NodeId]| {
-            let membership = &self.control.get_state().membership;
-            let untried = candidates
-                .iter()
-                .copied()
-                .filter(|node| membership.is_up(*node) && !tried_nodes.contains(node));
-            untried.min_by_key(|&node| history.penalties.is_penalized(node))
-        };
-        let mut candidates = vec![preferred];
-        candidates.extend(history.last_holders.lock().get(&stream.tap));
-        if let Some(stream) = self.control.get_state().streams.streams.get(&stream) {
-            candidates.extend(&stream.eligible);
-        }
-        if choose_best(&candidates).is_none_or(|node| history.penalties.is_penalized(node)) {
-            candidates.extend(self.locate_batch(stream, sequence, tried_nodes).await);
-        }
-        choose_best(&candidates)
-    }
-
-    /// Returns the nodes that have reported batch `sequence` to the coordinator, and are up and not in `tried_nodes`.
-    async fn locate_batch(&self, stream: StreamId, sequence: u64, tried_nodes: &BTreeSet<NodeId>) -> Vec<NodeId> {
-        if self.control.get_state().cluster_version < 3 {
-            // The coordinator may not know `ListCopies`.
-            return self.control.get_state().membership.members.keys().copied().collect();
-        }
-        let history = &self.holder_history;
-        for max_age in COPY_LIST_MAX_AGES {
-            let fetch_copies = self.fetch_copies(stream).map(Option::unwrap_or_default);
-            let mut copies = history
-                .reported_copies
-                .get_or_fetch((stream, max_age), max_age, fetch_copies)
-                .await;
-            let membership = &self.control.get_state().membership;
-            copies.retain(|(node, held)| {
-                held.contains(sequence) && membership.is_up(*node) && !tried_nodes.contains(node)
-            });
-            if !copies.is_empty() {
-                return copies.into_iter().map(|(node, _)| node).collect();
+        let choose_best = || {
+            let state = self.control.get_state();
+            let holders = history.copy_lists.list_holders(stream, sequence);
+            let mut candidates = vec![preferred];
+            candidates.extend(history.last_holders.lock().get(&stream.tap));
+            if let Some(stream) = state.streams.streams.get(&stream) {
+                candidates.extend(&stream.eligible);
             }
+            candidates.extend(&holders);
+            candidates.retain(|node| state.membership.is_up(*node) && !tried_nodes.contains(node));
+            candidates.into_iter().min_by_key(|node| {
+                let is_likely_holder = *node == preferred || holders.contains(node);
+                (history.penalties.is_penalized(*node), !is_likely_holder)
+            })
+        };
+        if let Some(node) = choose_best().filter(|&node| !history.penalties.is_penalized(node)) {
+            return Some(node);
         }
-        Vec::new()
+        history.copy_lists.refresh_list(stream, self.fetch_copies(stream)).await;
+        choose_best()
     }
 
-    async fn fetch_copies(&self, stream: StreamId) -> Option<Vec<(NodeId, SequenceSet)>> {
-        let _guard = self.holder_history.copy_list_lock.lock().await;
+    async fn fetch_copies(&self, stream: StreamId) -> Option<CopyList> {
+        if self.control.get_state().cluster_version < 3 {
+            // The coordinator may not know `ListCopies`, so any member may have any batch.
+            let members = &self.control.get_state().membership.members;
+            return Some(members.keys().map(|&node| (node, (0..u64::MAX).into())).collect());
+        }
         let leader = *self.control.subscribe_leader().borrow();
         let (copies, _) = self
             .call_node(leader?, &ListCopies(stream), COPY_LIST_TIMEOUT)

@@ -1,8 +1,9 @@
 //! Remembers what earlier calls have shown about the holders.
 
+use crate::copy_lists::CopyLists;
 use crate::shared_results::SharedResults;
 use parking_lot::Mutex;
-use splitpath_record::{NodeId, SequenceSet, StreamId, TapId};
+use splitpath_record::{NodeId, TapId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -24,10 +25,7 @@ pub(crate) struct HolderHistory {
     pub last_holders: Mutex<BTreeMap<TapId, NodeId>>,
     pub penalties: Penalties,
     pub conditions: SharedResults<NodeId, HolderCondition>,
-    /// The batches of each stream that the nodes have reported to the coordinator, by their maximum age.
-    pub reported_copies: SharedResults<(StreamId, Duration), Vec<(NodeId, SequenceSet)>>,
-    /// Allows one request for those at a time. All owners asking for all streams at once would only time out.
-    pub copy_list_lock: tokio::sync::Mutex<()>,
+    pub copy_lists: CopyLists,
 }
 
 /// The nodes that are avoided, each until its deadline.

@@ -11,6 +11,7 @@ mod catalog;
 mod closing;
 mod config;
 mod coordinator;
+mod copy_lists;
 mod corrector;
 mod holder;
 mod holder_client;

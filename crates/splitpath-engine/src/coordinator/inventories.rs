@@ -228,6 +228,23 @@ impl Inventories {
         copies.map(|(stream, node)| (*node, &self.reports[node].inventory.streams[stream].held))
     }
 
+    /// Divides `sequences` into few parts, each with a node that has reported all its batches, if any has. After a
+    /// hedged save, no node may have all of `sequences`.
+    pub fn divide_by_holder(&self, stream: StreamId, mut sequences: SequenceSet) -> Vec<(Option<NodeId>, SequenceSet)> {
+        let mut parts = Vec::new();
+        while !sequences.is_empty() {
+            let (holder, part) = self
+                .list_copies(stream)
+                .map(|(node, held)| (Some(node), held.intersection(&sequences)))
+                .filter(|(_, part)| !part.is_empty())
+                .max_by_key(|(_, part)| part.len())
+                .unwrap_or_else(|| (None, sequences.clone()));
+            sequences = sequences.difference(&part);
+            parts.push((holder, part));
+        }
+        parts
+    }
+
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.
     pub fn choose_holder(
         &self,
@@ -259,6 +276,19 @@ impl Inventories {
         let copies = self.list_copies(stream).filter(|(node, _)| is_in_other_zone(*node));
         let ((held_count, _), node) = copies.map(|(node, held)| (rank_copy(held, sequences), node)).max()?;
         (2 * held_count >= sequences.len()).then_some(node)
+    }
+}
+
+#[cfg(test)]
+impl Inventories {
+    pub fn from_copies(stream: StreamId, copies: &[(NodeId, std::ops::Range<u64>)]) -> Self {
+        let mut inventories = Self::default();
+        for (node, held) in copies {
+            let mut report = NodeReport::default();
+            report.inventory.streams.entry(stream).or_default().held = held.clone().into();
+            inventories.insert_report(&ClusterState::default(), *node, report);
+        }
+        inventories
     }
 }
 

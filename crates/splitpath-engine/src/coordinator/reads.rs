@@ -63,7 +63,7 @@ impl ReadPlanner {
         let mut inputs = Vec::from_iter(
             inputs
                 .into_iter()
-                .flat_map(|input| divide_by_holder(context.inventories, input)),
+                .flat_map(|input| divide_input(context.inventories, input)),
         );
         // Both holders of a busy link serve half of it. Otherwise one node's network would limit the step.
         for index in 0..inputs.len() {
@@ -94,23 +94,15 @@ impl ReadPlanner {
     }
 }
 
-/// Divides an input so that one node has reported all batches of each part. After a hedged save, none may have all.
-fn divide_by_holder(inventories: &Inventories, (stream, sequences, size_bytes): StreamInput) -> Vec<StreamInput> {
-    let mut remaining = sequences.clone();
-    let mut parts = Vec::new();
-    loop {
-        let held_parts = inventories
-            .list_copies(stream)
-            .map(|(_, held)| held.intersection(&remaining));
-        let largest = held_parts.max_by_key(SequenceSet::len).filter(|part| !part.is_empty());
-        let part = largest.unwrap_or_else(|| remaining.clone());
-        remaining = remaining.difference(&part);
-        let part_bytes = u128::from(size_bytes) * u128::from(part.len()) / u128::from(sequences.len().max(1));
-        parts.push((stream, part, part_bytes as u64));
-        if remaining.is_empty() {
-            return parts;
-        }
-    }
+/// See [`Inventories::divide_by_holder`]. The size of a part is estimated from its share of the batches.
+fn divide_input(inventories: &Inventories, (stream, sequences, size_bytes): StreamInput) -> Vec<StreamInput> {
+    let batch_count = u128::from(sequences.len());
+    let parts = inventories.divide_by_holder(stream, sequences).into_iter();
+    let inputs = parts.map(|(_, part)| {
+        let part_bytes = u128::from(size_bytes) * u128::from(part.len()) / batch_count;
+        (stream, part, part_bytes as u64)
+    });
+    inputs.collect()
 }
 
 /// Returns the reads of `prefetch` that a step of `inputs` up to `end_ms` can repeat, and the rest of `inputs`.
@@ -149,7 +141,6 @@ fn subtract_prefetch(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::NodeReport;
     use splitpath_control::MembershipState;
     use splitpath_control::state::processing::PrefetchChange;
     use std::ops::Range;
@@ -193,12 +184,7 @@ mod tests {
             membership: MembershipState::from_zone_letters("aaa"),
             ..ClusterState::default()
         };
-        let mut inventories = Inventories::default();
-        for (node, held) in [(0, 0..6), (1, 0..4), (2, 4..9)] {
-            let mut report = NodeReport::default();
-            report.inventory.streams.entry(STREAM).or_default().held = held.into();
-            inventories.insert_report(&state, node, report);
-        }
+        let inventories = Inventories::from_copies(STREAM, &[(0, 0..6), (1, 0..4), (2, 4..9)]);
         let context = PlanContext {
             state: &state,
             config: &EngineConfig::default(),

@@ -15,11 +15,14 @@ use splitpath_control::state::processing::{
     BlobPurpose, BlockSelection, Correction, SharedScan, StagePlan, StreamRead,
 };
 use splitpath_join::{KeyFilter, decode_keys};
-use splitpath_record::{NodeId, SequenceSet};
+use splitpath_record::NodeId;
 use splitpath_runtime::get_limits;
 use std::collections::BTreeMap;
 
-const CONCURRENT_LIST_COUNT: usize = 16;
+/// A list is small, but takes its holder one disk read for each batch with a late record.
+const CONCURRENT_LIST_COUNT: usize = 128;
+/// A step costs each owner a request to every holder, so its share of a step grows by `step_bytes` for this many owners.
+const OWNERS_PER_STEP_SIZE: u64 = 4;
 
 /// A filter that later stages can use too. Their owners then keep its flows in memory, and read no checkpoint.
 pub(super) struct EncodedFilter {
@@ -156,7 +159,8 @@ impl Coordinator {
             batch_counts: &state.processing.planned_batch_counts,
             holders: &plan.holders,
         };
-        let step_bytes = self.services.config.step_bytes * state.membership.assignment.len().max(1) as u64;
+        let owner_count = state.membership.assignment.len().max(1) as u64;
+        let step_bytes = self.services.config.step_bytes * owner_count * owner_count.div_ceil(OWNERS_PER_STEP_SIZE);
         let (checkpoint_ms, _) = state.processing.live.find_checkpoint(plan.time_ms.start);
         let mut steps = Vec::new();
         let mut loads = BTreeMap::new();
@@ -178,39 +182,53 @@ fn balance_reads(step: &mut CorrectionStep, inventories: &Inventories, loads: &m
     reads.sort_by_key(|read| std::cmp::Reverse(step.sizes_bytes[&read.stream]));
     for read in reads {
         let size_bytes = step.sizes_bytes[&read.stream];
-        let copies = inventories.list_copies(read.stream);
-        step.unchanged.extend(divide_read(read, size_bytes, copies, loads));
+        let (first, rest) = split_first_copy(read, size_bytes, inventories, loads);
+        step.unchanged
+            .extend(first.into_iter().chain(divide_read(rest, inventories)));
+    }
+    for reads in &mut step.changed {
+        *reads = reads
+            .drain(..)
+            .flat_map(|read| divide_read(read, inventories))
+            .collect();
     }
 }
 
-/// Returns the part of `read` that the least loaded of `copies` holds, and any rest.
+/// Returns the part of `read` that the least loaded holder of its first batch has, and the rest.
 ///
 /// A slice's first batches have nearly all of its records, and later ones only those that were late.
-fn divide_read<'a>(
+fn split_first_copy(
     read: StreamRead,
     size_bytes: u64,
-    copies: impl Iterator<Item = (NodeId, &'a SequenceSet)>,
+    inventories: &Inventories,
     loads: &mut BTreeMap<NodeId, u64>,
-) -> Vec<StreamRead> {
-    let copy = copies
+) -> (Option<StreamRead>, StreamRead) {
+    let copy = inventories
+        .list_copies(read.stream)
         .filter(|(_, held)| held.contains(read.sequences.get_bounds().start))
         .min_by_key(|(node, _)| loads.get(node).copied());
     let Some((holder, held)) = copy else {
-        return vec![read];
+        return (None, read);
     };
     *loads.entry(holder).or_default() += size_bytes;
-    let parts = [
-        (holder, read.sequences.intersection(held)),
-        (read.holder, read.sequences.difference(held)),
-    ];
-    let parts = parts.into_iter().filter(|(_, sequences)| !sequences.is_empty());
-    parts
-        .map(|(holder, sequences)| StreamRead {
-            sequences,
-            holder,
-            ..read
-        })
-        .collect()
+    let first = StreamRead {
+        sequences: read.sequences.intersection(held),
+        holder,
+        ..read
+    };
+    let sequences = read.sequences.difference(held);
+    (Some(first), StreamRead { sequences, ..read })
+}
+
+/// Gives each batch of `read` a node that has it. Otherwise every owner would have to search for one.
+fn divide_read(read: StreamRead, inventories: &Inventories) -> Vec<StreamRead> {
+    let parts = inventories.divide_by_holder(read.stream, read.sequences.clone());
+    let reads = parts.into_iter().map(|(holder, sequences)| StreamRead {
+        sequences,
+        holder: holder.unwrap_or(read.holder),
+        ..read
+    });
+    reads.collect()
 }
 
 #[cfg(test)]
@@ -219,26 +237,32 @@ mod tests {
     use splitpath_control::state::processing::testing::STREAM;
 
     #[test]
-    fn steps_of_one_stream_alternate_between_its_copies_and_cover_every_batch() {
-        let copies = BTreeMap::from([
-            (1, SequenceSet::from(0..100)),
-            (2, (0..30).into()),
-            (3, (30..100).into()),
-        ]);
+    fn steps_of_one_stream_alternate_between_its_copies_and_name_a_holder_of_every_batch() {
+        let inventories = Inventories::from_copies(STREAM, &[(1, 0..90), (2, 0..30), (3, 30..100)]);
         let mut loads = BTreeMap::new();
         let mut divide_batches = |sequences: std::ops::Range<u64>| {
-            let read = StreamRead {
+            let reads = vec![StreamRead {
                 stream: STREAM,
                 sequences: sequences.into(),
                 holder: 1,
                 other_zone_holder: None,
+            }];
+            let mut step = CorrectionStep {
+                unchanged: reads.clone(),
+                changed: [Vec::new(), reads],
+                sizes_bytes: [(STREAM, 1000)].into(),
+                ..CorrectionStep::default()
             };
-            let reads = divide_read(read, 1000, copies.iter().map(|(&node, held)| (node, held)), &mut loads);
-            Vec::from_iter(reads.into_iter().map(|read| (read.holder, read.sequences.get_bounds())))
+            balance_reads(&mut step, &inventories, &mut loads);
+            [&step.unchanged, &step.changed[1]]
+                .map(|reads| Vec::from_iter(reads.iter().map(|read| (read.holder, read.sequences.get_bounds()))))
         };
-        assert_eq!(divide_batches(0..40), [(1, 0..40)]);
-        assert_eq!(divide_batches(10..50), [(2, 10..30), (1, 30..50)]);
-        assert_eq!(divide_batches(30..70), [(3, 30..70)]);
-        assert_eq!(divide_batches(100..110), [(1, 100..110)]);
+        assert_eq!(divide_batches(0..40)[0], [(1, 0..40)]);
+        assert_eq!(divide_batches(10..50)[0], [(2, 10..30), (1, 30..50)]);
+        assert_eq!(divide_batches(30..70)[0], [(3, 30..70)]);
+        assert_eq!(divide_batches(100..110)[0], [(1, 100..110)]);
+        for reads in divide_batches(0..100) {
+            assert_eq!(reads, [(1, 0..90), (3, 90..100)]);
+        }
     }
 }

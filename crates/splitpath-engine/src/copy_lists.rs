@@ -1,0 +1,85 @@
+//! Caches the coordinator's lists of the nodes that hold each stream.
+
+use parking_lot::Mutex;
+use splitpath_record::{NodeId, SequenceSet, StreamId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The least time between two requests for one stream.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A list that was not refreshed for this long is freed.
+const MAX_LIST_AGE: Duration = Duration::from_secs(600);
+
+pub(crate) type CopyList = Vec<(NodeId, SequenceSet)>;
+
+#[derive(Default)]
+pub(crate) struct CopyLists {
+    /// Each stream's newest list, and the end of the last request for it.
+    lists: Mutex<BTreeMap<StreamId, (CopyList, Instant)>>,
+    /// Allows one request at a time. All owners asking for all streams at once would only time out.
+    request_lock: tokio::sync::Mutex<()>,
+}
+
+impl CopyLists {
+    /// Returns the nodes that have batch `sequence` according to the cached list.
+    pub fn list_holders(&self, stream: StreamId, sequence: u64) -> Vec<NodeId> {
+        let lists = self.lists.lock();
+        let copies = lists.get(&stream).into_iter().flat_map(|(copies, _)| copies);
+        let holders = copies.filter(|(_, held)| held.contains(sequence));
+        holders.map(|(node, _)| *node).collect()
+    }
+
+    /// Replaces the list of `stream` with the result of `fetch`, unless another call has just done so or `fetch` fails.
+    pub async fn refresh_list(&self, stream: StreamId, fetch: impl Future<Output = Option<CopyList>>) {
+        let called_at = Instant::now();
+        let _guard = self.request_lock.lock().await;
+        let is_recent = |(_, fetched_at): &(_, Instant)| *fetched_at + MIN_REFRESH_INTERVAL > called_at;
+        if self.lists.lock().get(&stream).is_some_and(is_recent) {
+            return;
+        }
+        let fetched = fetch.await;
+        let mut lists = self.lists.lock();
+        let previous = lists.remove(&stream).map(|(copies, _)| copies);
+        lists.retain(|_, (_, fetched_at)| fetched_at.elapsed() < MAX_LIST_AGE);
+        lists.insert(stream, (fetched.or(previous).unwrap_or_default(), Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+    use std::future::ready;
+    use tokio::time::sleep;
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_misses_cause_one_request_per_stream_and_one_at_a_time() {
+        const STREAM_COUNT: u16 = 5;
+        const REQUEST_DURATION: Duration = Duration::from_secs(2);
+
+        let lists = CopyLists::default();
+        let started_at = Instant::now();
+        let refresh_list = |index| {
+            let tap = index % STREAM_COUNT;
+            lists.refresh_list(StreamId { tap, epoch: 0 }, async {
+                sleep(REQUEST_DURATION).await;
+                Some(CopyList::new())
+            })
+        };
+        join_all((0..100).map(refresh_list)).await;
+        assert_eq!(started_at.elapsed(), REQUEST_DURATION * STREAM_COUNT.into());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn newer_list_replaces_the_cached_one_and_a_failed_request_keeps_it() {
+        let stream = StreamId { tap: 0, epoch: 0 };
+        let lists = CopyLists::default();
+        for (holder, expected) in [(Some(1), 1), (None, 1), (Some(2), 2)] {
+            let fetched = holder.map(|node| vec![(node, (0..5).into()), (9, (5..9).into())]);
+            lists.refresh_list(stream, ready(fetched)).await;
+            assert_eq!(lists.list_holders(stream, 4), [expected]);
+            sleep(MIN_REFRESH_INTERVAL).await;
+        }
+    }
+}
