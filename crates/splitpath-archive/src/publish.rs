@@ -15,7 +15,7 @@ use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::{HourContent, ReportVersion, SectionReader};
 use splitpath_runtime::{RetryPolicy, WorkClass};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
@@ -24,8 +24,10 @@ use crate::publication::encode_publication;
 
 const MIN_COPY_COUNT: usize = 2;
 pub(crate) const TARGET_COPY_COUNT: usize = 3;
-/// More peers are asked than are needed, so that a slow one delays nothing.
+/// More peers are asked than are needed, so that a slow one delays little.
 const CONCURRENT_COPY_COUNT: usize = 4;
+/// The spare peers wait for as long as a copy takes at this rate, because all copies share this node's link.
+const HEDGED_COPY_BYTES_PER_MS: u64 = 25_000;
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// One copy may take this long, plus the time to transfer the file at [`MIN_COPY_BYTES_PER_MS`].
 const BASE_COPY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -132,13 +134,34 @@ impl Archive {
     /// Syncs `content` as the file of `id` on enough nodes, and returns them.
     pub(crate) async fn store_publication(&self, id: PublicationId, content: Vec<u8>) -> Result<Vec<NodeId>> {
         let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
+        let hedge_delay = Duration::from_millis(content.len() as u64 / HEDGED_COPY_BYTES_PER_MS);
+        let size_bytes = content.len();
         self.access_store(move |store| store.write_publication(id, &content))
             .await?;
-        self.replicate_publication(id, copy_timeout).await
+        tracing::debug!(sequence = id.sequence, size_bytes, "synced a publication");
+        self.replicate_publication(id, copy_timeout, hedge_delay).await
+    }
+
+    /// Like `list_peer_addresses`, with the standby leaders first: no join competes for their cores.
+    fn list_copy_destinations(&self) -> Vec<String> {
+        let membership = &self.control.get_state().membership;
+        let standbys = membership
+            .dedicated_voters
+            .iter()
+            .filter(|&&node| membership.is_up(node));
+        let standby_addresses = Vec::from_iter(standbys.filter_map(|&node| membership.get_address(node)));
+        let mut addresses = self.list_peer_addresses();
+        addresses.sort_by_key(|address| !standby_addresses.contains(&address.as_str()));
+        addresses
     }
 
     /// Has peers copy the local file of `id`, and returns the nodes that have synced it.
-    async fn replicate_publication(&self, id: PublicationId, copy_timeout: Duration) -> Result<Vec<NodeId>> {
+    async fn replicate_publication(
+        &self,
+        id: PublicationId,
+        copy_timeout: Duration,
+        hedge_delay: Duration,
+    ) -> Result<Vec<NodeId>> {
         let request = &CopyPublication {
             id,
             source: self.control.node_id(),
@@ -150,8 +173,14 @@ impl Archive {
             let mut backoff = RetryPolicy::URGENT.create_backoff();
             let mut call_timeout = copy_timeout;
             while started_at.elapsed() < REPLICATION_TIMEOUT + ZONE_TIMEOUT_FACTOR * copy_timeout {
-                let mut copies = stream::iter(self.list_peer_addresses())
-                    .map(|address| async move { self.environment.call(&address, request, call_timeout).await })
+                let request_copy = |(index, address): (usize, String)| async move {
+                    if index >= TARGET_COPY_COUNT - 1 {
+                        sleep_until(started_at + hedge_delay).await;
+                    }
+                    self.environment.call(&address, request, call_timeout).await
+                };
+                let mut copies = stream::iter(self.list_copy_destinations().into_iter().enumerate())
+                    .map(request_copy)
                     .buffer_unordered(CONCURRENT_COPY_COUNT);
                 while let Some(response) = copies.next().await {
                     match response {
@@ -184,7 +213,7 @@ impl Archive {
         tokio::select! {
             biased;
             () = wait_for_copies(Duration::ZERO, TARGET_COPY_COUNT, true) => {}
-            () = wait_for_copies(copy_timeout / THIRD_COPY_TIMEOUT_DIVISOR, MIN_COPY_COUNT, true) => {}
+            () = wait_for_copies(hedge_delay + copy_timeout / THIRD_COPY_TIMEOUT_DIVISOR, MIN_COPY_COUNT, true) => {}
             () = wait_for_copies(copy_timeout * ZONE_TIMEOUT_FACTOR, MIN_COPY_COUNT, false) => {}
             error = request_copies => {
                 let copy_count = holders.borrow().len();

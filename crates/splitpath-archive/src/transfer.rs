@@ -16,6 +16,8 @@ use crate::publication::{Manifest, verify_publication};
 use crate::store::format_file_name;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer reads one page from its disk while it sends another.
+const CONCURRENT_PAGE_COUNT: usize = 2;
 /// Peers are asked concurrently, so that one paused peer delays nothing.
 const CONCURRENT_PEER_COUNT: usize = 3;
 /// How long a node waits for its parent in the broadcast tree to get a new publication.
@@ -172,16 +174,19 @@ async fn request_range(
 ) -> Result<Vec<u8>> {
     let mut content = Vec::with_capacity((range.end - range.start) as usize);
     let max_length = get_limits().target_transfer_bytes;
-    for offset in range.clone().step_by(max_length) {
-        let request = ReadRange {
-            id,
-            offset,
-            length: max_length.min((range.end - offset) as usize),
-        };
-        let ((), range) = environment
-            .call_with_body(address, &request, Vec::new(), READ_TIMEOUT)
-            .await?;
-        content.extend_from_slice(&range);
+    let end = range.end;
+    let request_page = |offset: u64| async move {
+        let length = max_length.min((end - offset) as usize);
+        let timeout = READ_TIMEOUT * CONCURRENT_PAGE_COUNT as u32;
+        environment
+            .call_with_body(address, &ReadRange { id, offset, length }, Vec::new(), timeout)
+            .await
+    };
+    let mut pages = stream::iter(range.step_by(max_length))
+        .map(request_page)
+        .buffered(CONCURRENT_PAGE_COUNT);
+    while let Some(page) = pages.next().await {
+        content.extend_from_slice(&page?.1);
     }
     Ok(content)
 }

@@ -1,4 +1,6 @@
 //! Prints the cost of merging and encoding a dense hour, the size of each stored section, and the cost of queries.
+//!
+//! The optional arguments are the numbers of taps and of applications in that hour.
 
 use std::time::Instant;
 
@@ -16,7 +18,10 @@ fn measure_step<T>(name: &str, step: impl FnOnce() -> T) -> T {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let content = create_dense_hour(START_MS, 24, 400);
+    let mut counts = std::env::args().skip(1);
+    let tap_count = counts.next().map_or(Ok(24), |count| count.parse())?;
+    let application_count = counts.next().map_or(Ok(400), |count| count.parse())?;
+    let content = create_dense_hour(START_MS, tap_count, application_count);
     println!("cells: {}", content.totals.iter_traffic().count());
     let encoded = measure_step("encode", || content.totals.encode());
     let mut decoded = measure_step("decode", || Totals::decode(&encoded))?;

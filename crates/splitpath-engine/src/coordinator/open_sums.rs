@@ -23,15 +23,21 @@ pub(super) struct OpenSums {
 }
 
 impl OpenSums {
-    /// Returns the sums in `stored`. They are read only if they are not these, as after an election or a correction.
-    pub async fn update_to(self, services: &Services, stored: &StoredSums) -> Result<Self> {
+    /// Returns the sums in `stored`. It reads what differs from these: everything after an election, and `recent` after
+    /// a correction.
+    pub async fn update_to(mut self, services: &Services, stored: &StoredSums) -> Result<Self> {
         if self.stored == *stored {
             return Ok(self);
         }
+        let ended_blobs = Vec::from_iter(self.ended_parts.values().flatten().cloned());
+        let recent_blobs = stored.strip_prefix(&ended_blobs[..]).unwrap_or_else(|| {
+            self.ended_parts.clear();
+            stored
+        });
         Ok(Self {
             stored: stored.clone(),
-            recent: HourSums::load_blobs(services, stored).await?,
-            ..Self::default()
+            ended_parts: self.ended_parts,
+            recent: HourSums::load_blobs(services, recent_blobs).await?,
         })
     }
 
@@ -70,17 +76,15 @@ impl OpenSums {
         settings: &JoinSettings,
     ) -> Result<(SpanSum, Self)> {
         let Self {
-            ended_parts: mut closed_parts,
-            recent: mut closed,
+            ended_parts: mut parts,
+            recent: mut hours,
             ..
         } = self;
         let (end_ms, closed_until_ms) = (purpose.time_ms, get_closed_until_ms(purpose.time_ms, settings));
-        let mut ended_parts = closed_parts.split_off(&closed_until_ms);
-        let mut recent = HourSums(closed.0.split_off(&closed_until_ms));
         let current_interval = Interval::from_time_ms(end_ms.saturating_sub(settings.get_lookahead_ms()));
         let min_bytes = get_limits().target_page_bytes / MIN_PART_DIVISOR;
         let mut part_writes = Vec::new();
-        for (&hour_start_ms, hour) in &mut recent.0 {
+        for (&hour_start_ms, hour) in &mut hours.0 {
             if let Some(totals) = hour.totals.take_traffic_before(current_interval, min_bytes) {
                 let part = HourSums(
                     [(
@@ -95,18 +99,20 @@ impl OpenSums {
                 part_writes.push(async move { Ok((hour_start_ms, part.store_blobs(services, purpose).await?)) });
             }
         }
+        let recent = HourSums(hours.0.split_off(&closed_until_ms));
         let (new_parts, recent_blobs, closed_blobs) = try_join3(
             try_join_all(part_writes),
             recent.clone().store_blobs(services, purpose),
-            closed.store_blobs(services, purpose),
+            hours.store_blobs(services, purpose),
         )
         .await?;
         for (hour_start_ms, blobs) in new_parts {
             tracing::debug!(hour_start_ms, blob_count = blobs.len(), "stored ended intervals");
-            ended_parts.entry(hour_start_ms).or_default().extend(blobs);
+            parts.entry(hour_start_ms).or_default().extend(blobs);
         }
+        let ended_parts = parts.split_off(&closed_until_ms);
         let stored: StoredSums = ended_parts.values().flatten().cloned().chain(recent_blobs).collect();
-        let closed_hours = closed_parts.into_values().flatten().chain(closed_blobs).collect();
+        let closed_hours = parts.into_values().flatten().chain(closed_blobs).collect();
         Ok((
             SpanSum {
                 end_ms,

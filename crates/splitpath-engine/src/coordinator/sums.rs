@@ -28,7 +28,9 @@ impl HourSums {
         }
         let pieces = try_join_all(blobs.iter().map(|blob| services.storage.get_blob(blob))).await?;
         let add_parts = move || {
-            let mut parts = decode_concatenated(&pieces.concat())?;
+            // Each copy of the sums is freed before the next is made.
+            let content = { pieces }.concat();
+            let mut parts = decode_concatenated(&{ content })?;
             let mut sums = Self(parts.pop().unwrap_or_default());
             for (hour_start_ms, part) in parts.into_iter().flatten() {
                 sums.get_hour_mut(hour_start_ms).totals.merge(&part.totals);
@@ -153,6 +155,18 @@ impl HourSums {
     }
 }
 
+/// Divides stored sums into addends that contribute only their totals, and a rest that can be loaded by itself.
+pub(super) fn split_last_addend(blobs: &[BlobRef]) -> (&[BlobRef], &[BlobRef]) {
+    let ends_addend = |blob: &BlobRef| blob.length < get_limits().target_page_bytes as u64;
+    let last_index = blobs.len().saturating_sub(1);
+    blobs.split_at(
+        blobs[..last_index]
+            .iter()
+            .rposition(ends_addend)
+            .map_or(0, |index| index + 1),
+    )
+}
+
 fn cover_batches(hour: &mut HourContent, added: BatchRange) {
     match hour.batches.binary_search_by_key(&added.stream, |known| known.stream) {
         Ok(index) => {
@@ -166,5 +180,30 @@ fn cover_batches(hour: &mut HourContent, added: BatchRange) {
 pub(super) fn push_unique<T: Clone + PartialEq>(values: &mut Vec<T>, value: &T) {
     if !values.contains(value) {
         values.push(value.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn last_addend_starts_after_the_last_partial_page_of_the_others() {
+        let page = get_limits().target_page_bytes as u64;
+        for (lengths, expected_index) in [
+            (&[][..], 0),
+            (&[5], 0),
+            (&[page, page, 5], 0),
+            (&[page, 5, 5], 2),
+            (&[5, page, 5, page, 5], 3),
+        ] {
+            let create_blob = |&length| BlobRef {
+                digest: Default::default(),
+                length,
+                holders: Vec::new(),
+            };
+            let blobs = Vec::from_iter(lengths.iter().map(create_blob));
+            assert_eq!(split_last_addend(&blobs), blobs.split_at(expected_index));
+        }
     }
 }

@@ -5,7 +5,7 @@ use super::differences::{DifferenceReader, HourDifferences, sum_counters};
 use super::progress::get_completed_fraction;
 use crate::coordinator::Coordinator;
 use crate::coordinator::publisher::describe_hour;
-use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique};
+use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique, split_last_addend};
 use crate::rules::DryRunResult;
 use crate::services::Services;
 use anyhow::{Context, Result};
@@ -15,6 +15,7 @@ use splitpath_control::state::processing::{
     BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, PolicySchedule, StoredSums,
     SumsLocation, Withdrawal, get_closed_until_ms,
 };
+use splitpath_record::BlobRef;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::{HourContent, HourDiff};
 use std::collections::BTreeSet;
@@ -242,7 +243,7 @@ impl SumsEditor<'_> {
         );
         sums.apply_masks(&masks);
         self.apply_differences(&mut sums, &differences, published_until_ms..u64::MAX);
-        self.store_sums(SumsLocation::ExpiredRecords, sums).await
+        self.store_sums(SumsLocation::ExpiredRecords, &[], sums).await
     }
 
     async fn correct_published_hour(
@@ -280,18 +281,24 @@ impl SumsEditor<'_> {
         if differences.added.0.range(hours_ms.clone()).next().is_none() && !has_new_rules {
             return Ok(());
         }
-        let mut sums = HourSums::load_blobs(self.services, stored).await?;
+        let (kept_blobs, last_addend) = split_last_addend(stored);
+        let mut sums = HourSums::load_blobs(self.services, last_addend).await?;
         self.apply_differences(&mut sums, differences, hours_ms);
-        self.store_sums(location, sums).await
+        self.store_sums(location, kept_blobs, sums).await
     }
 
-    async fn store_sums(&mut self, location: SumsLocation, sums: HourSums) -> Result<()> {
+    async fn store_sums(
+        &mut self,
+        location: SumsLocation,
+        kept_blobs: &[BlobRef],
+        last_addend: HourSums,
+    ) -> Result<()> {
         let purpose = BlobPurpose {
             revision: self.correction.revision,
             time_ms: u64::MAX,
         };
-        self.replacements
-            .push((location, sums.store_blobs(self.services, purpose).await?));
+        let new_blobs = last_addend.store_blobs(self.services, purpose).await?;
+        self.replacements.push((location, [kept_blobs, &new_blobs].concat()));
         Ok(())
     }
 
