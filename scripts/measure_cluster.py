@@ -1,0 +1,220 @@
+"""Runs `splitpath bench` on separate hosts, with scheduled faults and with probes of each host.
+
+`prepare` takes the traffic options of `splitpath bench` after `--`, and writes a site directory. Copy that to
+every host, and start `run` on all of them with one --start-time. The first tap's host fetches the other taps' results
+over HTTP, and writes summary.json. Each `run` stops at SIGTERM, and leaves its measurements for analyze_cluster.py.
+"""
+
+import argparse
+import functools
+import json
+import lzma
+import random
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
+
+from host_probes import HostProbes, Json
+
+LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug"
+TAP_LEAD_S = 10
+PAUSE_S = 0.7
+
+
+def run_command(*arguments: object) -> str:
+    return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def get_host(node: str) -> str:
+    return node.partition(":")[0]
+
+
+def parse_event(text: str) -> tuple[str, float]:
+    node, _, seconds = text.partition("@")
+    return node, float(seconds)
+
+
+def prepare_site(options: argparse.Namespace) -> None:
+    site: Path = options.site
+    taps = run_command(options.binary, "bench", "prepare", "--output-dir", site, *options.traffic).strip().split(",")
+    home_nodes = options.nodes[options.nodes_without_tap :]
+    tap_nodes = {tap: home_nodes[index % len(home_nodes)] for index, tap in enumerate(taps)}
+    command = [options.binary, "provision", "--output-dir", site, "--rules", site / "rules.toml", "--data-dir=data"]
+    command += ["--taps", ",".join(f"{tap}@{node}" for tap, node in tap_nodes.items())]
+    nodes = [*options.nodes, *dict(options.add)]
+    for provisioned_nodes in (options.nodes, nodes):
+        run_command(*command, "--hosts", ",".join(provisioned_nodes))
+    for path in site.glob("hosts/*/node.toml"):
+        path.write_text(path.read_text().replace("[engine]", "\n".join(["[engine]", *options.engine])))
+    for path in site.glob("hosts/*/tap-*.toml") if options.tap_hosts else []:
+        path.write_text(re.sub(r"(?m)^home_node =.*$", "", path.read_text()))
+    tap_hosts = options.tap_hosts or list(map(get_host, home_nodes))
+    plan = {
+        "nodes": nodes,
+        "tap_hosts": {tap: tap_hosts[index % len(tap_hosts)] for index, tap in enumerate(taps)},
+        "add_times": dict(options.add),
+        "kill_times": dict(options.kill),
+        "restart_delay": options.restart_delay,
+        "pause_interval": options.pause_interval,
+        "is_backlog": options.backlog,
+    }
+    (site / "plan.json").write_text(json.dumps(plan))
+
+
+class HostRun:
+    """The nodes and taps of one host."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.plan: Json = json.loads((options.site / "plan.json").read_text())
+        self.result_directory: Path = options.data_dir / "results"
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def sleep_until(self, seconds_from_start: float) -> None:
+        time.sleep(max(0, self.options.start_time + seconds_from_start - time.time()))
+
+    def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        command = list(map(str, [self.options.binary, *arguments, "--log", LOG_FILTER]))
+        with (self.options.data_dir / f"{name}.log").open("a") as log:
+            process = subprocess.Popen(command, stdout=log, stderr=log)
+        self.processes.append(process)
+        return process
+
+    def is_leader(self, node: str) -> bool:
+        """Assumes that `node` has not lost an election since it won one."""
+        return "this node is the leader" in (self.options.data_dir / f"{node}.log").read_text()
+
+    def run_node(self, node: str) -> None:
+        directory = shutil.copytree(self.options.site / "hosts" / node, self.options.data_dir / node)
+        start_node = functools.partial(self.start_process, node, "node", "--config", directory / "node.toml")
+        if node in self.plan["add_times"]:
+            self.sleep_until(self.plan["add_times"][node])
+        process = start_node()
+        for target, seconds in sorted(self.plan["kill_times"].items(), key=lambda event: event[1]):
+            self.sleep_until(seconds)
+            if target == node or (target == "leader" and self.is_leader(node)):
+                process.kill()
+                print(f"killed {node} after {seconds} s", flush=True)
+                if self.plan["restart_delay"] is not None:
+                    time.sleep(self.plan["restart_delay"])
+                    process = start_node()
+        while self.plan["pause_interval"]:
+            time.sleep(random.uniform(0, 2 * self.plan["pause_interval"]))
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(PAUSE_S)
+            process.send_signal(signal.SIGCONT)
+
+    def run_tap(self, tap: str) -> None:
+        site = self.options.site
+        arguments = ["--cluster", next(site.glob(f"hosts/*/tap-{tap}.toml")), "--name", tap]
+        arguments += ["--workload", site / "workload.toml", "--result", self.options.data_dir / f"{tap}.json"]
+        if self.plan["is_backlog"]:
+            self.sleep_until(0)
+        else:
+            self.sleep_until(-TAP_LEAD_S)
+            arguments += ["--real-time-from", self.options.start_time * 1000]
+        status = self.start_process(tap, "bench", "tap", *arguments).wait()
+        if status != 0:
+            raise RuntimeError(f"tap {tap} has exit status {status}")
+        (self.options.data_dir / f"{tap}.json").rename(self.result_directory / f"{tap}.json")
+        if tap == next(iter(self.plan["tap_hosts"])):
+            self.write_summary()
+
+    def write_summary(self) -> None:
+        opener = build_opener(ProxyHandler({}))
+        paths = []
+        for tap, host in self.plan["tap_hosts"].items():
+            path = self.options.data_dir / f"{tap}.json"
+            paths.append(path)
+            while not path.exists():
+                try:
+                    path.write_bytes(opener.open(f"http://{host}:{self.options.port}/{tap}.json", timeout=10).read())
+                except OSError:
+                    time.sleep(1)
+        command = [self.options.binary, "bench", "summarize", "--cluster", self.options.site / "client.toml"]
+        with (self.options.output_dir / "summary.json").open("w") as output:
+            subprocess.run([*command, "--format=json", *paths], stdout=output, check=True)
+
+    def write_measurements(self, probes: HostProbes) -> None:
+        saves = {path.stem: json.loads(path.read_text())["saves"] for path in self.result_directory.iterdir()}
+        measurements = {
+            "start_time": self.options.start_time,
+            "saves": saves,
+            "latencies": probes.latencies,
+            "samples": probes.samples,
+            "logs": {path.stem: path.read_text() for path in self.options.data_dir.glob("*.log")},
+        }
+        content = lzma.compress(json.dumps(measurements).encode(), preset=4)
+        (self.options.output_dir / f"{self.options.host}.json.xz").write_bytes(content)
+
+    def run_until_stopped(self) -> None:
+        def start_thread(target: Callable[..., None], *arguments: str) -> None:
+            threading.Thread(target=target, args=arguments, daemon=True).start()
+
+        stop_request = threading.Event()
+        signal.signal(signal.SIGTERM, lambda *_: stop_request.set())
+        self.result_directory.mkdir(parents=True)
+        self.options.output_dir.mkdir(parents=True, exist_ok=True)
+        handler = functools.partial(SimpleHTTPRequestHandler, directory=str(self.result_directory))
+        start_thread(ThreadingHTTPServer(("", self.options.port), handler).serve_forever)
+        node_hosts = list(dict.fromkeys(map(get_host, self.plan["nodes"])))
+        hosts = [*node_hosts, *self.plan["tap_hosts"].values()]
+        peer = node_hosts[(hosts.index(self.options.host) + 1) % len(node_hosts)]
+        probes = HostProbes(self.options.data_dir, (peer, self.options.port + 1))
+        for node in self.plan["nodes"]:
+            if get_host(node) == self.options.host:
+                start_thread(self.run_node, node)
+        for tap, host in self.plan["tap_hosts"].items():
+            if host == self.options.host:
+                start_thread(self.run_tap, tap)
+        try:
+            stop_request.wait(self.options.timeout)
+        finally:
+            for process in self.processes:
+                process.kill()
+        self.write_measurements(probes)
+
+
+def main() -> None:
+    def split_list(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default="splitpath")
+    parser.add_argument("--site", type=Path, required=True, help="the configuration and credentials of all hosts")
+    commands = parser.add_subparsers(dest="command", required=True)
+    prepare = commands.add_parser("prepare")
+    prepare.add_argument("--nodes", type=split_list, required=True, metavar="HOST[:PORT],...")
+    prepare.add_argument("--nodes-without-tap", type=int, default=0, metavar="N", help="the first N nodes get no tap")
+    prepare.add_argument("--tap-hosts", type=split_list, metavar="HOST,...", help="default: the hosts of the nodes")
+    event: Json = {"type": parse_event, "action": "append", "default": [], "metavar": "NODE@SECONDS"}
+    prepare.add_argument("--add", **event, help="start a further node")
+    prepare.add_argument("--kill", **event, help="NODE may be `leader`")
+    prepare.add_argument("--restart-delay", type=float, metavar="SECONDS", help="default: killed nodes stay down")
+    prepare.add_argument("--pause-interval", type=float, metavar="SECONDS", help="pause each node, so that taps hedge")
+    prepare.add_argument("--backlog", action="store_true", help="send as fast as the nodes save")
+    prepare.add_argument("--engine", action="append", default=[], metavar="KEY=VALUE", help="a setting of all nodes")
+    prepare.add_argument("traffic", nargs="*")
+    run = commands.add_parser("run")
+    run.add_argument("--host", required=True, help="the name of this host, as given to `prepare`")
+    run.add_argument("--start-time", type=int, required=True, help="Unix seconds, about 30 s from now")
+    run.add_argument("--data-dir", type=Path, required=True, help="a new directory on the disk to measure")
+    run.add_argument("--output-dir", type=Path, required=True)
+    run.add_argument("--port", type=int, default=7300, help="serves the taps' results; the next port must be closed")
+    run.add_argument("--timeout", type=float, default=7200, metavar="SECONDS")
+    options = parser.parse_args()
+    if options.command == "prepare":
+        prepare_site(options)
+    else:
+        HostRun(options).run_until_stopped()
+
+
+if __name__ == "__main__":
+    main()
