@@ -5,6 +5,7 @@ import json
 import lzma
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -14,10 +15,18 @@ from host_probes import Json
 
 MILLISECONDS_PER_UNIT = {"s": 1e3, "ms": 1.0, "µs": 1e-3, "ns": 1e-6}
 LOG_LINE = re.compile(r"(?m)^(\S+Z) +\w+ (?:\S+: )?(.*?)((?: \w+=.*)?)$")
+SAVE_MESSAGE = "saved a batch"
 IDLE_INDEX = 3
 STEAL_INDEX = 7
 # Threads with a smaller share of a core are left out.
 MIN_CPU_SHARE = 0.0005
+
+
+def list_events(hosts: list[Json]) -> Iterator[tuple[float, str, str]]:
+    """Yields the Unix time, message and fields of each log line."""
+    for log in (log for host in hosts for log in host["logs"].values()):
+        for timestamp, message, fields in LOG_LINE.findall(log):
+            yield datetime.fromisoformat(timestamp).timestamp(), message, fields
 
 
 def format_percentiles(values: list[float]) -> str:
@@ -30,7 +39,12 @@ def print_latencies(hosts: list[Json], start_s: float, end_s: float) -> None:
     def is_selected(time_ms: int) -> bool:
         return start_s <= time_ms / 1000 < end_s
 
-    saves = [save for host in hosts for tap in host["saves"].values() for save in tap]
+    saves = [
+        {"saved_at_ms": int(time_s * 1000)}
+        | {name: int(value) for name, value in re.findall(r"(\w+_us)=(\d+)", fields)}
+        for time_s, message, fields in list_events(hosts)
+        if message == SAVE_MESSAGE
+    ]
     saves = sorted((save for save in saves if is_selected(save["saved_at_ms"])), key=lambda save: save["latency_us"])
     print(f"{'milliseconds':24}      p50      p90      p99    p99.9    worst   mean of the slowest 1% of saves")
     for field in [field for save in saves[:1] for field in save if field.endswith("_us")]:
@@ -76,9 +90,8 @@ def print_usage(hosts: list[Json], start_s: float, end_s: float) -> None:
 def print_timeline(hosts: list[Json], start_s: float, end_s: float) -> None:
     """Combines the equal messages of all processes, with the median and maximum of each duration in milliseconds."""
     events: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for timestamp, message, fields in LOG_LINE.findall("".join(log for host in hosts for log in host["logs"].values())):
-        time_s = datetime.fromisoformat(timestamp).timestamp()
-        if start_s <= time_s < end_s:
+    for time_s, message, fields in list_events(hosts):
+        if start_s <= time_s < end_s and message != SAVE_MESSAGE:
             identifiers = re.findall(r" (?:until|revision|term|sequence|reason)=(\"[^\"]*\"|\S+)", fields)
             event = events[" ".join([re.sub(r"\b[0-9a-f]{16}\b|\d+", "N", message), *identifiers])]
             event["time"].append(time_s - hosts[0]["start_time"])

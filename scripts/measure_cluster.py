@@ -9,6 +9,7 @@ import argparse
 import functools
 import json
 import lzma
+import os
 import random
 import re
 import shutil
@@ -23,7 +24,7 @@ from urllib.request import ProxyHandler, build_opener
 
 from host_probes import HostProbes, Json
 
-LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug"
+LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug,splitpath_tap::sender=debug"
 TAP_LEAD_S = 10
 PAUSE_S = 0.7
 
@@ -81,9 +82,9 @@ class HostRun:
         time.sleep(max(0, self.options.start_time + seconds_from_start - time.time()))
 
     def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
-        command = list(map(str, [self.options.binary, *arguments, "--log", LOG_FILTER]))
+        command = list(map(str, [self.options.binary, *arguments]))
         with (self.options.data_dir / f"{name}.log").open("a") as log:
-            process = subprocess.Popen(command, stdout=log, stderr=log)
+            process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, "SPLITPATH_LOG": LOG_FILTER})
         self.processes.append(process)
         return process
 
@@ -143,10 +144,8 @@ class HostRun:
             subprocess.run([*command, "--format=json", *paths], stdout=output, check=True)
 
     def write_measurements(self, probes: HostProbes) -> None:
-        saves = {path.stem: json.loads(path.read_text())["saves"] for path in self.result_directory.iterdir()}
         measurements = {
             "start_time": self.options.start_time,
-            "saves": saves,
             "latencies": probes.latencies,
             "samples": probes.samples,
             "logs": {path.stem: path.read_text() for path in self.options.data_dir.glob("*.log")},

@@ -28,10 +28,15 @@ pub async fn send_through_live_tap(
     saves: SaveSender,
 ) -> Result<SentLoad> {
     let (trace, _) = workload.find_tap(&sender.name)?;
+    // The tap logs its listening address at the level `info`.
+    let log_filter = format!(
+        "{},splitpath=info",
+        std::env::var("SPLITPATH_LOG").unwrap_or("off".into())
+    );
     let spawn_tap = |options: &[String]| {
         let mut command = build_command(Lifetime::Attached)?;
         command
-            .args(["tap", "--report-saves", "--allow-future", "--log=splitpath=info"])
+            .args(["tap", "--report-saves", "--allow-future", "--log", &log_filter])
             .args(sender.list_options());
         command.arg("--spool-dir").arg(spool_directory).args(options);
         command
