@@ -1,4 +1,4 @@
-//! Caches the coordinator's lists of the nodes that hold each stream.
+//! The coordinator's lists of the nodes that hold each stream, and a node's cache of them.
 
 use parking_lot::Mutex;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
@@ -12,6 +12,44 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LIST_AGE: Duration = Duration::from_secs(600);
 
 pub(crate) type CopyList = Vec<(NodeId, SequenceSet)>;
+
+/// Divides `sequences` into few parts, each with a node of `copies` that has all its batches, if any has. After a
+/// hedged save, no node may have all of `sequences`.
+pub(crate) fn divide_by_holder<'a>(
+    copies: impl Iterator<Item = (NodeId, &'a SequenceSet)> + Clone,
+    mut sequences: SequenceSet,
+) -> Vec<(Option<NodeId>, SequenceSet)> {
+    let mut parts = Vec::new();
+    while !sequences.is_empty() {
+        let (holder, part) = copies
+            .clone()
+            .map(|(node, held)| (Some(node), held.intersection(&sequences)))
+            .filter(|(_, part)| !part.is_empty())
+            .max_by_key(|(_, part)| part.len())
+            .unwrap_or_else(|| (None, sequences.clone()));
+        sequences = sequences.difference(&part);
+        parts.push((holder, part));
+    }
+    parts
+}
+
+/// Gives `sequences` to `preferred_holder`, except those that only other nodes have reported.
+pub(crate) fn assign_batches(
+    copies: &CopyList,
+    sequences: SequenceSet,
+    preferred_holder: NodeId,
+) -> BTreeMap<NodeId, SequenceSet> {
+    let copies = copies.iter().map(|(node, held)| (*node, held));
+    let preferred_copy = copies.clone().find(|(node, _)| *node == preferred_holder);
+    let held = preferred_copy.map_or_else(SequenceSet::default, |(_, held)| sequences.intersection(held));
+    let missing = sequences.difference(&held);
+    let mut parts = BTreeMap::from([(preferred_holder, held)]);
+    for (holder, added) in divide_by_holder(copies, missing) {
+        let part = parts.entry(holder.unwrap_or(preferred_holder)).or_default();
+        *part = part.union(&added);
+    }
+    parts
+}
 
 #[derive(Default)]
 pub(crate) struct CopyLists {
@@ -52,6 +90,17 @@ mod tests {
     use futures::future::join_all;
     use std::future::ready;
     use tokio::time::sleep;
+
+    #[test]
+    fn preferred_holder_gets_its_batches_and_the_unreported_ones() {
+        let copies = vec![(1, SequenceSet::from_iter([0..3, 5..8])), (2, (0..7).into())];
+        let expected = [(1, SequenceSet::from_iter([1..3, 5..9])), (2, (3..5).into())];
+        assert_eq!(assign_batches(&copies, (1..9).into(), 1), expected.into());
+        assert_eq!(
+            assign_batches(&Vec::new(), (1..9).into(), 1),
+            [(1, (1..9).into())].into()
+        );
+    }
 
     #[tokio::test(start_paused = true)]
     async fn concurrent_misses_cause_one_request_per_stream_and_one_at_a_time() {

@@ -1,6 +1,6 @@
 //! Sends requests about a stream's batches to whichever nodes hold them.
 
-use crate::copy_lists::CopyList;
+use crate::copy_lists::{CopyList, assign_batches};
 use crate::holder_history::HolderCondition;
 use crate::node_client::call_node;
 use crate::protocol::{GetReadDelay, HolderPage, ListCopies, ReadSliceIndex, SliceIndex};
@@ -8,6 +8,7 @@ use crate::services::Services;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use splitpath_control::state::membership::MembershipState;
 use splitpath_control::state::processing::BlockSelection;
@@ -77,25 +78,35 @@ impl Services {
             .map_err(create_error)?
     }
 
-    /// Returns pages that cover `sequences` exactly once, in order. Waits for as long as a batch is unavailable.
+    /// Returns pages that cover `sequences` exactly once, in any order. Waits for as long as a batch is unavailable.
     pub async fn fetch_pages<T, R: Rpc<Response = HolderPage<T>>>(
         &self,
         stream: StreamId,
-        mut sequences: SequenceSet,
+        sequences: SequenceSet,
         preferred_holder: NodeId,
         create_request: impl Fn(SequenceSet) -> R,
     ) -> Vec<(T, Bytes)> {
-        let mut pages = Vec::new();
-        while let Some((page, body)) = self
-            .fetch_page(stream, sequences.clone(), preferred_holder, |sequences, _| {
-                create_request(sequences)
-            })
+        // The coordinator has the list itself. It asks all holders at once, instead of searching after each gap.
+        let copies = if self.control.is_leader() {
+            self.fetch_copies(stream).await.unwrap_or_default()
+        } else {
+            CopyList::new()
+        };
+        let create_request = &|sequences, _| create_request(sequences);
+        let fetch_part = |(holder, mut sequences): (NodeId, SequenceSet)| async move {
+            let mut pages = Vec::new();
+            while let Some((page, body)) = self.fetch_page(stream, sequences.clone(), holder, create_request).await {
+                sequences = sequences.difference(&(0..page.end_sequence).into());
+                pages.push((page.content, body));
+            }
+            pages
+        };
+        let parts = assign_batches(&copies, sequences, preferred_holder);
+        join_all(parts.into_iter().map(fetch_part))
             .await
-        {
-            sequences = sequences.difference(&(0..page.end_sequence).into());
-            pages.push((page.content, body));
-        }
-        pages
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Returns what `selection` holds by slice, or from `bucketed_from_ms` on by bucket. An expired stream holds

@@ -223,26 +223,9 @@ impl Inventories {
     }
 
     /// Returns each node that has reported batches of `stream`, with those batches.
-    pub fn list_copies(&self, stream: StreamId) -> impl Iterator<Item = (NodeId, &SequenceSet)> {
+    pub fn list_copies(&self, stream: StreamId) -> impl Iterator<Item = (NodeId, &SequenceSet)> + Clone {
         let copies = self.copies.range((stream, NodeId::MIN)..=(stream, NodeId::MAX));
         copies.map(|(stream, node)| (*node, &self.reports[node].inventory.streams[stream].held))
-    }
-
-    /// Divides `sequences` into few parts, each with a node that has reported all its batches, if any has. After a
-    /// hedged save, no node may have all of `sequences`.
-    pub fn divide_by_holder(&self, stream: StreamId, mut sequences: SequenceSet) -> Vec<(Option<NodeId>, SequenceSet)> {
-        let mut parts = Vec::new();
-        while !sequences.is_empty() {
-            let (holder, part) = self
-                .list_copies(stream)
-                .map(|(node, held)| (Some(node), held.intersection(&sequences)))
-                .filter(|(_, part)| !part.is_empty())
-                .max_by_key(|(_, part)| part.len())
-                .unwrap_or_else(|| (None, sequences.clone()));
-            sequences = sequences.difference(&part);
-            parts.push((holder, part));
-        }
-        parts
     }
 
     /// Returns the node that is up and holds most of `sequences`. Among equals, it has the smallest entry in `loads`.

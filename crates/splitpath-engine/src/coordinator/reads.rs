@@ -6,6 +6,7 @@ use super::inventories::Inventories;
 use crate::EngineConfig;
 use crate::catalog::{SliceCatalog, StreamInput};
 use crate::closing::is_closing_slice;
+use crate::copy_lists::divide_by_holder;
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{Prefetch, StreamRead};
 use splitpath_record::time::SLICE_MS;
@@ -94,10 +95,10 @@ impl ReadPlanner {
     }
 }
 
-/// See [`Inventories::divide_by_holder`]. The size of a part is estimated from its share of the batches.
+/// See [`divide_by_holder`]. The size of a part is estimated from its share of the batches.
 fn divide_input(inventories: &Inventories, (stream, sequences, size_bytes): StreamInput) -> Vec<StreamInput> {
     let batch_count = u128::from(sequences.len());
-    let parts = inventories.divide_by_holder(stream, sequences).into_iter();
+    let parts = divide_by_holder(inventories.list_copies(stream), sequences).into_iter();
     let inputs = parts.map(|(_, part)| {
         let part_bytes = u128::from(size_bytes) * u128::from(part.len()) / batch_count;
         (stream, part, part_bytes as u64)

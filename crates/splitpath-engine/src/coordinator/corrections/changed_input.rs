@@ -8,7 +8,7 @@ use splitpath_control::state::processing::{BlockSelection, BlockStatus, BlockSta
 use splitpath_record::{SequenceSet, StreamId, TapId};
 use std::collections::BTreeMap;
 
-const CONCURRENT_INDEX_READ_COUNT: usize = 32;
+const CONCURRENT_INDEX_READ_COUNT: usize = 128;
 
 /// By the start of the slice, and the tap.
 pub(super) type TapExtents = BTreeMap<(u64, TapId), SliceExtent>;

@@ -72,6 +72,7 @@ impl Coordinator {
             consumed: changes.consumed.clone(),
             publication: editor.draft.finish().await?,
         };
+        tracing::debug!(revision, elapsed = ?started_at.elapsed(), "stored the corrected sums");
         services
             .change_correction(revision, CorrectionChange::Publish(Box::new(sums)))
             .await??;

@@ -4,20 +4,23 @@ use super::changed_input::ChangedInput;
 use super::stages::{count_patched_keys, get_max_key_count};
 use crate::coordinator::Coordinator;
 use crate::coordinator::inventories::Inventories;
+use crate::copy_lists::divide_by_holder;
 use crate::corrector::{CorrectionStep, StageLog, StepDivider};
 use crate::protocol::ListKeys;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use splitpath_control::ClusterState;
 use splitpath_control::state::processing::{
     BlobPurpose, BlockSelection, Correction, SharedScan, StagePlan, StreamRead,
 };
 use splitpath_join::{KeyFilter, decode_keys};
 use splitpath_record::NodeId;
+use splitpath_record::time::format_time;
 use splitpath_runtime::get_limits;
 use std::collections::BTreeMap;
+use tokio::time::Instant;
 
 /// A list is small, but takes its holder one disk read for each batch with a late record.
 const CONCURRENT_LIST_COUNT: usize = 128;
@@ -48,11 +51,27 @@ impl Coordinator {
             filter.sums_version == changes.sums_version
                 && (plan.time_ms.start + 1..=filter.until_ms).contains(&plan.changes_until_ms)
         };
-        let filter = match cached_filter.take().filter(is_reusable) {
-            Some(filter) => cached_filter.insert(filter),
-            None => cached_filter.insert(self.build_filter(state, correction, plan, changes).await?),
+        let started_at = Instant::now();
+        let get_filter = async {
+            let filter = match cached_filter.take().filter(is_reusable) {
+                Some(filter) => filter,
+                None => self.build_filter(state, correction, plan, changes).await?,
+            };
+            anyhow::Ok((cached_filter.insert(filter).pages.clone(), started_at.elapsed()))
         };
-        let steps = Bytes::from(postcard::to_vec(&self.plan_scan_steps(state, correction, plan).await)?);
+        let plan_steps = self.plan_scan_steps(state, correction, plan).map(Ok);
+        let ((filter_pages, filter_time), steps) = futures::try_join!(get_filter, plan_steps)?;
+        let count_reads = |step: &CorrectionStep| step.unchanged.len() + step.changed.iter().flatten().count();
+        tracing::debug!(
+            until = format_time(plan.time_ms.end),
+            revision = correction.revision,
+            step_count = steps.len(),
+            read_count = steps.iter().map(count_reads).sum::<usize>(),
+            ?filter_time,
+            elapsed = ?started_at.elapsed(),
+            "planned a scan"
+        );
+        let steps = Bytes::from(postcard::to_vec(&steps)?);
         let pieces = steps
             .chunks(get_limits().target_page_bytes)
             .map(|piece| steps.slice_ref(piece));
@@ -67,7 +86,7 @@ impl Coordinator {
                     .map(|content| self.services.storage.put_blob(content, purpose)),
             )
         };
-        let (filter, steps) = futures::try_join!(store_blobs(filter.pages.clone()), store_blobs(pieces.collect()))?;
+        let (filter, steps) = futures::try_join!(store_blobs(filter_pages), store_blobs(pieces.collect()))?;
         Ok(SharedScan { filter, steps })
     }
 
@@ -222,7 +241,7 @@ fn split_first_copy(
 
 /// Gives each batch of `read` a node that has it. Otherwise every owner would have to search for one.
 fn divide_read(read: StreamRead, inventories: &Inventories) -> Vec<StreamRead> {
-    let parts = inventories.divide_by_holder(read.stream, read.sequences.clone());
+    let parts = divide_by_holder(inventories.list_copies(read.stream), read.sequences.clone());
     let reads = parts.into_iter().map(|(holder, sequences)| StreamRead {
         sequences,
         holder: holder.unwrap_or(read.holder),
