@@ -6,7 +6,7 @@
 use jiff::tz::TimeZone;
 use splitpath_fuzz::assert_valid_record;
 use splitpath_record::Record;
-use splitpath_source::{DecodeOptions, create_decoder, encode_trace_record};
+use splitpath_source::{DecodeOptions, ScanOutput, create_decoder, encode_trace_record};
 
 const PART_BYTES: usize = 100;
 
@@ -22,7 +22,7 @@ fn decode_in_parts(input: &[u8], part_length: usize, is_scan: bool) -> Vec<u8> {
     for end in (part_length..input.len()).step_by(part_length).chain([input.len()]) {
         while let Some(window) = input.get(offset..end) {
             let result = if is_scan {
-                decoder.scan_unit(window, end == input.len(), &mut Vec::new())
+                decoder.scan_unit(window, end == input.len(), &mut ScanOutput::default())
             } else {
                 decoder.decode_unit(window, end == input.len(), &mut |record: &Record| {
                     assert_valid_record(record);

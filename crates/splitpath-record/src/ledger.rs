@@ -111,6 +111,14 @@ impl Ledger {
             .union(&self.get_doubtful_ms(withdrawal_count))
     }
 
+    /// Returns a superset of the time of all withdrawals, including those that are no longer listed.
+    pub fn get_all_withdrawn_ms(&self) -> SequenceSet {
+        match self.dropped_withdrawal_count {
+            0 => self.get_withdrawn_ms(0),
+            _ => self.get_changed_ms(0),
+        }
+    }
+
     /// A running live tap can add records from `live_from_ms` on.
     pub fn add_withdrawal(&mut self, time_ms: Range<u64>, live_from_ms: u64) {
         let mut refilled_ms = self.refilled_ms.difference(&time_ms.clone().into());
@@ -145,15 +153,33 @@ impl Ledger {
     }
 }
 
+/// A tap's ledger and the extent of its log, at one time.
+#[derive(Clone, Debug, Default)]
+pub struct LedgerStatus {
+    pub ledger_version: u64,
+    pub ledger: Arc<Ledger>,
+    /// The slices of each retained stream, by epoch.
+    pub stream_times_ms: BTreeMap<u32, Range<u64>>,
+}
+
+impl LedgerStatus {
+    pub fn get_stream_times_ms(&self, epochs: &SequenceSet) -> SequenceSet {
+        let streams = self
+            .stream_times_ms
+            .iter()
+            .filter(|&(&epoch, _)| epochs.contains(epoch.into()));
+        streams.map(|(_, time_ms)| time_ms.clone()).collect()
+    }
+}
+
 /// The state of a tap when a stream was opened.
 #[derive(Clone, Debug, Default)]
 pub struct RunStart {
     pub epoch: u32,
     /// For a supplement, it is that of the live stream.
     pub position: Bytes,
-    pub ledger: Arc<Ledger>,
-    /// The slices of each retained stream, by epoch.
-    pub stream_times_ms: BTreeMap<u32, Range<u64>>,
+    pub is_supplement: bool,
+    pub status: LedgerStatus,
     /// The retained streams that are neither finite nor supplements.
     pub live_epochs: SequenceSet,
 }
@@ -164,6 +190,13 @@ pub type LedgerRequest<T> = Pin<Box<dyn Future<Output = Result<T>> + Send>>;
 /// A stream's access to the ledger and the log of its tap. One request can be outstanding at a time.
 pub trait LedgerStore: Send + Sync {
     fn get_run_start(&self) -> RunStart;
+
+    /// Returns the status if another process has changed the ledger since the last call, or since the run's start.
+    fn take_changed_status(&self) -> Option<LedgerStatus>;
+
+    /// For a supplement, waits for the live tap's next request to a node, and returns the epoch and the saved position of
+    /// its stream, or `None` once no such tap can save. Later queries read that stream up to that position.
+    fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>>;
 
     fn count_saved_batches(&self) -> u64;
 

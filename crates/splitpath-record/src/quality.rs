@@ -165,7 +165,7 @@ impl DatedQuality {
 pub(crate) struct BatchQuality {
     /// By the start and end of the time range, and whether they are retractable. The others of a range share one mark.
     dated: BTreeMap<(u64, u64, bool), SourceQuality>,
-    retractions: Vec<DatedQuality>,
+    pub retractions: Vec<DatedQuality>,
     pub defers_retractions: bool,
     /// Waits for a batch with a watermark or a record, which gives it a time.
     undated: SourceQuality,
@@ -181,6 +181,19 @@ impl BatchQuality {
             cumulative,
             ..Self::default()
         }
+    }
+
+    pub fn list_mark_changes(&self) -> impl Iterator<Item = DatedQuality> {
+        let marks = self
+            .dated
+            .iter()
+            .filter_map(|(&(start_ms, end_ms, is_retractable), &quality)| {
+                is_retractable.then_some(DatedQuality {
+                    time_ms: start_ms..end_ms,
+                    quality,
+                })
+            });
+        marks.chain(self.retractions.iter().cloned())
     }
 
     pub fn add_undated(&mut self, quality: SourceQuality) {

@@ -1,12 +1,12 @@
 //! The interface of input formats.
 
 use crate::invalid_record::InvalidRecord;
+use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::{Defects, SubscriberPrefixes};
 use jiff::tz::TimeZone;
 use splitpath_netflow::{Collector, ExporterOptions, LinkOptions, RecordOutput};
 use splitpath_record::Record;
-use std::ops::Range;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
 pub const MAX_UNIT_BYTES: usize = 1 << 20;
@@ -28,12 +28,10 @@ pub trait Decoder: Send {
         0
     }
 
-    /// Like `decode_unit`, but only appends the start and end of each record to `times_ms`. It may skip validation and
+    /// Like `decode_unit`, but only adds what `output` needs of each record. It may skip validation and
     /// cover several units. A decoder is used either for scanning or for decoding.
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
-        self.decode_unit(input, is_last, &mut |record: &Record| {
-            times_ms.push(record.start_ms..record.end_ms)
-        })
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
+        self.decode_unit(input, is_last, &mut |record: &Record| output.add_record(record))
     }
 
     /// Exchanges the decoder's exporter state with `collector`: before the first unit, to continue the tap's earlier

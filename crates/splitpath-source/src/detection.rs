@@ -5,11 +5,11 @@ use crate::decoder::{DecodeOptions, DecodeResult, Decoder};
 use crate::invalid_record::InvalidRecord;
 use crate::ipfix_file::IpfixDecoder;
 use crate::link_decoder::LinkDecoder;
+use crate::scan_output::ScanOutput;
 use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use splitpath_netflow::{Collector, ExportedRun, RecordOutput, is_ipfix};
 use splitpath_record::Record;
-use std::ops::Range;
 
 /// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
 pub fn create_decoder(leading_bytes: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
@@ -65,8 +65,8 @@ impl Decoder for ExporterOptionCheck {
         }))
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
-        self.decoder.scan_unit(input, is_last, times_ms)
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
+        self.decoder.scan_unit(input, is_last, output)
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -13,6 +13,8 @@ pub struct FileSource {
     total_bytes: u64,
     /// Ends the source. It is returned once the valid records before it are saved and committed.
     error: Option<anyhow::Error>,
+    /// An earlier read has reached the end of the records.
+    is_at_end: bool,
 }
 
 impl FileSource {
@@ -36,6 +38,7 @@ impl FileSource {
             sender,
             total_bytes,
             error: None,
+            is_at_end: false,
         })
     }
 
@@ -106,12 +109,17 @@ impl Source for FileSource {
                 )
                 .err();
         }
+        if self.is_at_end && self.sender.has_unverified_files() {
+            self.sender.mark_concurrent_repeats(builder)?;
+        }
+        self.is_at_end = self.error.is_some() || !self.sender.has_unread_files();
+        progress.is_awaiting_save |= self.is_at_end && self.sender.has_unverified_files();
         Ok(SourceProgress {
             record_count: std::mem::take(&mut self.sender.record_count),
             watermark_ms: self.compute_watermark(),
             position: self.sender.encode_position(),
             completed_fraction: Some((self.sender.estimate_read_bytes()? / self.total_bytes as f64).min(1.0)),
-            is_finished: self.error.is_some() || !self.sender.has_unread_files(),
+            is_finished: self.is_at_end && !self.sender.has_unverified_files(),
             ..progress
         })
     }

@@ -1,12 +1,12 @@
 //! Runs a decoder over one file.
 
 use crate::input::InputWindow;
+use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::{Context, Result};
 use splitpath_netflow::{Collector, RecordOutput};
 use splitpath_record::Record;
-use std::ops::Range;
 use std::path::Path;
 
 /// The number of bytes from which the format is detected.
@@ -47,10 +47,10 @@ impl RecordFile {
         Ok(length > 0)
     }
 
-    /// Like `read_unit`, but only appends to `times_ms`. See [`Decoder::scan_unit`].
+    /// Like `read_unit`, but only adds to `output`. See [`Decoder::scan_unit`].
     #[inline]
-    pub fn scan_unit(&mut self, times_ms: &mut Vec<Range<u64>>) -> Result<bool> {
-        self.consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), times_ms))
+    pub fn scan_unit(&mut self, output: &mut ScanOutput) -> Result<bool> {
+        self.consume_unit(|decoder, input| decoder.scan_unit(input.window(), input.is_at_end(), output))
     }
 
     /// See [`Decoder::swap_collector`].

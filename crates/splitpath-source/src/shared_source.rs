@@ -96,8 +96,8 @@ impl Source for SharedPositionSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
-        if self.is_at_restart {
-            self.live_check.iter_mut().for_each(LiveCheck::include_saved_batches);
+        if let Some(check) = self.live_check.as_mut().filter(|_| self.is_at_restart) {
+            check.include_saved_batches()?;
         }
         let mut progress = self.source.read_records(builder, max_record_count)?;
         self.is_at_restart = self.is_repeatable && progress.is_at_restart;
@@ -106,6 +106,7 @@ impl Source for SharedPositionSource {
             self.report_open_losses(builder)?;
         }
         if let Some(check) = &mut self.live_check {
+            check.follow_ledger()?;
             self.positions
                 .insert(SourceKind::LiveSample, check.encode_position(builder));
         }

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_record::{
-    Batch, BlobRef, Digest, Ledger, LedgerContent, LedgerRequest, LedgerStore, PieceQuery, RunStart, SavedPieces,
-    Source,
+    Batch, BatchPieces, BlobRef, Digest, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery,
+    RunStart, SavedPieces, Source,
 };
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -17,9 +17,13 @@ struct StoredLedger {
     ledger: Ledger,
     version: u64,
     run_start: RunStart,
-    /// The epoch, the slice and the content of each block.
-    blocks: Vec<(u32, u64, Bytes)>,
+    /// The epoch and the sequence number, the slice and the content of each block.
+    blocks: Vec<((u32, u64), u64, Bytes)>,
+    /// The batches of all streams are numbered together.
+    batch_count: u64,
     retained_from_ms: u64,
+    /// The numbers of pieces that queries have read and returned.
+    query_counts: [u64; 2],
     is_locked: bool,
     budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
@@ -39,7 +43,8 @@ impl MemoryLedger {
         }
         stored.run_start.epoch += 1;
         stored.run_start.position = position.clone();
-        stored.run_start.ledger = Arc::new(stored.ledger.clone());
+        stored.run_start.status.ledger_version = version;
+        stored.run_start.status.ledger = Arc::new(stored.ledger.clone());
         drop(stored);
         source.attach_ledger(Arc::new(self.clone()));
         source.resume_from(position, watermark_ms)
@@ -52,16 +57,20 @@ impl MemoryLedger {
         let mut payload = batch.payload.clone();
         for info in &batch.header.blocks {
             let slice_ms = info.slice_start_ms;
-            stored
-                .blocks
-                .push((epoch, slice_ms, payload.split_to(info.length as usize)));
+            stored.blocks.push((
+                (epoch, stored.batch_count),
+                slice_ms,
+                payload.split_to(info.length as usize),
+            ));
             let time_ms = stored
                 .run_start
+                .status
                 .stream_times_ms
                 .entry(epoch)
                 .or_insert(slice_ms..slice_ms);
             *time_ms = time_ms.start.min(slice_ms)..time_ms.end.max(slice_ms + 1);
         }
+        stored.batch_count += 1;
     }
 
     pub fn withdraw_records(&self, time_ms: Range<u64>) {
@@ -84,6 +93,11 @@ impl MemoryLedger {
         stored.retained_from_ms = stored.retained_from_ms.max(floor_ms);
     }
 
+    /// Returns the numbers of pieces that queries have read and returned since the last call.
+    pub fn take_query_counts(&self) -> [u64; 2] {
+        std::mem::take(&mut self.0.lock().query_counts)
+    }
+
     pub fn set_budget_bytes(&self, budget_bytes: u64) {
         self.0.lock().budget_bytes = Some(budget_bytes);
     }
@@ -98,9 +112,21 @@ impl LedgerStore for MemoryLedger {
         self.0.lock().run_start.clone()
     }
 
-    /// Counts each block of the log as a batch.
+    fn take_changed_status(&self) -> Option<LedgerStatus> {
+        let stored = &mut *self.0.lock();
+        let status = &mut stored.run_start.status;
+        (*status.ledger != stored.ledger).then(|| {
+            status.ledger = Arc::new(stored.ledger.clone());
+            status.clone()
+        })
+    }
+
+    fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>> {
+        Box::pin(ready(Ok(None)))
+    }
+
     fn count_saved_batches(&self) -> u64 {
-        self.0.lock().blocks.len() as u64
+        self.0.lock().batch_count
     }
 
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)> {
@@ -144,18 +170,28 @@ impl LedgerStore for MemoryLedger {
     }
 
     fn read_pieces(&self, query: PieceQuery) -> LedgerRequest<SavedPieces> {
-        let stored = self.0.lock();
-        let mut saved = SavedPieces::new(query.filter, stored.retained_from_ms);
-        for (&(epoch, slice_ms, ref block), index) in stored.blocks.iter().zip(0..) {
-            let is_read = epoch != stored.run_start.epoch || index < query.own_batch_count;
-            if is_read && query.epochs.contains(epoch.into()) && saved.filter.slices_ms.contains(slice_ms) {
-                let mut pieces = Vec::new();
-                saved
-                    .filter
-                    .select_pieces(block, &mut pieces)
-                    .expect("a saved block is valid");
-                saved.add_pieces(epoch, pieces);
+        let stored = &mut *self.0.lock();
+        let mut saved = query.known;
+        saved.retained_from_ms = stored.retained_from_ms;
+        let slices_ms = saved.filter.get_slices_ms();
+        for blocks in stored.blocks.chunk_by(|left, right| left.0 == right.0) {
+            let (epoch, sequence) = blocks[0].0;
+            let end_sequence = if epoch == stored.run_start.epoch {
+                query.own_batch_count
+            } else {
+                u64::MAX
+            };
+            let read_count = saved.batch_counts.entry(epoch).or_default();
+            if !query.epochs.contains(epoch.into()) || !(*read_count..end_sequence).contains(&sequence) {
+                continue;
             }
+            *read_count = sequence + 1;
+            let blocks = blocks.iter().filter(|(_, slice_ms, _)| slices_ms.contains(*slice_ms));
+            let batch = BatchPieces::from_blocks(epoch, sequence, blocks.map(|(_, _, block)| block), &saved.filter);
+            let batch = batch.expect("a saved block is valid");
+            stored.query_counts[0] += batch.total_count;
+            stored.query_counts[1] += batch.pieces.len() as u64;
+            saved.add_batches(vec![batch]);
         }
         Box::pin(ready(Ok(saved)))
     }

@@ -1,12 +1,12 @@
 //! The binary trace: validated, normalised records in their original order. docs/input.md specifies the format.
 
+use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::{DecodeResult, Decoder, InvalidRecord, MAX_UNIT_BYTES};
 use splitpath_netflow::RecordOutput;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{Address, Attributes, AttributesKey, Endpoint, MAX_RECORD_DURATION_MS, Record};
 use std::io::{self, Write};
-use std::ops::Range;
 
 pub(crate) const TRACE_MAGIC: &[u8] = b"\x89SPTRAC";
 const TRACE_VERSION: u8 = 1;
@@ -290,10 +290,9 @@ impl Decoder for TraceDecoder {
         std::mem::replace(&mut self.remaining_length, payload.len()) - payload.len()
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
         let mut payload = &input[..self.remaining_length];
-        while let Some(length) = decode_trace_record(payload, |record, _| times_ms.push(record.start_ms..record.end_ms))
-        {
+        while let Some(length) = decode_trace_record(payload, |record, _| output.add_record(record)) {
             payload = &payload[length..];
         }
         match std::mem::replace(&mut self.remaining_length, payload.len()) - payload.len() {

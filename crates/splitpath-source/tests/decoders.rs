@@ -627,14 +627,19 @@ fn scan_input(input: &[u8]) -> Vec<(usize, u64)> {
     let mut units = Vec::new();
     let mut offset = 0;
     while offset < input.len() {
-        let mut times_ms = Vec::new();
-        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut times_ms) else {
+        let mut output = splitpath_source::ScanOutput::default();
+        let Ok(length) = decoder.scan_unit(&input[offset..], true, &mut output) else {
             break;
         };
         offset += length;
         units.push((
             offset,
-            times_ms.iter().map(|time_ms| time_ms.start).min().unwrap_or(u64::MAX),
+            output
+                .times_ms
+                .iter()
+                .map(|time_ms| time_ms.start)
+                .min()
+                .unwrap_or(u64::MAX),
         ));
     }
     units

@@ -1,27 +1,34 @@
 //! Lets a tap read and write the blobs of its own ledger, and read the digests of its own records.
 
 use crate::Storage;
-use crate::protocol::{PieceDigestPage, ReadLedgerBlob, ReadPieceDigests, WriteLedgerBlob};
+use crate::protocol::{
+    LEDGER_WAIT_TIMEOUT, PieceDigestPage, ReadLedgerBlob, ReadPieceDigests, WaitForLedgerChange, WriteLedgerBlob,
+};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_control::state::file_ledger::LedgerState;
 use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_record::{BlobRef, Digest, SequenceSet, TapId};
+use splitpath_log::StoredBlock;
+use splitpath_record::{BatchPieces, BlobRef, Digest, PieceFilter, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Peer, PermanentError, Request, Router, WorkClass, get_limits};
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
+use tokio::time::{Instant, timeout};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the part of the index that one request lists.
 const MAX_LISTED_BLOCK_COUNT: u64 = 16_384;
+/// A page of digests ends after this time, which is far below the caller's timeout.
+const PAGE_DURATION: Duration = Duration::from_millis(500);
 
 /// Retention cannot free the ledgers, so together they get only this fraction of `disk_budget_bytes`.
 const LEDGER_CAPACITY_DIVISOR: u64 = 10;
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
-    let [write_storage, read_storage, piece_storage] = [(); 3].map(|()| storage.clone());
+    let [write_storage, read_storage, piece_storage, wait_storage] = [(); 4].map(|()| storage.clone());
+    router.register_handler(move |request| wait_storage.clone().wait_for_ledger_change(request));
     router.register_body_handler(move |request| piece_storage.clone().read_piece_digests(request));
     router.register_handler(move |request| write_storage.clone().write_ledger_blob(request));
     router.register_body_handler(move |request| read_storage.clone().read_ledger_blob(request));
@@ -42,6 +49,16 @@ impl Storage {
         let tap = &state.streams.taps[&tap];
         peer.authorize_tap(&tap.name)?;
         Ok(tap.ledger.clone())
+    }
+
+    async fn wait_for_ledger_change(self, request: Request<WaitForLedgerChange>) -> Result<bool> {
+        let WaitForLedgerChange { tap, change_count } = request.header;
+        self.get_ledger(&request.peer, tap, 0).await?;
+        let mut states = self.control.subscribe();
+        let change = states.wait_for(|state| {
+            (state.streams.taps.get(&tap)).is_some_and(|tap| tap.ledger.count_changes() > change_count)
+        });
+        Ok(timeout(LEDGER_WAIT_TIMEOUT, change).await.is_ok())
     }
 
     async fn write_ledger_blob(self, request: Request<WriteLedgerBlob>) -> Result<(BlobRef, u64)> {
@@ -91,6 +108,7 @@ impl Storage {
         };
         let mut needed = SequenceSet::from(sequences).difference(&state.processing.get_expired_sequences(stream));
         let mut blocks = Vec::new();
+        let slices_ms = filter.get_slices_ms();
         if !needed.is_empty() {
             let missing = needed.difference(&self.log.find_held(stream, &needed));
             let held = needed.take_before(missing.iter().next().unwrap_or(u64::MAX));
@@ -101,39 +119,67 @@ impl Storage {
             );
             let listed = self.log.limit_block_count(stream, &held, MAX_LISTED_BLOCK_COUNT);
             page.end_sequence = listed.get_bounds().end;
-            blocks = self
-                .log
-                .list_blocks(stream, &listed, filter.slices_ms.get_bounds())
-                .await?;
+            blocks = self.log.list_blocks(stream, &listed, slices_ms.get_bounds()).await?;
         }
         blocks.retain(|block| {
             let mut withdrawals = state.processing.withdrawals.list_for_tap(stream.tap);
-            filter.slices_ms.contains(block.info.slice_start_ms)
+            slices_ms.contains(block.info.slice_start_ms)
                 && !withdrawals
                     .any(|withdrawal| withdrawal.has_block(stream, block.sequence, block.info.slice_start_ms))
         });
-        // A page ends with the batch that reaches this many records, whose digests take under half of a body.
-        let mut remaining_count = get_limits().target_page_bytes as i64 / 8;
-        if let Some(last) = blocks.iter().find(|block| {
-            remaining_count -= i64::from(block.info.record_count);
-            remaining_count <= 0
-        }) {
-            page.end_sequence = last.sequence + 1;
+        // The digests of twice this many records and of one batch fit in a body.
+        let target_count = get_limits().target_page_bytes / 16;
+        let started_at = Instant::now();
+        let mut batches = Vec::new();
+        let mut piece_count = 0;
+        blocks.sort_by_key(|block| block.sequence);
+        let mut unread = Vec::from_iter(blocks.chunk_by(|left, right| left.sequence == right.sequence))
+            .into_iter()
+            .peekable();
+        while let Some(next) = unread.peek() {
+            if piece_count >= target_count || !batches.is_empty() && started_at.elapsed() >= PAGE_DURATION {
+                page.end_sequence = next[0].sequence;
+                break;
+            }
+            let mut chunk = Vec::new();
+            let mut record_count = 0;
+            while let Some(blocks) = unread.next_if(|_| record_count < target_count) {
+                record_count += blocks
+                    .iter()
+                    .map(|block| block.info.record_count as usize)
+                    .sum::<usize>();
+                chunk.extend_from_slice(blocks);
+            }
+            let selected = self.select_pieces(stream, chunk, filter.clone()).await?;
+            piece_count += selected.iter().map(|batch| batch.pieces.len()).sum::<usize>();
+            batches.extend(selected);
         }
-        blocks.retain(|block| block.sequence < page.end_sequence);
+        batches.retain(|batch| !batch.pieces.is_empty());
+        Ok((page, vec![postcard::to_vec(&batches)?.into()]))
+    }
+
+    async fn select_pieces(
+        &self,
+        stream: StreamId,
+        blocks: Vec<StoredBlock>,
+        filter: PieceFilter,
+    ) -> Result<Vec<BatchPieces>> {
         let contents = self.log.read_blocks(&blocks).await?;
-        let encode_digests = move || {
-            let mut pieces = Vec::new();
-            contents
-                .iter()
-                .try_for_each(|block| filter.select_pieces(block, &mut pieces))?;
-            anyhow::Ok(postcard::to_vec(&pieces)?)
+        let select_pieces = move || {
+            let mut contents = contents.iter();
+            let batches = blocks
+                .chunk_by(|left, right| left.sequence == right.sequence)
+                .map(|blocks| {
+                    BatchPieces::from_blocks(
+                        stream.epoch,
+                        blocks[0].sequence,
+                        contents.by_ref().take(blocks.len()),
+                        &filter,
+                    )
+                });
+            batches.collect::<Result<_, _>>()
         };
-        let body = self
-            .environment
-            .run_blocking(WorkClass::Compute, encode_digests)
-            .await?;
-        Ok((page, vec![body.into()]))
+        Ok(self.environment.run_blocking(WorkClass::Compute, select_pieces).await?)
     }
 }
 

@@ -150,6 +150,18 @@ pub struct ReadLedgerBlob {
 
 define_rpc!(ReadLedgerBlob => (), method = 205, lane = Bulk, access = Tap);
 
+pub const LEDGER_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns whether the ledger of `tap` has had more than `change_count` changes, once it has or after [`LEDGER_WAIT_TIMEOUT`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaitForLedgerChange {
+    pub tap: TapId,
+    /// The ledger's version, and its number of withdrawals.
+    pub change_count: (u64, usize),
+}
+
+define_rpc!(WaitForLedgerChange => bool, method = 2000, lane = Control, access = Tap);
+
 /// Returns, as the body, the digests of the pieces that pass `filter` in the first of the saved batches `sequences`.
 /// Batches that are expired, released or withdrawn have none. Fails if the node lacks the first other batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]

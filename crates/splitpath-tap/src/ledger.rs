@@ -1,8 +1,9 @@
 //! Gives a source access to its tap's ledger in the cluster.
 
 use crate::activity::{WriterStatus, wait_for_writer};
+use crate::extra_delay::split_position;
 use crate::retry::retry_operation;
-use crate::saved_pieces::read_saved_pieces;
+use crate::saved_pieces::{LivePrefix, read_saved_pieces, wait_for_live_prefix};
 use crate::seal::seal_stream;
 use crate::sender::FencedError;
 use anyhow::Result;
@@ -14,18 +15,20 @@ use splitpath_control::state::file_ledger::LedgerState;
 use splitpath_control::state::streams::{StreamKind, StreamStatus, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::{
-    BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStore, PieceQuery, RunStart, SavedPieces, SavedPrefix,
-    StreamId, TapId,
+    BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery, RunStart, SavedPieces,
+    SavedPrefix, StreamId, TapId,
 };
 use splitpath_runtime::get_limits;
-use splitpath_storage::protocol::{ReadLedgerBlob, WriteLedgerBlob};
-use std::sync::{Arc, OnceLock};
+use splitpath_storage::protocol::{LEDGER_WAIT_TIMEOUT, ReadLedgerBlob, WaitForLedgerChange, WriteLedgerBlob};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the pause between two rounds of a watched directory, so that a waiting process gets the lock.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(40);
+const POLLS_PER_STATE_READ: u64 = 6;
+const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(3);
 
 /// Waits until no process of `tap` is sending files, and returns the version of its ledger.
 /// Seals the stream of a process that has stopped while it held the lock.
@@ -90,6 +93,38 @@ impl RequestSlot {
     }
 }
 
+/// Reads the ledger whenever another process has changed it, once the source has asked for that.
+#[derive(Default)]
+pub(crate) struct LedgerFollower {
+    is_requested: Notify,
+    changed_status: Mutex<Option<LedgerStatus>>,
+}
+
+impl LedgerFollower {
+    /// `status` is the one that the source knows.
+    pub async fn follow_ledger(&self, client: &ControlClient, tap: TapId, status: LedgerStatus) {
+        let mut request = WaitForLedgerChange {
+            tap,
+            change_count: (status.ledger_version, status.ledger.count_withdrawals()),
+        };
+        self.is_requested.notified().await;
+        for poll_index in 1_u64.. {
+            let response = client.call_any(&request, LEDGER_WAIT_TIMEOUT + BLOB_TIMEOUT).await;
+            // A node that is cut off from the leader sees no change.
+            if (!matches!(response, Ok(false)) || poll_index.is_multiple_of(POLLS_PER_STATE_READ))
+                && let Ok(state) = client.fetch_state().await
+                && let Some(registration) = state.streams.taps.get(&tap)
+                && registration.ledger.count_changes() != request.change_count
+            {
+                request.change_count = registration.ledger.count_changes();
+                *self.changed_status.lock() = Some(describe_ledger(&state, tap));
+            } else if !matches!(response, Ok(false)) {
+                tokio::time::sleep(FOLLOW_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
 pub(crate) struct ClusterLedgerStore {
     pub client: ControlClient,
     pub stream: StreamId,
@@ -98,8 +133,8 @@ pub(crate) struct ClusterLedgerStore {
     pub requests: RequestSlot,
     /// The ledger when this stream last locked it.
     pub locked: Arc<Mutex<LedgerState>>,
-    /// For a supplement, a prefix of the live stream that has all input from before this run.
-    pub live_prefix: Arc<OnceLock<SavedPrefix>>,
+    pub live_prefix: LivePrefix,
+    pub follower: Arc<LedgerFollower>,
 }
 
 impl ClusterLedgerStore {
@@ -113,28 +148,59 @@ impl ClusterLedgerStore {
     }
 }
 
-/// Describes the tap of `stream` as of `state`.
-pub(crate) fn describe_run_start(state: &ClusterState, stream: StreamId, position: Bytes) -> RunStart {
-    let mut start = RunStart {
+fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus {
+    let ledger = &state.streams.taps[&tap].ledger;
+    let streams = state.streams.list_streams(tap);
+    LedgerStatus {
+        ledger_version: ledger.version,
+        ledger: ledger.value.clone(),
+        stream_times_ms: streams
+            .map(|(stream, entry)| (stream.epoch, entry.saved_prefix.totals.time_ms.clone()))
+            .collect(),
+    }
+}
+
+/// Describes the tap of `stream`, which has `kind`, as of `state`.
+pub(crate) fn describe_run_start(
+    state: &ClusterState,
+    stream: StreamId,
+    kind: StreamKind,
+    position: Bytes,
+) -> RunStart {
+    let live_streams = (state.streams.list_streams(stream.tap)).filter(|(_, entry)| entry.kind == StreamKind::Live);
+    RunStart {
         epoch: stream.epoch,
         position,
-        ledger: state.streams.taps[&stream.tap].ledger.value.clone(),
-        ..RunStart::default()
-    };
-    for (StreamId { epoch, .. }, entry) in state.streams.list_streams(stream.tap) {
-        start
-            .stream_times_ms
-            .insert(epoch, entry.saved_prefix.totals.time_ms.clone());
-        if entry.kind == StreamKind::Live {
-            start.live_epochs.insert_range(epoch.into()..u64::from(epoch) + 1);
-        }
+        is_supplement: kind == StreamKind::Supplement,
+        status: describe_ledger(state, stream.tap),
+        live_epochs: live_streams
+            .map(|(stream, _)| stream.epoch.into()..u64::from(stream.epoch) + 1)
+            .collect(),
     }
-    start
 }
 
 impl LedgerStore for ClusterLedgerStore {
     fn get_run_start(&self) -> RunStart {
         self.run_start.clone()
+    }
+
+    fn take_changed_status(&self) -> Option<LedgerStatus> {
+        self.follower.is_requested.notify_one();
+        self.follower.changed_status.lock().take()
+    }
+
+    fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>> {
+        let tap = self.stream.tap;
+        let client = self.client.clone();
+        let live_prefix = self.live_prefix.clone();
+        self.submit_request(async move {
+            let found = retry_operation("read the live tap's position", None, || {
+                wait_for_live_prefix(&client, tap)
+            })
+            .await?;
+            live_prefix.lock().clone_from(&found);
+            Ok(found.map(|(stream, prefix)| (stream.epoch, split_position(&prefix.source_position).0)))
+        })
     }
 
     fn count_saved_batches(&self) -> u64 {

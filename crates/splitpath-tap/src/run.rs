@@ -3,7 +3,7 @@
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::diagnostics::DiagnosticsReporter;
 use crate::eligible::maintain_eligible_set;
-use crate::ledger::{ClusterLedgerStore, RequestSlot, describe_run_start};
+use crate::ledger::{ClusterLedgerStore, LedgerFollower, RequestSlot, describe_run_start};
 use crate::placement::{Placement, collect_nodes, collect_zones};
 use crate::reader::SourceReader;
 use crate::retry::retry_operation;
@@ -74,6 +74,8 @@ pub async fn run_tap(
 
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
     let requests = RequestSlot::default();
+    let follower = Arc::new(LedgerFollower::default());
+    let follow_ledger = follower.follow_ledger(&client, stream.tap, run_start.status.clone());
     source.attach_ledger(Arc::new(ClusterLedgerStore {
         client: client.clone(),
         stream,
@@ -82,6 +84,7 @@ pub async fn run_tap(
         requests: requests.clone(),
         locked: Arc::default(),
         live_prefix: Arc::default(),
+        follower: follower.clone(),
     }));
     let mut reader = SourceReader::new(
         environment.clone(),
@@ -127,11 +130,17 @@ pub async fn run_tap(
             reporter.send_report(read_diagnostics().await, true).await;
         }
     };
+    let background_work = futures::future::join4(
+        refresh_clock(&client, clock),
+        report_periodically,
+        follow_version,
+        follow_ledger,
+    );
     let result = tokio::select! {
         biased;
         result = transfer => result,
         Err(error) = maintenance => Err(error),
-        (_, never, _) = futures::future::join3(refresh_clock(&client, clock), report_periodically, follow_version) => never,
+        (_, never, ..) = background_work => never,
     };
     if result.as_ref().is_err_and(|error| error.is::<FencedError>()) {
         // The report only raises an alarm, so it does not delay the exit for long.
@@ -296,7 +305,7 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         stream,
         kind,
         resume_point,
-        run_start: describe_run_start(&state, stream, tap_position),
+        run_start: describe_run_start(&state, stream, kind, tap_position),
         destinations,
         cluster_version: state.cluster_version,
         eligible_version: paused.map_or(0, |(_, paused)| paused.get_next_writer_version()),

@@ -5,13 +5,14 @@ use crate::retry::retry_operation;
 use crate::seal::seal_stream;
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use splitpath_control::state::streams::{StreamKind, StreamStatus};
 use splitpath_control::{ClusterState, ControlClient};
 use splitpath_record::time::format_time;
-use splitpath_record::{PieceQuery, SavedPieces, SavedPrefix, StreamId};
+use splitpath_record::{PieceQuery, SavedPieces, SavedPrefix, StreamId, TapId};
 use splitpath_runtime::RpcError;
 use splitpath_storage::protocol::{PieceDigestPage, ReadPieceDigests};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -21,28 +22,38 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const SPOOL_DELAY: Duration = Duration::from_millis(1500);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// For a supplement, the live stream and a prefix of it that has all input from before this run.
+pub(crate) type LivePrefix = Arc<Mutex<Option<(StreamId, SavedPrefix)>>>;
+
 /// Answers `query` for the tap of `own_stream`, which is saved up to `own_prefix`.
 pub(crate) async fn read_saved_pieces(
     client: ControlClient,
     own_stream: StreamId,
     own_prefix: SavedPrefix,
-    live_prefix: Arc<OnceLock<SavedPrefix>>,
+    live_prefix: LivePrefix,
     query: PieceQuery,
 ) -> Result<SavedPieces> {
     let timeout = query.has_timeout.then_some(QUERY_TIMEOUT);
     let state = retry_operation(ACTIVITY, timeout, || client.fetch_state()).await?;
-    let mut saved = SavedPieces::new(query.filter, state.processing.get_retained_from_ms(own_stream.tap));
+    let mut saved = query.known;
+    saved.retained_from_ms = saved
+        .retained_from_ms
+        .max(state.processing.get_retained_from_ms(own_stream.tap));
+    let slices_ms = saved.filter.get_slices_ms();
     for (stream, entry) in Vec::from_iter(state.streams.list_streams(own_stream.tap)) {
         let is_receiving = entry.kind == StreamKind::Live
             && entry.status != StreamStatus::Sealed
             && query.awaited_epochs.contains(stream.epoch.into());
+        let known_prefix = live_prefix.lock().clone().filter(|(live, _)| *live == stream);
         let prefix = if stream == own_stream {
             SavedPrefix {
                 batch_count: own_prefix.batch_count.min(query.own_batch_count),
                 ..own_prefix.clone()
             }
+        } else if let Some((_, prefix)) = known_prefix.filter(|_| entry.status != StreamStatus::Sealed) {
+            prefix
         } else if is_receiving {
-            let watermark_ms = saved.filter.ends_ms.get_bounds().end;
+            let watermark_ms = slices_ms.get_bounds().end;
             retry_operation(ACTIVITY, timeout, || {
                 wait_for_backlog(&client, stream, watermark_ms, &live_prefix)
             })
@@ -50,12 +61,10 @@ pub(crate) async fn read_saved_pieces(
         } else {
             entry.saved_prefix.clone()
         };
-        if !query.epochs.contains(stream.epoch.into())
-            || saved.filter.slices_ms.is_disjoint(&prefix.totals.time_ms.into())
-        {
+        let mut sequence = saved.batch_counts.insert(stream.epoch, prefix.batch_count).unwrap_or(0);
+        if !query.epochs.contains(stream.epoch.into()) || slices_ms.is_disjoint(&prefix.totals.time_ms.into()) {
             continue;
         }
-        let mut sequence = 0;
         while sequence < prefix.batch_count {
             let request = ReadPieceDigests {
                 stream,
@@ -64,7 +73,7 @@ pub(crate) async fn read_saved_pieces(
                 filter: saved.filter.clone(),
             };
             let (page, body) = retry_operation(ACTIVITY, timeout, || read_page(&client, &state, &request)).await?;
-            saved.add_pieces(stream.epoch, postcard::from_bytes(&body)?);
+            saved.add_batches(postcard::from_bytes(&body)?);
             saved.retained_from_ms = saved.retained_from_ms.max(page.retained_from_ms);
             sequence = page.end_sequence;
         }
@@ -99,11 +108,8 @@ async fn wait_for_backlog(
     client: &ControlClient,
     stream: StreamId,
     watermark_ms: u64,
-    complete_prefix: &OnceLock<SavedPrefix>,
+    complete_prefix: &LivePrefix,
 ) -> Result<SavedPrefix> {
-    if let Some(prefix) = complete_prefix.get() {
-        return Ok(prefix.clone());
-    }
     let state = client.fetch_state().await?;
     let mut previous: Option<(Instant, u64)> = None;
     loop {
@@ -121,7 +127,7 @@ async fn wait_for_backlog(
             Duration::from_millis(prefix.watermark_ms.saturating_sub(previous_ms)) > read_at.elapsed() + SPOOL_DELAY
         });
         if !has_backlog {
-            return Ok(complete_prefix.get_or_init(|| *prefix).clone());
+            return Ok(complete_prefix.lock().insert((stream, *prefix)).1.clone());
         } else if prefix.watermark_ms >= watermark_ms {
             return Ok(*prefix);
         }
@@ -132,5 +138,26 @@ async fn wait_for_backlog(
             );
         }
         tokio::time::sleep(SPOOL_DELAY).await;
+    }
+}
+
+/// See [`LedgerStore::wait_for_live_position`](splitpath_record::LedgerStore::wait_for_live_position).
+pub(crate) async fn wait_for_live_prefix(
+    client: &ControlClient,
+    tap: TapId,
+) -> Result<Option<(StreamId, SavedPrefix)>> {
+    loop {
+        let state = client.fetch_state().await?;
+        let live = (state.streams.list_unsealed_streams(tap)).find(|(_, entry)| entry.kind == StreamKind::Live);
+        let Some(stream) = live.map(|(stream, _)| stream) else {
+            return Ok(None);
+        };
+        match wait_for_writer(client, &state, stream).await {
+            // Until its first batch, a stream has the position of the previous one.
+            WriterStatus::Running(prefix) if prefix.batch_count == 0 => {}
+            WriterStatus::Running(prefix) => return Ok(Some((stream, *prefix))),
+            WriterStatus::Silent => drop(seal_stream(client, state, stream).await?),
+            WriterStatus::Unknown => bail!("no node of stream {stream} responds"),
+        }
     }
 }

@@ -23,6 +23,11 @@ pub struct LedgerState {
 }
 
 impl LedgerState {
+    /// Returns a value that grows with each lock, release and withdrawal.
+    pub fn count_changes(&self) -> (u64, usize) {
+        (self.version, self.value.count_withdrawals())
+    }
+
     fn set_lock_holder(&mut self, lock_holder: Option<StreamId>) {
         self.lock_holder = lock_holder;
         self.version += 1;

@@ -4,13 +4,18 @@ use super::content::{ContentMatch, match_content};
 use super::entry::{EntryKind, FileEntry};
 use super::file_times::FileTimes;
 use super::ledger::LedgerRound;
-use super::matcher::{MatchSummary, PieceMatcher};
+use super::matcher::PieceMatcher;
+use super::piece_cache::PieceCache;
 use super::reader::{FileReader, ReadOptions};
 use super::refusal::{Conflicts, RefusalCause};
 use super::repeats::{RepeatCheck, RepeatedPieces, SentPrefix};
+use super::resemblance::MatchSummary;
+use crate::tally::get_digest_limit;
 use anyhow::Result;
 use splitpath_netflow::Collector;
-use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceQuery, SequenceSet};
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,21 +32,29 @@ pub(super) struct FilePlan {
     pub resent_until_ms: Option<u64>,
     /// See [`RecordTally::with_digests_from`](crate::tally::RecordTally::with_digests_from).
     pub digests_from_ms: u64,
+    /// The number of batches of each stream, by epoch, with which the file was compared.
+    pub compared_counts: BTreeMap<u32, u64>,
 }
 
-/// Decides how to send the file at `path`, whose `times` are those under the current exporter state. Everything that
-/// the source has read before it must be saved.
+/// Decides how to send the file at `path`. `queue` has its times under the current exporter state, and those of some
+/// of the next files, or is empty in a single pass. Everything that the source has read before the file must be saved.
 pub(super) async fn plan_file(
     path: &Path,
-    times: Option<Arc<FileTimes>>,
+    mut queue: Vec<Arc<FileTimes>>,
     options: &ReadOptions,
     round: &mut LedgerRound,
+    cache: &mut PieceCache,
 ) -> Result<FilePlan> {
-    let mut times = match times {
-        Some(times) => times,
-        None if !round.has_entries() => return Ok(FilePlan::default()),
-        None => Arc::new(FileReader::open(path, options, &round.exporter_states.current, false)?.scan_times()?),
+    let scan_times = |round: &LedgerRound, is_resent| {
+        let mut reader = FileReader::open(path, options, round.exporter_states.get_state(is_resent), false)?;
+        reader.scan_times(&round.get_entry_times_ms()).map(Arc::new)
     };
+    if queue.is_empty() && !round.has_entries() {
+        return Ok(FilePlan::default());
+    } else if queue.is_empty() {
+        queue.push(scan_times(round, false)?);
+    }
+    let times = &queue[0];
     let ledger = round.ledger.clone();
     let has_exporter_state = !round.exporter_states.current.is_empty();
     // Running totals give no records under the exporter state that has counted them.
@@ -52,15 +65,16 @@ pub(super) async fn plan_file(
     let mut entries = round.find_entries(&searched_ms).await?;
     let mut matches = match_content(path, &entries)?;
     let mut plan = FilePlan::default();
-    if has_exporter_state && let Some(time_ms) = find_resent_time(&times, &entries, &matches, &ledger) {
+    if has_exporter_state && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger) {
         round
             .exporter_states
             .prepare_resent_state(time_ms.get_bounds(), ledger.count_withdrawals());
         plan.resent_until_ms = Some(time_ms.get_bounds().end);
-        times = Arc::new(FileReader::open(path, options, round.exporter_states.get_state(true), false)?.scan_times()?);
-        entries = round.find_entries(&times.time_ms.union(&time_ms)).await?;
+        queue = vec![scan_times(round, true)?];
+        entries = round.find_entries(&queue[0].time_ms.union(&time_ms)).await?;
         matches.retain(|found| entries.iter().any(|entry| Arc::ptr_eq(entry, &found.entry)));
     }
+    let times = &queue[0];
     let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
     let options_digest = options.compute_digest();
     let (matches, other_matches): (Vec<_>, Vec<_>) = (matches.into_iter()).partition(|found| {
@@ -78,50 +92,68 @@ pub(super) async fn plan_file(
     let mut check = RepeatCheck::new(&ledger, &entries, &prefixes);
     check.repeats = std::mem::take(&mut plan.repeats);
     check.conflicts = std::mem::take(&mut plan.conflicts);
-    check.has_running_totals = times.has_running_totals;
-    check.is_resent = plan.resent_until_ms.is_some();
+    let is_resent = plan.resent_until_ms.is_some();
+    let live_epochs = &round.live_history.epochs;
+    check.unseen_epochs = (times.has_running_totals).then(|| {
+        if is_resent {
+            (0..u64::MAX).into()
+        } else {
+            live_epochs.clone()
+        }
+    });
     let intact_prefixes = prefixes.iter().filter(|prefix| prefix.entry.summary.is_intact(&ledger));
     let saved_length = intact_prefixes
         .filter_map(|prefix| Some(prefix.entry.summary.content?[1].length))
         .max();
-    let mut query = PieceQuery {
-        // The last unit of a prefix can have further records.
-        filter: times.build_filter(saved_length.unwrap_or(0).saturating_sub(1)),
-        epochs: (0..u64::MAX).into(),
-        awaited_epochs: round.live_history.epochs.clone(),
-        own_batch_count: u64::MAX,
-        has_timeout: false,
-    };
+    // The last unit of a prefix can have further records.
+    let offset = saved_length.unwrap_or(0).saturating_sub(1);
     let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);
-    let has_unseen_totals = times.has_running_totals && (has_live_input || check.is_resent);
-    if has_unseen_totals {
-        query.filter = times.build_overlap_filter();
-    }
+    let has_unseen_totals = times.has_running_totals && (has_live_input || is_resent);
     // If the last pieces of a saved record are withdrawn, the log does not show its end.
-    let needs_all_records = has_unseen_totals
-        || !prefixes.is_empty()
-        || !other_matches.is_empty()
-        || !times.time_ms.is_disjoint(&ledger.get_changed_ms(0));
+    let withdrawn_ms = ledger.get_all_withdrawn_ms();
+    let has_withdrawn_time = !times.time_ms.is_disjoint(&withdrawn_ms);
+    let time_filter = if has_unseen_totals {
+        TimeFilter::from_intervals(&times.time_ms)
+    } else if has_withdrawn_time || may_have_saved_end(round, &entries, &times.other_ends_ms) {
+        times.build_time_filter(offset)
+    } else {
+        TimeFilter::default()
+    };
+    let needs_all_records =
+        has_unseen_totals || has_withdrawn_time || !prefixes.is_empty() || !other_matches.is_empty();
     let mut summary = MatchSummary::default();
-    loop {
-        let saved = round.store.read_pieces(query.clone()).await?;
-        let next_key_hash = saved.filter.max_key_hash.checked_add(1);
+    let mut next_query = Some(PieceQuery {
+        awaited_epochs: live_epochs.clone(),
+        ..PieceQuery::new(PieceFilter::new(time_filter, times.build_candidate_filter(offset)))
+    });
+    while let Some(query) = next_query {
+        let saved = cache
+            .read_pieces(&*round.store, query.clone(), &queue, ledger.count_withdrawals())
+            .await?;
+        next_query = query.continue_after(&saved);
+        for (&epoch, &batch_count) in &saved.batch_counts {
+            plan.compared_counts.entry(epoch).or_insert(batch_count);
+        }
         // The log will not tell the next file what it shares with this one.
         if times.tail_from_ms.max(times.time_ms.get_bounds().start) < saved.retained_from_ms {
             plan.digests_from_ms = times.tail_from_ms;
         }
-        let mut matcher = PieceMatcher::new(saved, &query.awaited_epochs, &mut summary);
-        let end_bound_ms = check.begin_pass(matcher.retained_from_ms).max(matcher.end_bound_ms);
-        let is_needed = |offset| needs_all_records || times.end_index.get_min_start_after(offset) < end_bound_ms;
+        let ends_ms = saved.filter.times.ends_ms.clone();
+        let mut matcher = PieceMatcher::new(saved, withdrawn_ms.clone());
+        let ledger_end_ms = check.begin_pass(matcher.retained_from_ms);
+        let saved_end_ms = matcher.find_latest_end(&ends_ms);
+        let end_bound_ms = saved_end_ms
+            .map_or(0, |end_ms| end_ms + times.margin_ms)
+            .max(ledger_end_ms);
+        let candidate_length = measure_related_candidates(times, &matcher, ledger_end_ms);
+        let is_needed = |offset| {
+            needs_all_records || offset < candidate_length || times.end_index.get_min_start_after(offset) < end_bound_ms
+        };
         if is_needed(0) {
             let mut reader = FileReader::open(path, options, state, false)?;
             reader.visit_records(is_needed, |record| check.add_record(record, &mut matcher))?;
         }
-        matcher.finish();
-        match next_key_hash {
-            Some(key_hash) => query.filter.min_key_hash = key_hash,
-            None => break,
-        }
+        matcher.add_to_summary(&mut summary);
     }
     for ContentMatch { entry, .. } in other_matches {
         if entry.summary.is_intact(&ledger) && check.equal_count < entry.summary.record_count {
@@ -130,8 +162,35 @@ pub(super) async fn plan_file(
                 .add_times(RefusalCause::OtherOptions, &entry.summary.time_ms);
         }
     }
-    (plan.repeats, plan.conflicts) = check.finish(summary);
+    (plan.repeats, plan.conflicts) = check.finish(summary, times);
     Ok(plan)
+}
+
+/// Returns whether a saved record can end in `ends_ms`. `entries` must include those of that time.
+fn may_have_saved_end(round: &LedgerRound, entries: &[Arc<FileEntry>], ends_ms: &SequenceSet) -> bool {
+    let start = round.store.get_run_start();
+    // The ledger has the ends of all files since this run began, but not those of live input or of earlier releases.
+    let earlier_ms = start
+        .status
+        .get_stream_times_ms(&(0..u64::MAX).into())
+        .align_ranges(INTERVAL_MS);
+    let mut times_ms = entries.iter().map(|entry| &entry.summary.time_ms).chain([&earlier_ms]);
+    start.is_supplement || times_ms.any(|time_ms| !time_ms.widen_ranges(1).is_disjoint(ends_ms))
+}
+
+/// Returns the length of the file up to the last candidate that can be a copy or a version of a saved record. The ledger
+/// decides on those that end before `ledger_end_ms`.
+fn measure_related_candidates(times: &FileTimes, matcher: &PieceMatcher, ledger_end_ms: u64) -> u64 {
+    // Only the share of all similar records shows whether those of a hot key are versions.
+    let is_small_or_old =
+        times.record_count < get_digest_limit() || times.candidates.len() as u64 > times.record_count / 4 * 3;
+    let is_related =
+        |record: &RecordDigest| record.end_ms < ledger_end_ms || matcher.has_related_piece(record, is_small_or_old);
+    match times.candidates.iter().rposition(is_related) {
+        // An edited record can follow the last equal one.
+        Some(_) if is_small_or_old => times.candidate_offsets[times.candidates.len() - 1],
+        index => index.map_or(0, |index| times.candidate_offsets[index]),
+    }
 }
 
 /// If the current exporter state has counted the file's running totals, or those of a version of it, returns its time.

@@ -2,7 +2,7 @@
 
 use crate::input::Prefix;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Ledger, Record, SequenceSet};
+use splitpath_record::{Ledger, RecordDigest, SequenceSet};
 
 /// Of the times of an entry.
 pub(super) const MAX_RANGE_COUNT: usize = 8;
@@ -69,10 +69,10 @@ impl FileSummary {
     }
 
     /// Returns whether `record` certainly starts or ends after all records of the entry.
-    pub fn precedes_record(&self, record: &Record) -> bool {
+    pub fn precedes_record(&self, record: &RecordDigest) -> bool {
         matches!(self.kind, EntryKind::Complete | EntryKind::Interrupted)
             && (record.end_ms > self.time_ms.get_bounds().end
-                || self.get_options_digest().is_some() && record.start_ms > self.parameters[2])
+                || self.get_options_digest().is_some() && record.get_start_ms() > self.parameters[2])
     }
 
     pub fn get_options_digest(&self) -> Option<u64> {

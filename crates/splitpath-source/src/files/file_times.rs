@@ -1,11 +1,13 @@
 //! What the first pass over a file learns about the times of its records.
 
+use crate::scan_output::ScanOutput;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::tally::get_digest_limit;
 use hashbrown::HashMap;
-use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
-use splitpath_record::{MAX_RECORD_DURATION_MS, MAX_TIME_UNIT_MS, PieceFilter, SequenceSet};
-use std::ops::Range;
+use splitpath_record::time::{HOUR_MS, SLICE_MS};
+use splitpath_record::{
+    CandidateFilter, MAX_RECORD_DURATION_MS, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, TimeFilter,
+};
 
 /// Records are grouped by their end, in steps of about one second.
 const GROUP_SHIFT: u32 = 10;
@@ -16,117 +18,170 @@ const TAIL_DIGEST_FACTOR: u64 = 8;
 #[derive(Clone, Copy)]
 struct EndGroup {
     min_start_ms: u64,
+    min_end_ms: u64,
+    max_end_ms: u64,
     record_count: u64,
 }
 
+impl EndGroup {
+    const EMPTY: Self = Self {
+        min_start_ms: u64::MAX,
+        min_end_ms: u64::MAX,
+        max_end_ms: 0,
+        record_count: 0,
+    };
+
+    fn from_record(start_ms: u64, end_ms: u64) -> Self {
+        Self {
+            min_start_ms: start_ms,
+            min_end_ms: end_ms,
+            max_end_ms: end_ms,
+            record_count: 1,
+        }
+    }
+
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            min_start_ms: self.min_start_ms.min(other.min_start_ms),
+            min_end_ms: self.min_end_ms.min(other.min_end_ms),
+            max_end_ms: self.max_end_ms.max(other.max_end_ms),
+            record_count: self.record_count + other.record_count,
+        }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct FileTimesBuilder {
     start_index: StartIndexBuilder,
     end_index: StartIndexBuilder,
-    groups: HashMap<u64, EndGroup>,
-    has_whole_minutes: bool,
-    max_end_ms: u64,
+    /// By the index of the step, and by whether the records are candidates.
+    groups: HashMap<(u64, bool), EndGroup>,
+    has_seconds: bool,
+    candidates: Vec<RecordDigest>,
+    candidate_offsets: Vec<u64>,
 }
 
 impl FileTimesBuilder {
-    pub fn new() -> Self {
-        Self {
-            start_index: StartIndexBuilder::default(),
-            end_index: StartIndexBuilder::default(),
-            groups: HashMap::new(),
-            has_whole_minutes: true,
-            max_end_ms: 0,
+    /// Takes the records of `output`, which are those before `end_offset`.
+    pub fn add_unit(&mut self, end_offset: u64, output: &mut ScanOutput) {
+        let mut others = EndGroup::EMPTY;
+        for run in output
+            .times_ms
+            .chunk_by(|left, right| left.end >> GROUP_SHIFT == right.end >> GROUP_SHIFT)
+        {
+            let records = run
+                .iter()
+                .map(|time_ms| EndGroup::from_record(time_ms.start, time_ms.end));
+            let group = records.fold(EndGroup::EMPTY, EndGroup::merge_with);
+            self.has_seconds =
+                self.has_seconds || run.iter().any(|time_ms| !time_ms.end.is_multiple_of(MAX_TIME_UNIT_MS));
+            self.add_group(group, false);
+            others = others.merge_with(group);
         }
+        output.times_ms.clear();
+        for record in output.candidates.drain(..) {
+            self.add_group(EndGroup::from_record(record.get_start_ms(), record.end_ms), true);
+            others.min_start_ms = others.min_start_ms.min(record.get_start_ms());
+            self.candidates.push(record);
+            self.candidate_offsets.push(end_offset);
+        }
+        if self.candidates.len() >= CandidateFilter::get_capacity() {
+            output.candidate_ends_ms = SequenceSet::default();
+        }
+        self.start_index.add_unit(end_offset, others.min_start_ms);
+        self.end_index.add_unit(end_offset, others.min_end_ms);
     }
 
-    /// Adds the records before `end_offset`. Their times are not validated.
-    pub fn add_unit(&mut self, end_offset: u64, times_ms: &[Range<u64>]) {
-        let mut unit_start_ms = u64::MAX;
-        let mut unit_end_ms = u64::MAX;
-        for run in times_ms.chunk_by(|left, right| left.end >> GROUP_SHIFT == right.end >> GROUP_SHIFT) {
-            let group_index = run[0].end >> GROUP_SHIFT;
-            let min_end_ms = group_index << GROUP_SHIFT;
-            let min_start_ms = run.iter().fold(u64::MAX, |min_ms, time_ms| min_ms.min(time_ms.start));
-            self.max_end_ms = run
-                .iter()
-                .fold(self.max_end_ms, |max_ms, time_ms| max_ms.max(time_ms.end));
-            self.has_whole_minutes =
-                self.has_whole_minutes && run.iter().all(|time_ms| time_ms.end.is_multiple_of(MAX_TIME_UNIT_MS));
-            let group = self.groups.entry(group_index).or_insert(EndGroup {
-                min_start_ms: u64::MAX,
-                record_count: 0,
-            });
-            group.min_start_ms = group
-                .min_start_ms
-                .min(min_start_ms.max(min_end_ms.saturating_sub(MAX_RECORD_DURATION_MS)));
-            group.record_count += run.len() as u64;
-            unit_start_ms = unit_start_ms.min(min_start_ms);
-            unit_end_ms = unit_end_ms.min(min_end_ms);
-        }
-        self.start_index.add_unit(end_offset, unit_start_ms);
-        self.end_index.add_unit(end_offset, unit_end_ms);
+    fn add_group(&mut self, added: EndGroup, has_candidates: bool) {
+        let group = self
+            .groups
+            .entry((added.min_end_ms >> GROUP_SHIFT, has_candidates))
+            .or_insert(EndGroup::EMPTY);
+        *group = group.merge_with(added);
     }
 
     pub fn finish(self) -> FileTimes {
-        let mut groups = Vec::from_iter(
-            (self.groups.into_iter()).map(|(index, group)| (index << GROUP_SHIFT..(index + 1) << GROUP_SHIFT, group)),
-        );
-        groups.sort_unstable_by_key(|(ends_ms, _)| ends_ms.start);
-        let time_ms = SequenceSet::from_iter(groups.iter().map(|(ends_ms, group)| group.min_start_ms..ends_ms.end));
-        let ends_ms = SequenceSet::from_iter(groups.iter().map(|(ends_ms, _)| ends_ms.clone()));
+        let mut groups = Vec::from_iter(self.groups);
+        groups.sort_unstable_by_key(|&(key, _)| key);
+        let time_ms = SequenceSet::from_iter(groups.iter().map(|((index, _), group)| {
+            group
+                .min_start_ms
+                .max(group.min_end_ms.saturating_sub(MAX_RECORD_DURATION_MS))..(index + 1) << GROUP_SHIFT
+        }));
+        let other_groups = groups.iter().filter(|((_, has_candidates), _)| !has_candidates);
+        let other_ends_ms =
+            SequenceSet::from_iter(other_groups.map(|(_, group)| group.min_end_ms..group.max_end_ms + 1));
         let mut tail_count = 0;
         let last_body_group = groups.iter().rfind(|(_, group)| {
             tail_count += group.record_count;
             tail_count > TAIL_DIGEST_FACTOR * get_digest_limit()
         });
-        let margin_ms = if self.has_whole_minutes { MAX_TIME_UNIT_MS } else { 1000 };
         FileTimes {
             start_index: self.start_index.finish(),
             end_index: self.end_index.finish(),
             time_ms: time_ms.limit_range_count(MAX_RANGE_COUNT),
-            ends_ms: ends_ms.widen_ranges(margin_ms).limit_range_count(MAX_RANGE_COUNT),
-            max_end_ms: self.max_end_ms,
+            candidates: self.candidates,
+            candidate_offsets: self.candidate_offsets,
+            other_ends_ms: other_ends_ms.limit_range_count(MAX_RANGE_COUNT),
+            margin_ms: if self.has_seconds { 1000 } else { MAX_TIME_UNIT_MS },
+            max_end_ms: groups.iter().fold(0, |end_ms, (_, group)| end_ms.max(group.max_end_ms)),
+            record_count: groups.iter().map(|(_, group)| group.record_count).sum(),
             has_running_totals: false,
-            tail_from_ms: last_body_group.map_or(1, |(ends_ms, _)| ends_ms.end),
+            tail_from_ms: last_body_group.map_or(1, |((index, _), _)| (index + 1) << GROUP_SHIFT),
         }
     }
 }
 
 pub(super) struct FileTimes {
     pub start_index: StartIndex,
-    /// Like `start_index`, for the ends.
+    /// Like `start_index`, for the ends of the records that are no candidates.
     pub end_index: StartIndex,
     /// Includes every record from its start to its end.
     pub time_ms: SequenceSet,
-    /// Includes the end of every record, and of the original if its times were rounded.
-    ends_ms: SequenceSet,
+    /// The first of the records that end at a time with saved records, and the end of the unit of each.
+    pub candidates: Vec<RecordDigest>,
+    pub candidate_offsets: Vec<u64>,
+    /// Includes the end of every other record.
+    pub other_ends_ms: SequenceSet,
+    /// By how much those ends can have been rounded.
+    pub margin_ms: u64,
     pub max_end_ms: u64,
+    pub record_count: u64,
     pub has_running_totals: bool,
     /// The records that end at or after this time are few enough to keep their digests. The next file overlaps them.
     pub tail_from_ms: u64,
 }
 
 impl FileTimes {
-    /// Returns a filter for the saved pieces that overlap a record in time.
-    pub fn build_overlap_filter(&self) -> PieceFilter {
-        let intervals_ms = self.time_ms.align_ranges(INTERVAL_MS);
-        PieceFilter {
-            slices_ms: intervals_ms.clone(),
-            ends_ms: intervals_ms,
-            ..self.build_filter(0)
-        }
+    /// Returns the time that the file's entry will have, in which only gaps of over an hour remain.
+    pub fn get_entry_time_ms(&self) -> SequenceSet {
+        let gaps_ms = self.time_ms.ranges().windows(2).map(|pair| pair[0].end..pair[1].start);
+        let short_gaps_ms = gaps_ms.filter(|gap_ms| gap_ms.end - gap_ms.start <= HOUR_MS);
+        self.time_ms
+            .union(&short_gaps_ms.collect())
+            .take_before(self.max_end_ms + 1)
     }
 
-    /// Returns a filter for the saved pieces that the records after `offset` can repeat.
-    pub fn build_filter(&self, offset: u64) -> PieceFilter {
-        let select_later = |time_ms: &SequenceSet, index: &StartIndex| {
+    /// Returns a filter for the saved pieces that the candidates after `offset` can repeat.
+    pub fn build_candidate_filter(&self, offset: u64) -> CandidateFilter {
+        let first_index = self
+            .candidate_offsets
+            .partition_point(|&end_offset| end_offset <= offset);
+        CandidateFilter::new(self.candidates[first_index..].iter())
+    }
+
+    /// Returns a filter for the saved pieces that the other records after `offset` can repeat.
+    pub fn build_time_filter(&self, offset: u64) -> TimeFilter {
+        if self.end_index.get_min_start_after(offset) == u64::MAX {
+            return TimeFilter::default();
+        }
+        let select_later = |time_ms: SequenceSet, index: &StartIndex| {
             time_ms.difference(&(0..index.get_min_start_after(offset).saturating_sub(MAX_TIME_UNIT_MS)).into())
         };
-        PieceFilter {
-            slices_ms: select_later(&self.time_ms.widen_ranges(MAX_TIME_UNIT_MS), &self.start_index)
+        TimeFilter {
+            slices_ms: select_later(self.time_ms.widen_ranges(self.margin_ms), &self.start_index)
                 .align_ranges(SLICE_MS),
-            ends_ms: select_later(&self.ends_ms, &self.end_index),
-            min_key_hash: 0,
-            max_key_hash: u64::MAX,
+            ends_ms: select_later(self.other_ends_ms.widen_ranges(self.margin_ms), &self.end_index),
         }
     }
 }

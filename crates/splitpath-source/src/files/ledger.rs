@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::Collector;
-use splitpath_record::{Ledger, LedgerContent, LedgerStore, Record, SequenceSet};
+use splitpath_record::{Ledger, LedgerContent, LedgerStatus, LedgerStore, Record, RunStart, SequenceSet};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -114,23 +114,45 @@ pub(super) struct LedgerRound {
 }
 
 impl LedgerRound {
+    fn new(store: Arc<dyn LedgerStore>, version: u64, ledger: Arc<Ledger>, watermark_ms: u64) -> Result<Self> {
+        Ok(Self {
+            version,
+            pages: PageStore::new(store.clone()),
+            new_entries: recover_entries(&ledger, watermark_ms)?
+                .into_iter()
+                .map(Arc::new)
+                .collect(),
+            live_history: LiveHistory::from_run_start(&store.get_run_start(), watermark_ms)?,
+            read_file_count: 0,
+            exporter_states: ExporterStates::default(),
+            ledger,
+            store,
+        })
+    }
+
+    /// Returns a round that can only find the entries of the ledger of `start`. `watermark_ms` is the tap's.
+    pub fn open_unlocked(store: Arc<dyn LedgerStore>, start: &RunStart, watermark_ms: u64) -> Result<Self> {
+        let LedgerStatus {
+            ledger_version, ledger, ..
+        } = &start.status;
+        let mut round = Self::new(store, *ledger_version, ledger.clone(), watermark_ms)?;
+        // Only the first lock imports the files that 0.1.0 has listed in the position.
+        if *ledger_version == 0 {
+            for position in split_position(&start.position)? {
+                for mut summary in list_legacy_files(&position, watermark_ms)? {
+                    summary.time_ms = summary.time_ms.take_before(watermark_ms + 1);
+                    round.add_entry(summary.into());
+                }
+            }
+        }
+        Ok(round)
+    }
+
     /// Locks the ledger. `watermark_ms` is the tap's.
     pub async fn begin(store: Arc<dyn LedgerStore>, watermark_ms: u64) -> Result<Box<Self>> {
         loop {
             let (version, ledger) = store.lock_ledger().await?;
-            let mut round = Box::new(Self {
-                store: store.clone(),
-                version,
-                pages: PageStore::new(store.clone()),
-                new_entries: recover_entries(&ledger, watermark_ms)?
-                    .into_iter()
-                    .map(Arc::new)
-                    .collect(),
-                live_history: LiveHistory::from_run_start(&store.get_run_start(), watermark_ms)?,
-                read_file_count: 0,
-                exporter_states: ExporterStates::default(),
-                ledger: ledger.clone(),
-            });
+            let mut round = Box::new(Self::new(store.clone(), version, ledger.clone(), watermark_ms)?);
             // Otherwise a process that keeps crashing would add a position to the control state each time.
             if ledger.uncommitted_positions.len() > 1 {
                 round.commit_entries().await?;
@@ -171,6 +193,26 @@ impl LedgerRound {
         entries
             .retain(|entry| entry.summary.kind != EntryKind::Interrupted || !continued_ids.contains(&entry.summary.id));
         Ok(entries)
+    }
+
+    /// Returns a superset of the times of all entries, without reading a page.
+    pub fn get_entry_times_ms(&self) -> SequenceSet {
+        let entries = self
+            .new_entries
+            .iter()
+            .map(Arc::as_ref)
+            .chain(&self.live_history.entries);
+        let page_times_ms = self.ledger.content.pages.iter().map(|page| &page.time_ms);
+        let times_ms = entries.map(|entry| &entry.summary.time_ms).chain(page_times_ms);
+        times_ms.flat_map(SequenceSet::ranges).cloned().collect()
+    }
+
+    /// Returns the part of `time_ms` in which an entry may still have records.
+    pub async fn find_counted_times(&mut self, time_ms: &SequenceSet) -> Result<SequenceSet> {
+        let entries = self.find_entries(time_ms).await?;
+        let counted_ms =
+            (entries.iter()).flat_map(|entry| entry.summary.get_counted_ms(&self.ledger).ranges().to_vec());
+        Ok(time_ms.intersection(&counted_ms.collect()))
     }
 
     pub fn add_entry(&mut self, entry: FileEntry) {

@@ -1,18 +1,20 @@
-//! Keeps a live tap from repeating saved records: those of files that were sent while its input waited in the spool,
-//! and those of earlier runs if its input can start again.
+//! Keeps a live tap from repeating saved records: those of files, and those of earlier runs if its input can start again.
 //!
 //! A batch is compared with the log only if it shares a slice with such records.
 
+use super::ledger::LedgerRound;
 use super::live_history::LiveHistory;
-use super::matcher::{MatchSummary, PieceMatch, PieceMatcher};
-use super::refusal::RefusalCause;
+use super::matcher::{MatchedPiece, PieceMatcher};
+use super::refusal::{Conflicts, RefusalCause};
+use super::resemblance::MatchSummary;
 use super::task::Task;
 use anyhow::Result;
 use bytes::Bytes;
-use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
+use hashbrown::HashMap;
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::{
-    BatchBuilder, BlockInfo, LedgerStore, MAX_TIME_UNIT_MS, PieceDigest, PieceFilter, PieceQuery, Record, SequenceSet,
-    SourceQuality, decode_block,
+    AttributesKey, BatchBuilder, BlockInfo, CandidateFilter, LedgerStore, PieceFilter, PieceQuery, Record,
+    RecordDigest, RunStart, SequenceSet, SourceQuality, TimeFilter, decode_block,
 };
 use std::sync::Arc;
 
@@ -36,19 +38,47 @@ impl TakenBlocks {
     }
 }
 
-/// Whether each piece is saved, and the time in which others may repeat saved records.
-type Decision = (Vec<bool>, SequenceSet);
+/// The `record_tag` of each copy of some pieces. A block's decoder gives the pieces without them.
+#[derive(Default)]
+struct PieceTags(HashMap<RecordDigest, Vec<u16>>);
+
+impl PieceTags {
+    fn insert_pieces(&mut self, pieces: impl Iterator<Item = RecordDigest>) {
+        for piece in pieces {
+            self.0
+                .entry(RecordDigest { record_tag: 0, ..piece })
+                .or_default()
+                .push(piece.record_tag);
+        }
+    }
+
+    fn from_records(records: &[RecordDigest]) -> Self {
+        let mut tags = Self::default();
+        tags.insert_pieces(records.iter().flat_map(RecordDigest::list_pieces));
+        tags
+    }
+
+    /// Removes one copy of `piece`, and returns its tag.
+    fn take_tag(&mut self, piece: &Record) -> Option<u16> {
+        self.0.get_mut(&RecordDigest::from_record(piece))?.pop()
+    }
+}
+
+/// The pieces that are new, and the time in which they may repeat saved records.
+type Decision = (PieceTags, SequenceSet);
 
 pub(crate) struct LiveCheck {
     store: Arc<dyn LedgerStore>,
+    /// With the latest ledger and streams.
+    start: RunStart,
+    watermark_ms: u64,
     history: LiveHistory,
-    /// The streams whose records the input can repeat.
-    compared_epochs: SequenceSet,
+    /// The earlier live input that the input can repeat.
+    repeatable: LiveHistory,
     /// This many batches of the tap's own stream have input of earlier processes.
     own_batch_count: u64,
-    /// The slices of those that are retained, and the times of all such records.
-    retained_ms: SequenceSet,
-    counted_ms: SequenceSet,
+    /// Includes the slices of all records that the input can repeat.
+    compared_ms: SequenceSet,
     pending_batch: Option<(TakenBlocks, Task<Decision>)>,
 }
 
@@ -58,142 +88,171 @@ impl LiveCheck {
         let start = store.get_run_start();
         let mut history = LiveHistory::from_run_start(&start, watermark_ms)?;
         history.begin_run(&start);
-        let file_times_ms = start.ledger.content.pages.iter().flat_map(|page| page.time_ms.ranges());
-        let mut counted_ms =
-            SequenceSet::from_iter(file_times_ms.cloned()).difference(&start.ledger.get_withdrawn_ms(0));
-        let mut compared_epochs = SequenceSet::from(0..start.epoch.into());
-        if is_repeatable {
-            counted_ms = counted_ms.union(&history.entries[0].summary.time_ms);
-        } else {
-            compared_epochs = compared_epochs.difference(&history.epochs);
-        }
-        let streams = start
-            .stream_times_ms
-            .into_iter()
-            .filter(|&(epoch, _)| compared_epochs.contains(epoch.into()));
-        Ok(Self {
+        let mut check = Self {
             store,
+            start,
+            watermark_ms,
+            repeatable: if is_repeatable {
+                history.clone()
+            } else {
+                LiveHistory::default()
+            },
             history,
-            retained_ms: streams.map(|(_, time_ms)| time_ms).collect(),
-            counted_ms,
-            compared_epochs,
             own_batch_count: 0,
+            compared_ms: SequenceSet::default(),
             pending_batch: None,
-        })
+        };
+        check.update_compared_times()?;
+        Ok(check)
     }
 
     /// States that later input can repeat the records so far, all of which must be saved.
-    pub fn include_saved_batches(&mut self) {
-        self.compared_epochs = (0..u64::MAX).into();
+    pub fn include_saved_batches(&mut self) -> Result<()> {
         self.own_batch_count = self.store.count_saved_batches();
-        self.counted_ms = self.counted_ms.union(&self.history.entries[0].summary.time_ms);
+        self.repeatable = self.history.clone();
+        self.update_compared_times()
+    }
+
+    /// Takes the files and withdrawals since the last call into account.
+    pub fn follow_ledger(&mut self) -> Result<()> {
+        let Some(status) = self.store.take_changed_status() else {
+            return Ok(());
+        };
+        self.history.apply_ledger(&status);
+        self.start.status = status;
+        self.update_compared_times()
+    }
+
+    fn get_compared_epochs(&self) -> SequenceSet {
+        SequenceSet::from(0..u64::MAX).difference(&self.history.epochs.difference(&self.repeatable.epochs))
+    }
+
+    fn open_ledger(&self) -> Result<LedgerRound> {
+        let mut round = LedgerRound::open_unlocked(self.store.clone(), &self.start, self.watermark_ms)?;
+        round.live_history = self.repeatable.clone();
+        Ok(round)
+    }
+
+    fn update_compared_times(&mut self) -> Result<()> {
+        let retained_ms = self.start.status.get_stream_times_ms(&self.get_compared_epochs());
+        self.compared_ms = self.open_ledger()?.get_entry_times_ms().union(&retained_ms);
+        Ok(())
     }
 
     /// Returns the part of the position that describes the live input, up to the records in `builder`.
     pub fn encode_position(&mut self, builder: &BatchBuilder) -> Bytes {
         self.history.add_times(&builder.get_slices_ms());
-        self.history.encode()
+        self.history.encode(builder)
     }
 
     /// See [`Source::check_batch`](splitpath_record::Source::check_batch).
     pub fn check_batch(&mut self, builder: &mut BatchBuilder) {
         if self.pending_batch.is_none() {
+            self.history.marks.add_batch(builder);
+            self.history.marks.limit_retractions(builder);
             let slices_ms = builder.get_slices_ms();
-            if slices_ms.is_disjoint(&self.retained_ms) && slices_ms.is_disjoint(&self.counted_ms) {
+            if slices_ms.is_disjoint(&self.compared_ms) {
                 return;
             }
-            let (blocks, payload) = builder.take_blocks();
-            let taken = TakenBlocks { blocks, payload };
-            let mut pieces = Vec::new();
-            taken.visit_pieces(|piece| pieces.push(PieceDigest::from_piece(piece)));
-            self.pending_batch = Some((taken, self.start_comparison(pieces, slices_ms)));
+            let (records, taken) = take_records(builder);
+            self.pending_batch = Some((taken, self.start_comparison(records, slices_ms)));
         }
         let (taken, task) = self.pending_batch.as_mut().expect("the comparison has started");
-        let Some((are_saved, doubtful_ms)) = task.poll_result() else {
+        let Some((mut new_pieces, doubtful_ms)) = task.poll_result() else {
             return;
         };
-        if let saved_count @ 1.. = are_saved.iter().filter(|&&is_saved| is_saved).count() {
+        let mut saved_count = 0;
+        taken.visit_pieces(|piece| match new_pieces.take_tag(piece) {
+            Some(record_tag) => builder.push_piece(piece, AttributesKey::pack_record(piece), record_tag),
+            None => saved_count += 1,
+        });
+        if saved_count > 0 {
             tracing::info!(
                 "{saved_count} of {} received records are already saved",
-                are_saved.len()
+                saved_count + builder.record_count()
             );
         }
-        let mut are_saved = are_saved.into_iter();
-        taken.visit_pieces(|piece| {
-            if are_saved.next() != Some(true) {
-                builder.push(piece);
-            }
-        });
-        for time_ms in doubtful_ms.align_ranges(INTERVAL_MS).ranges() {
-            builder.add_quality(
-                time_ms.clone(),
-                SourceQuality {
-                    loss_marks: 1,
-                    ..SourceQuality::default()
-                },
-            );
+        for time_ms in doubtful_ms.ranges() {
+            builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
         }
         self.pending_batch = None;
     }
 
-    fn start_comparison(&self, pieces: Vec<PieceDigest>, slices_ms: SequenceSet) -> Task<Decision> {
-        let store = self.store.clone();
-        let counted_ms = self.counted_ms.clone();
-        let ends_ms = SequenceSet::from_iter(pieces.iter().map(|piece| piece.end_ms..piece.end_ms + 1));
-        let mut query = PieceQuery {
-            filter: PieceFilter {
-                slices_ms: slices_ms.widen_ranges(MAX_TIME_UNIT_MS),
-                ends_ms: ends_ms.widen_ranges(1000),
-                min_key_hash: 0,
-                max_key_hash: u64::MAX,
-            },
-            epochs: self.compared_epochs.clone(),
-            awaited_epochs: SequenceSet::default(),
+    fn start_comparison(&self, records: Vec<RecordDigest>, slices_ms: SequenceSet) -> Task<Decision> {
+        let query = PieceQuery {
+            epochs: self.get_compared_epochs(),
             own_batch_count: self.own_batch_count,
             has_timeout: true,
+            ..PieceQuery::new(PieceFilter::new(
+                TimeFilter::default(),
+                CandidateFilter::new(records.iter()),
+            ))
         };
+        let round = self.open_ledger();
+        let shared_ms = slices_ms.intersection(&self.compared_ms.align_ranges(SLICE_MS));
         Task::new(async move {
-            let mut are_saved = vec![false; pieces.len()];
-            let mut summary = MatchSummary::default();
-            loop {
-                let saved = match store.read_pieces(query.clone()).await {
-                    Ok(saved) => saved,
-                    Err(error) => {
-                        tracing::warn!(
-                            "{error:#}; the intervals of {} records are marked as partial",
-                            pieces.len()
-                        );
-                        return (are_saved, slices_ms);
-                    }
-                };
-                let next_key_hash = saved.filter.max_key_hash.checked_add(1);
-                let expired_ms = slices_ms
-                    .intersection(&counted_ms.align_ranges(SLICE_MS))
-                    .take_before(saved.retained_from_ms);
-                summary
-                    .certain
-                    .add_times(RefusalCause::UnidentifiedRecords, &expired_ms);
-                let mut matcher = PieceMatcher::new(saved, &query.awaited_epochs, &mut summary);
-                for (piece, is_saved) in pieces.iter().zip(&mut are_saved) {
-                    if matcher.key_hashes.contains(&piece.key_hash) {
-                        *is_saved = matcher.match_piece(piece) != PieceMatch::New;
-                        if !*is_saved {
-                            matcher.find_similar_piece(piece);
-                            matcher.find_other_start(piece, piece.byte_count);
-                        }
-                    }
-                }
-                matcher.finish();
-                match next_key_hash {
-                    Some(key_hash) => query.filter.min_key_hash = key_hash,
-                    None => break,
-                }
-            }
-            let conflicts = summary.into_conflicts(false);
-            if conflicts.cause.is_some() {
-                tracing::warn!("received records may repeat saved ones, so their intervals are marked as partial");
-            }
-            (are_saved, conflicts.intervals_ms)
+            let decision = async { compare_records(&records, &shared_ms, query, round?).await };
+            decision.await.unwrap_or_else(|error| {
+                tracing::warn!(
+                    "{error:#}; the intervals of {} records are marked as partial",
+                    records.len()
+                );
+                (PieceTags::from_records(&records), shared_ms)
+            })
         })
     }
+}
+
+/// Empties `builder`, and returns its records as they were before their cuts, and its blocks.
+fn take_records(builder: &mut BatchBuilder) -> (Vec<RecordDigest>, TakenBlocks) {
+    let mut records = builder.list_cut_records().to_vec();
+    let mut cut_pieces = PieceTags::from_records(&records);
+    let (blocks, payload) = builder.take_blocks();
+    let taken = TakenBlocks { blocks, payload };
+    taken.visit_pieces(|piece| {
+        if cut_pieces.take_tag(piece).is_none() {
+            records.push(RecordDigest::from_record(piece));
+        }
+    });
+    (records, taken)
+}
+
+/// `shared_ms` has the slices that `records` share with saved ones.
+async fn compare_records(
+    records: &[RecordDigest],
+    shared_ms: &SequenceSet,
+    query: PieceQuery,
+    mut round: LedgerRound,
+) -> Result<Decision> {
+    let mut new_pieces = PieceTags::default();
+    let mut summary = MatchSummary::default();
+    let mut matches = Vec::new();
+    let mut new_count = 0;
+    let mut retained_from_ms = 0;
+    let mut next_query = Some(query);
+    while let Some(query) = next_query {
+        let saved = round.store.read_pieces(query.clone()).await?;
+        next_query = query.continue_after(&saved);
+        retained_from_ms = saved.retained_from_ms;
+        let mut matcher = PieceMatcher::new(saved, round.ledger.get_all_withdrawn_ms());
+        for record in records {
+            if matcher.key_hashes.contains(&record.key_hash) {
+                matcher.match_record(record, |_| false, &mut matches);
+                new_count += u64::from(matches.iter().any(MatchedPiece::is_new));
+                new_pieces.insert_pieces(matches.iter().filter(|piece| piece.is_new()).map(|piece| piece.digest));
+            }
+        }
+        matcher.add_to_summary(&mut summary);
+    }
+    let mut conflicts = Conflicts::default();
+    summary.add_conflicts(new_count, new_count < records.len() as u64, &mut conflicts);
+    let expired_ms = shared_ms.clone().take_before(retained_from_ms);
+    conflicts.add_times(
+        RefusalCause::UnidentifiedRecords,
+        &round.find_counted_times(&expired_ms).await?,
+    );
+    if conflicts.cause.is_some() {
+        tracing::warn!("received records may repeat saved ones, so their intervals are marked as partial");
+    }
+    Ok((new_pieces, conflicts.intervals_ms))
 }

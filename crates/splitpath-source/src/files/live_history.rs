@@ -1,57 +1,91 @@
 //! When a tap has had input from sockets or standard input. Its position carries this, so it needs no ledger.
 
 use super::entry::{EntryKind, FileEntry, MAX_RANGE_COUNT};
+use super::live_marks::LiveMarks;
 use crate::position_encoding::encode_position;
 use crate::shared_position::{SourceKind, decode_shared_position};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use splitpath_record::time::MIN_TIME_MS;
-use splitpath_record::{Ledger, RunStart, SequenceSet};
+use splitpath_record::{BatchBuilder, Ledger, LedgerStatus, RunStart, SequenceSet};
 
-/// Begins a list of entries, which is all that 0.2.0 reads or writes. The epochs follow it.
+/// Begins a list of entries, which is all that 0.2.0 reads or writes. The other fields follow it.
 const LIVE_POSITION_TAG: &[u8] = b"R\x01";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct LiveHistory {
     pub entries: Vec<FileEntry>,
     /// Those of the streams that had such input.
     pub epochs: SequenceSet,
+    /// Later input is compared with the files of this version of the ledger. `None` if the writer does not follow it.
+    pub ledger_version: Option<u64>,
+    pub marks: LiveMarks,
 }
 
 impl LiveHistory {
+    /// Returns `None` if `shared_position` has no history.
+    pub fn decode(shared_position: &[u8]) -> Result<Option<Self>> {
+        let positions = decode_shared_position(shared_position).unwrap_or_default();
+        let Some(position) = positions.get(&SourceKind::LiveSample) else {
+            return Ok(None);
+        };
+        let content = position.strip_prefix(LIVE_POSITION_TAG);
+        let (entries, rest) =
+            postcard::take_from_bytes(content.context("the tap's saved position has a later version")?)?;
+        let (epochs, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let (ledger_version, marks) = postcard::from_bytes(rest).unwrap_or_default();
+        Ok(Some(Self {
+            entries,
+            epochs,
+            ledger_version,
+            marks,
+        }))
+    }
+
     /// `watermark_ms` is the tap's.
     pub fn from_run_start(start: &RunStart, watermark_ms: u64) -> Result<Self> {
         let positions = decode_shared_position(&start.position).unwrap_or_default();
         if positions.get(&SourceKind::Spool).is_none_or(Bytes::is_empty) {
             return Ok(Self::default());
         }
-        let Some(position) = positions.get(&SourceKind::LiveSample) else {
-            // 0.1.0 did not note the times.
-            let time_ms = (MIN_TIME_MS..watermark_ms).into();
-            return Ok(Self {
-                entries: vec![FileEntry::from_time(EntryKind::Live, &time_ms, &Ledger::default())],
-                epochs: start.live_epochs.clone(),
-            });
-        };
-        let content = position.strip_prefix(LIVE_POSITION_TAG);
-        let (entries, rest) =
-            postcard::take_from_bytes(content.context("the tap's saved position has a later version")?)?;
-        let epochs = if rest.is_empty() {
-            start.live_epochs.clone()
-        } else {
-            postcard::from_bytes(rest)?
-        };
-        Ok(Self { entries, epochs })
+        // 0.1.0 did not note the times, and 0.2.0 did not note the epochs.
+        let mut history = Self::decode(&start.position)?.unwrap_or_else(|| Self {
+            entries: vec![FileEntry::from_time(
+                EntryKind::Live,
+                &(MIN_TIME_MS..watermark_ms).into(),
+                &Ledger::default(),
+            )],
+            ..Self::default()
+        });
+        if history.epochs.is_empty() {
+            history.epochs = start.live_epochs.clone();
+        }
+        Ok(history)
     }
 
-    /// Adds the stream of `start`, and leaves one entry.
-    pub fn begin_run(&mut self, start: &RunStart) {
+    /// Returns whether the stream `epoch` has live input, and its writer has yet to read `ledger_version`.
+    pub fn precedes_ledger(&self, epoch: u32, ledger_version: u64) -> bool {
+        self.epochs.contains(epoch.into()) && self.ledger_version.is_some_and(|version| version < ledger_version)
+    }
+
+    /// Applies the withdrawals of `status` that are new, and leaves one entry.
+    pub fn apply_ledger(&mut self, status: &LedgerStatus) {
+        for entry in &self.entries {
+            self.marks
+                .add_withdrawal(&status.ledger.get_withdrawn_ms(entry.summary.withdrawal_count));
+        }
         self.entries = vec![FileEntry::merge_entries(
             EntryKind::Live,
             self.entries.iter(),
-            &start.ledger,
+            &status.ledger,
         )];
-        let first_epoch = start.stream_times_ms.keys().next().unwrap_or(&start.epoch);
+        self.ledger_version = Some(status.ledger_version);
+    }
+
+    /// Adds the stream of `start`.
+    pub fn begin_run(&mut self, start: &RunStart) {
+        self.apply_ledger(&start.status);
+        let first_epoch = start.status.stream_times_ms.keys().next().unwrap_or(&start.epoch);
         self.epochs.take_before((*first_epoch).into());
         self.epochs.insert_range(start.epoch.into()..u64::from(start.epoch) + 1);
     }
@@ -64,7 +98,13 @@ impl LiveHistory {
         }
     }
 
-    pub fn encode(&self) -> Bytes {
-        encode_position(LIVE_POSITION_TAG, &(&self.entries, &self.epochs))
+    /// Includes the marks of the batch of `builder`.
+    pub fn encode(&self, builder: &BatchBuilder) -> Bytes {
+        let mut marks = self.marks.clone();
+        marks.add_batch(builder);
+        encode_position(
+            LIVE_POSITION_TAG,
+            &(&self.entries, &self.epochs, self.ledger_version, marks),
+        )
     }
 }

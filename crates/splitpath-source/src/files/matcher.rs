@@ -1,33 +1,29 @@
-//! Matches records with the saved pieces of their tap. No I/O.
+//! Matches whole records with the saved pieces of their tap. No I/O.
 
-use super::refusal::{Conflicts, RefusalCause};
+use super::refusal::RefusalCause;
+use super::resemblance::MatchSummary;
+use hashbrown::HashMap;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{Direction, MAX_TIME_UNIT_MS, PieceDigest, SavedPieces, SequenceSet};
+use splitpath_record::{BatchPieces, Direction, MAX_TIME_UNIT_MS, RecordDigest, SavedPieces, SequenceSet};
 use std::ops::{Range, RangeInclusive};
 
 /// Bounds the search for a similar piece among those of a hot key. Equal pieces are always found.
 const MAX_NEIGHBOUR_COUNT: usize = 128;
-/// Some new records resemble saved ones by chance. They are versions of them only if they, and the equal ones, are this
-/// share of the input or of the saved pieces. Equal times with other bytes are common for a hot key.
-const MIN_COPIED_PERCENT: u64 = 12;
-const MIN_CHANGED_PERCENT: u64 = 90;
-/// Without any equal piece, fewer than this are new.
-pub(super) const MIN_CHANGED_RECORD_COUNT: u64 = 16;
+/// A key is *hot* if two of its records end less than this apart. Its times then identify no record.
+const HOT_DISTANCE_MS: u64 = 1000;
 
 /// All saved copies of one piece.
 struct SavedPiece {
-    digest: PieceDigest,
+    digest: RecordDigest,
+    /// The index of the batch with the first copy.
+    batch_index: u32,
     unmatched_count: u32,
-    is_live: bool,
-    /// How a new piece resembles this one. It no longer matters once the input has all copies of this one too.
+    is_matched: bool,
+    /// The new records that end within `HOT_DISTANCE_MS`, and those of them that have the same times.
+    nearby_count: u8,
+    same_time_count: u8,
+    /// How a new record resembles this piece.
     resemblance: Option<RefusalCause>,
-}
-
-#[derive(Clone, Copy)]
-struct Bucket {
-    first_index: u32,
-    /// Has the bit `key_hash % 32` of each piece, so that most new keys cost no access to the pieces.
-    key_bits: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,265 +34,350 @@ pub(super) enum PieceMatch {
     OtherDirection,
 }
 
-/// What the matchers of all key ranges have found.
-#[derive(Default)]
-pub(super) struct MatchSummary {
-    saved_count: u64,
-    compared_count: u64,
-    matched_count: u64,
-    /// The similar pieces that have the same bytes, and those that have others.
-    copied_count: u64,
-    copied: Conflicts,
-    changed_count: u64,
-    changed: Conflicts,
-    /// The conflicts that need no further evidence.
-    pub certain: Conflicts,
-}
-
-impl MatchSummary {
-    /// Returns the intervals of the saved pieces that have the time of a new piece, but other bytes.
-    pub fn get_changed_ms(&self) -> &SequenceSet {
-        &self.changed.intervals_ms
-    }
-
-    /// For input whose equal pieces say nothing about the files of the changed ones. Discards the changed pieces if
-    /// they are a minority of the unmatched ones.
-    pub fn discard_chance_changes(&mut self) {
-        if 2 * self.changed_count + self.matched_count < self.saved_count.min(self.compared_count) {
-            self.changed_count = 0;
-            self.changed = Conflicts::default();
-        }
-    }
-
-    /// `has_sent_prefix` says that the input begins with a sent file, which explains its equal pieces.
-    pub fn into_conflicts(mut self, has_sent_prefix: bool) -> Conflicts {
-        let reaches_share = |similar_count: u64, percent: u64| {
-            (self.matched_count + similar_count) * 100 >= percent * self.saved_count.min(self.compared_count)
-        };
-        if let Some(cause) = self.copied.cause
-            && reaches_share(self.copied_count, MIN_COPIED_PERCENT)
-        {
-            self.certain.add_times(cause, &self.copied.intervals_ms);
-        }
-        if reaches_share(self.changed_count, MIN_CHANGED_PERCENT)
-            && (self.changed_count >= MIN_CHANGED_RECORD_COUNT || self.matched_count > 0 && !has_sent_prefix)
-        {
-            self.certain
-                .add_times(RefusalCause::ChangedRecords, &self.changed.intervals_ms);
-        }
-        self.certain
-    }
-}
-
 /// The saved pieces of one range of key hashes. Each saved copy matches one piece of the input.
-pub(super) struct PieceMatcher<'a> {
+pub(super) struct PieceMatcher {
     pub key_hashes: RangeInclusive<u64>,
     pub retained_from_ms: u64,
+    /// Includes every piece that was withdrawn from a saved record.
+    withdrawn_ms: SequenceSet,
     /// Sorted by digest.
     pieces: Vec<SavedPiece>,
-    /// One for each equal part of `key_hashes`, and a last one without pieces.
-    buckets: Vec<Bucket>,
-    bucket_shift: u32,
-    /// Every copy of a saved piece ends before this time, even with rounded times.
-    pub end_bound_ms: u64,
-    summary: &'a mut MatchSummary,
+    has_unknown_tags: bool,
+    indexes_by_key: HashMap<u64, Range<u32>>,
+    /// Without their pieces.
+    batches: Vec<BatchPieces>,
 }
 
-impl<'a> PieceMatcher<'a> {
-    pub fn new(mut saved: SavedPieces, live_epochs: &SequenceSet, summary: &'a mut MatchSummary) -> Self {
-        saved
-            .pieces
-            .retain(|(piece, _)| piece.get_start_ms() >= saved.retained_from_ms);
-        saved.pieces.sort_unstable_by_key(|(piece, _)| piece.key_hash);
-        (saved
-            .pieces
-            .chunk_by_mut(|left, right| left.0.key_hash == right.0.key_hash))
-        .for_each(<[_]>::sort_unstable);
-        summary.saved_count += saved.pieces.len() as u64;
-        let copies = saved.pieces.chunk_by(|left, right| left.0 == right.0);
-        let pieces = Vec::from_iter(copies.map(|copies| SavedPiece {
-            digest: copies[0].0,
-            unmatched_count: copies.len() as u32,
-            is_live: copies.iter().any(|&(_, epoch)| live_epochs.contains(epoch.into())),
-            resemblance: None,
-        }));
-        let key_hashes = saved.filter.min_key_hash..=saved.filter.max_key_hash;
-        let hash_span = key_hashes.end() - key_hashes.start();
-        let bucket_shift = (hash_span / (pieces.len() as u64 / 8 + 1)).max(1).ilog2();
-        let mut buckets = Vec::new();
-        let create_bucket = |first_index: usize| Bucket {
-            first_index: first_index as u32,
-            key_bits: 0,
-        };
-        for (index, piece) in pieces.iter().enumerate() {
-            let bucket_index = ((piece.digest.key_hash - key_hashes.start()) >> bucket_shift) as usize;
-            buckets.resize(bucket_index + 1, create_bucket(index));
-            buckets[bucket_index].key_bits |= 1 << (piece.digest.key_hash % 32);
+impl PieceMatcher {
+    pub fn new(mut saved: SavedPieces, withdrawn_ms: SequenceSet) -> Self {
+        let mut pieces = Vec::new();
+        for (batch, batch_index) in saved.batches.iter_mut().zip(0..) {
+            let digests = std::mem::take(&mut batch.pieces).into_iter();
+            pieces.extend(
+                digests
+                    .filter(|digest| digest.get_start_ms() >= saved.retained_from_ms)
+                    .map(|digest| SavedPiece {
+                        digest,
+                        batch_index,
+                        unmatched_count: 1,
+                        is_matched: false,
+                        nearby_count: 0,
+                        same_time_count: 0,
+                        resemblance: None,
+                    }),
+            );
         }
-        buckets.resize((hash_span >> bucket_shift) as usize + 2, create_bucket(pieces.len()));
-        let ends_ms = pieces.iter().map(|piece| piece.digest.end_ms);
-        let has_whole_minutes = ends_ms.clone().all(|end_ms| end_ms.is_multiple_of(MAX_TIME_UNIT_MS));
-        let margin_ms = if has_whole_minutes { MAX_TIME_UNIT_MS } else { 1000 };
+        let has_same_key = |left: &SavedPiece, right: &SavedPiece| left.digest.key_hash == right.digest.key_hash;
+        pieces.sort_unstable_by_key(|piece| piece.digest.key_hash);
+        for key_pieces in pieces.chunk_by_mut(has_same_key) {
+            key_pieces.sort_unstable_by_key(|piece| (piece.digest, piece.batch_index));
+        }
+        pieces.dedup_by(|copy, first| {
+            first.unmatched_count += u32::from(copy.digest == first.digest);
+            copy.digest == first.digest
+        });
+        let mut indexes_by_key = HashMap::with_capacity(pieces.len());
+        for (piece, index) in pieces.iter().zip(0..) {
+            indexes_by_key.entry(piece.digest.key_hash).or_insert(index..index).end += 1;
+        }
         Self {
-            key_hashes,
+            key_hashes: saved.filter.min_key_hash..=saved.filter.max_key_hash,
             retained_from_ms: saved.retained_from_ms,
-            end_bound_ms: ends_ms.max().map_or(0, |end_ms| end_ms + margin_ms),
+            withdrawn_ms,
+            has_unknown_tags: pieces
+                .iter()
+                .any(|piece| piece.digest.record_tag == RecordDigest::UNKNOWN_TAG),
             pieces,
-            buckets,
-            bucket_shift,
-            summary,
+            indexes_by_key,
+            batches: saved.batches,
         }
     }
 
-    /// Returns the indexes of the pieces of `key_hash` that end in `ends_ms`.
-    fn find_pieces(&self, key_hash: u64, ends_ms: RangeInclusive<u64>) -> Range<usize> {
-        let bucket_index = ((key_hash - self.key_hashes.start()) >> self.bucket_shift) as usize;
-        if *ends_ms.start() >= self.end_bound_ms || self.buckets[bucket_index].key_bits >> (key_hash % 32) & 1 == 0 {
+    /// Returns the latest end in `ends_ms` that a saved piece has.
+    pub fn find_latest_end(&self, ends_ms: &SequenceSet) -> Option<u64> {
+        (self.pieces.iter().map(|piece| piece.digest.end_ms))
+            .filter(|&end_ms| ends_ms.contains(end_ms))
+            .max()
+    }
+
+    /// Returns whether the log would have `piece` if its record were saved.
+    pub fn is_decisive(&self, piece: &RecordDigest) -> bool {
+        piece.get_start_ms() >= self.retained_from_ms && !self.withdrawn_ms.contains(piece.get_start_ms())
+    }
+
+    /// Returns the indexes of the pieces that have the key of `record`, and end at most `distance_ms` from its end.
+    fn find_pieces(&self, record: &RecordDigest, distance_ms: u64) -> Range<usize> {
+        let Some(indexes) = self.indexes_by_key.get(&record.key_hash) else {
             return 0..0;
-        }
-        let start = self.buckets[bucket_index].first_index as usize;
-        let pieces = &self.pieces[start..self.buckets[bucket_index + 1].first_index as usize];
-        let find_index = |end_ms| {
-            start + pieces.partition_point(|piece| (piece.digest.key_hash, piece.digest.end_ms) < (key_hash, end_ms))
         };
-        find_index(*ends_ms.start())..find_index(ends_ms.end() + 1)
+        let pieces = &self.pieces[indexes.start as usize..indexes.end as usize];
+        let find_index = |end_ms| indexes.start as usize + pieces.partition_point(|piece| piece.digest.end_ms < end_ms);
+        find_index(record.end_ms.saturating_sub(distance_ms))..find_index(record.end_ms + distance_ms + 1)
+    }
+
+    /// Like `find_pieces`, for at most `max_count` pieces on each side of `record`.
+    fn find_neighbours(&self, record: &RecordDigest, distance_ms: u64, max_count: usize) -> Range<usize> {
+        let indexes = self.find_pieces(record, distance_ms);
+        let middle = indexes.start + self.pieces[indexes.clone()].partition_point(|saved| saved.digest < *record);
+        indexes.start.max(middle.saturating_sub(max_count))..indexes.end.min(middle + max_count)
     }
 
     /// Returns the index of the saved piece that equals `piece`, preferably one with a copy left.
-    pub fn find_equal_piece(&self, piece: &PieceDigest) -> Option<usize> {
-        let indexes = self.find_pieces(piece.key_hash, piece.end_ms..=piece.end_ms);
-        let get_size = |digest: &PieceDigest| (digest.duration_ms, digest.byte_count);
-        let candidates = &self.pieces[indexes.clone()];
-        let first_index = candidates.partition_point(|saved| get_size(&saved.digest) < get_size(piece));
-        let best = (candidates[first_index..].iter().zip(indexes.start + first_index..))
-            .take_while(|(saved, _)| get_size(&saved.digest) == get_size(piece))
-            .filter(|(saved, _)| {
-                saved.digest.direction == piece.direction
-                    || [saved.digest.direction, piece.direction].contains(&Direction::Unknown)
-            })
-            .max_by_key(|(saved, _)| (saved.unmatched_count > 0, saved.digest.direction == piece.direction));
-        best.map(|(_, index)| index)
+    fn find_equal_piece(&self, piece: &RecordDigest) -> Option<usize> {
+        let equal_indexes = [RecordDigest::UNKNOWN_TAG, piece.record_tag]
+            .into_iter()
+            .skip(usize::from(!self.has_unknown_tags))
+            .flat_map(|record_tag| {
+                let expected = RecordDigest { record_tag, ..*piece };
+                // Only the three directions separate equal pieces in the sort order.
+                self.find_neighbours(&expected, 0, 3).filter(move |&index| {
+                    let saved = self.pieces[index].digest;
+                    RecordDigest {
+                        direction: piece.direction,
+                        ..saved
+                    } == expected
+                        && has_same_direction(&saved, piece)
+                })
+            });
+        equal_indexes.max_by_key(|&index| {
+            let saved = &self.pieces[index];
+            (saved.unmatched_count > 0, saved.digest.direction == piece.direction)
+        })
     }
 
-    /// Consumes a saved copy of `piece`, if one is left.
-    pub fn match_piece(&mut self, piece: &PieceDigest) -> PieceMatch {
-        self.summary.compared_count += 1;
-        match self.find_equal_piece(piece).map(|index| &mut self.pieces[index]) {
-            None => PieceMatch::New,
-            Some(SavedPiece { unmatched_count: 0, .. }) => {
-                self.summary.copied_count += 1;
-                self.summary
-                    .copied
-                    .add_time(RefusalCause::FurtherCopies, piece.get_start_ms());
-                PieceMatch::New
+    /// Returns false if `record` is new and resembles no saved piece. Unless `includes_hot_keys` is set, a record of a
+    /// hot key needs an equal piece.
+    pub fn has_related_piece(&self, record: &RecordDigest, includes_hot_keys: bool) -> bool {
+        let indexes = self.find_pieces(record, MAX_TIME_UNIT_MS);
+        match indexes.len() {
+            0 => false,
+            _ if !includes_hot_keys && self.pieces[indexes].windows(2).any(are_near) => record
+                .list_pieces()
+                .any(|piece| self.find_equal_piece(&piece).is_some()),
+            _ => !self.find_pieces(record, 0).is_empty() || self.find_similar_piece(record).is_some(),
+        }
+    }
+
+    /// Consumes a saved copy of `record`, or notes the saved pieces that it resembles. Replaces `matches` with the result
+    /// for each of its pieces. `is_listed` says whether the ledger knows the piece with a given start to be saved.
+    pub fn match_record(
+        &mut self,
+        record: &RecordDigest,
+        is_listed: impl Fn(u64) -> bool,
+        matches: &mut Vec<MatchedPiece>,
+    ) {
+        matches.clear();
+        matches.extend(record.list_pieces().map(|digest| MatchedPiece {
+            equal_index: self.find_equal_piece(&digest),
+            digest,
+            result: PieceMatch::New,
+        }));
+        // Pieces without a tag can be those of other records. A saved record has all its decisive pieces in the log.
+        let mut decisive = matches.iter().filter(|piece| self.is_decisive(&piece.digest));
+        let copy_count = decisive.try_fold(u32::MAX, |count, piece| {
+            Some(count.min(self.pieces[piece.equal_index?].unmatched_count))
+        });
+        let mut has_equal_piece = false;
+        let mut has_consumed_copy = false;
+        for piece in matches.iter_mut().rev() {
+            let start_ms = piece.digest.get_start_ms();
+            // The pieces of a record are saved together, so a retained one tells about the expired ones.
+            if is_listed(start_ms) || has_consumed_copy && !self.withdrawn_ms.contains(start_ms) {
+                piece.result = PieceMatch::Equal;
             }
-            Some(saved) => {
+            let Some((index, copy_count)) = piece.equal_index.zip(copy_count) else {
+                continue;
+            };
+            has_equal_piece = true;
+            let saved = &mut self.pieces[index];
+            if copy_count > 0 && saved.unmatched_count > 0 {
+                has_consumed_copy = true;
                 saved.unmatched_count -= 1;
-                self.summary.matched_count += 1;
-                match saved.digest.direction == piece.direction {
+                saved.is_matched = true;
+                piece.result = match saved.digest.direction == piece.digest.direction {
                     true => PieceMatch::Equal,
                     false => PieceMatch::OtherDirection,
-                }
+                };
+            } else if saved.unmatched_count == 0 && piece.result == PieceMatch::New {
+                saved.resemblance = Some(RefusalCause::FurtherCopies);
             }
+        }
+        if !has_equal_piece && matches.iter().any(MatchedPiece::is_new) || has_consumed_copy {
+            self.note_resemblances(record, matches);
         }
     }
 
-    /// Notes the saved piece, if any, of which `piece` can be a version. `piece` itself is not saved.
-    pub fn find_similar_piece(&mut self, piece: &PieceDigest) {
-        if piece.end_ms >= self.end_bound_ms && !piece.end_ms.is_multiple_of(MAX_TIME_UNIT_MS) {
-            return;
-        }
-        let ends_ms = piece.end_ms.saturating_sub(MAX_TIME_UNIT_MS)..=piece.end_ms + MAX_TIME_UNIT_MS;
-        let near = self.find_pieces(piece.key_hash, ends_ms);
-        if near.is_empty() {
-            return;
-        }
-        let middle = near.start + self.pieces[near.clone()].partition_point(|saved| saved.digest < *piece);
-        // A key and an end identify a record only if it has no others, apart from one for the link's other direction.
-        let is_time_unique = self.find_pieces(piece.key_hash, piece.end_ms..=piece.end_ms).len() <= 2;
-        let first_index = near.start.max(middle.saturating_sub(MAX_NEIGHBOUR_COUNT));
-        for saved in &mut self.pieces[first_index..near.end.min(middle + MAX_NEIGHBOUR_COUNT)] {
-            if saved.unmatched_count > 0 && saved.resemblance.is_none() {
-                saved.resemblance = find_resemblance(piece, &saved.digest)
-                    .filter(|&cause| is_time_unique || cause != RefusalCause::ChangedRecords);
-                if saved.resemblance.is_some() {
-                    return;
-                }
+    fn note_resemblances(&mut self, record: &RecordDigest, matches: &[MatchedPiece]) {
+        let mut similar = Vec::new();
+        let mut is_similar = true;
+        for MatchedPiece { digest, .. } in matches.iter().filter(|piece| piece.is_new()) {
+            let neighbours = self.find_neighbours(digest, HOT_DISTANCE_MS - 1, 2);
+            for saved in &mut self.pieces[neighbours] {
+                saved.same_time_count = saved
+                    .same_time_count
+                    .saturating_add(has_same_times(&saved.digest, digest).into());
+                saved.nearby_count = saved
+                    .nearby_count
+                    .saturating_add(has_same_direction(&saved.digest, digest).into());
             }
+            match self.find_similar_piece(digest) {
+                Some(found) => similar.push(found),
+                None => is_similar &= !self.is_decisive(digest),
+            }
+        }
+        if !is_similar {
+            similar.clear();
+        }
+        if similar.is_empty() && matches.iter().all(MatchedPiece::is_new) {
+            similar = self.find_other_start(*record).unwrap_or_default();
+        }
+        for (index, cause) in similar {
+            self.pieces[index].resemblance = Some(cause);
         }
     }
 
-    /// Notes a saved record that has the key, end and `byte_count` of the new record whose last piece is `last`. The
-    /// start of an interim record depends on whether its collector has seen the record before it.
-    pub fn find_other_start(&mut self, last: &PieceDigest, mut byte_count: u64) {
-        let mut end_ms = last.end_ms;
-        let mut indexes = Vec::new();
-        while let Some(index) = (self
-            .find_pieces(last.key_hash, end_ms..=end_ms)
-            .take(MAX_NEIGHBOUR_COUNT))
-        .filter(|&index| self.pieces[index].unmatched_count > 0 && self.pieces[index].digest.byte_count <= byte_count)
-        .max_by_key(|&index| self.pieces[index].digest.byte_count)
-        {
+    /// Returns the index of an unmatched piece of which the new `piece` can be a version, and their difference.
+    fn find_similar_piece(&self, piece: &RecordDigest) -> Option<(usize, RefusalCause)> {
+        let mut same_time = None;
+        for index in self.find_neighbours(piece, MAX_TIME_UNIT_MS, MAX_NEIGHBOUR_COUNT) {
+            let SavedPiece {
+                digest: saved,
+                unmatched_count: 1..,
+                resemblance: None,
+                ..
+            } = &self.pieces[index]
+            else {
+                continue;
+            };
+            let differs_by_rounding = |unit_ms| {
+                piece.is_rounded_to(unit_ms) != saved.is_rounded_to(unit_ms)
+                    && piece.end_ms.abs_diff(saved.end_ms) < unit_ms
+                    && piece.get_start_ms().abs_diff(saved.get_start_ms()) < unit_ms
+            };
+            if piece.byte_count == saved.byte_count
+                && piece.record_tag == 0
+                && is_cut_alike(piece, saved)
+                && [1000, MAX_TIME_UNIT_MS].into_iter().any(differs_by_rounding)
+            {
+                return Some((index, RefusalCause::RoundedTimes));
+            } else if has_same_times(piece, saved)
+                && is_cut_alike(piece, saved)
+                && (piece.byte_count != saved.byte_count || !has_same_direction(piece, saved))
+            {
+                same_time = Some((index, RefusalCause::ChangedRecords));
+            }
+        }
+        same_time
+    }
+
+    /// Returns the pieces of the saved record that has the key, end and bytes of `record`, if it is the only one with
+    /// that end. The start of an interim record depends on whether its collector has seen the record before it.
+    fn find_other_start(&self, new: RecordDigest) -> Option<Vec<(usize, RefusalCause)>> {
+        let mut record = new;
+        let mut found = Vec::new();
+        loop {
+            let mut indexes =
+                (self.find_pieces(&record, 0)).filter(|&index| self.pieces[index].digest.direction == record.direction);
+            let index = indexes
+                .next()
+                .filter(|&index| self.pieces[index].unmatched_count > 0 && indexes.next().is_none())?;
             let saved = self.pieces[index].digest;
-            indexes.push(index);
-            byte_count -= saved.byte_count;
-            end_ms = saved.get_start_ms();
-            if byte_count == 0 && saved.direction == last.direction {
-                return (indexes.iter())
-                    .for_each(|&index| self.pieces[index].resemblance = Some(RefusalCause::OtherStart));
-            } else if saved.duration_ms == 0 || !end_ms.is_multiple_of(INTERVAL_MS) {
-                return;
+            record.byte_count = record.byte_count.checked_sub(saved.byte_count)?;
+            record.end_ms = saved.get_start_ms();
+            found.push((index, RefusalCause::OtherStart));
+            if record.byte_count == 0 {
+                let whole = RecordDigest {
+                    duration_ms: (new.end_ms - record.end_ms) as u32,
+                    ..new
+                };
+                let is_one_record = whole.list_pieces().all(|piece| self.find_equal_piece(&piece).is_some());
+                return is_one_record.then_some(found);
+            } else if saved.duration_ms == 0 || !record.end_ms.is_multiple_of(INTERVAL_MS) {
+                return None;
             }
         }
     }
 
-    /// For a new `piece` from a running total, notes the saved pieces that may have counted the same bytes. Any
-    /// overlap counts for live input, whose totals the state of the files has not seen.
-    pub fn find_overlapping_pieces(&mut self, piece: &PieceDigest, is_resent: bool) {
-        let indexes = self.find_pieces(piece.key_hash, piece.get_start_ms() + 1..=piece.end_ms + INTERVAL_MS);
-        for saved in self.pieces[indexes].iter_mut().take(MAX_NEIGHBOUR_COUNT) {
-            if (saved.is_live || is_resent) && saved.digest.get_start_ms() < piece.end_ms {
+    /// For a new `piece` from a running total, notes the pieces of the streams `epochs` that may have the same bytes.
+    pub fn note_overlapping_pieces(&mut self, piece: &RecordDigest, epochs: &SequenceSet) {
+        let neighbours = self.find_neighbours(piece, INTERVAL_MS, MAX_NEIGHBOUR_COUNT);
+        for saved in &mut self.pieces[neighbours] {
+            if epochs.contains(self.batches[saved.batch_index as usize].epoch.into())
+                && saved.digest.get_start_ms() < piece.end_ms
+                && piece.get_start_ms() < saved.digest.end_ms
+                && saved.unmatched_count > 0
+            {
                 saved.resemblance = Some(RefusalCause::RunningTotals);
             }
         }
     }
 
-    /// Adds the resemblances to the summary. All of the input must have been matched.
-    pub fn finish(self) {
-        for saved in self.pieces.iter().filter(|saved| saved.unmatched_count > 0) {
-            match saved.resemblance {
-                Some(cause @ RefusalCause::RunningTotals) => {
-                    self.summary.certain.add_time(cause, saved.digest.get_start_ms())
+    /// All of the input must have been matched.
+    pub fn add_to_summary(self, summary: &mut MatchSummary) {
+        let mut equal_counts = vec![0; self.batches.len()];
+        for pieces in self
+            .pieces
+            .chunk_by(|left, right| left.digest.key_hash == right.digest.key_hash)
+        {
+            let is_hot = pieces.windows(2).any(are_near)
+                || pieces
+                    .iter()
+                    .any(|saved| saved.nearby_count > u8::from(!saved.is_matched));
+            for (index, saved) in pieces.iter().enumerate() {
+                let neighbours = pieces[index.saturating_sub(1)..].iter().take(3);
+                let is_time_unique = saved.same_time_count == 1
+                    && neighbours
+                        .filter(|other| has_same_times(&other.digest, &saved.digest))
+                        .count()
+                        == 1;
+                equal_counts[saved.batch_index as usize] += u64::from(saved.is_matched);
+                // A record replaces no piece that the input has too.
+                if let Some(cause) = saved.resemblance
+                    && (saved.unmatched_count > 0 || cause == RefusalCause::FurtherCopies)
+                    && (!is_hot || is_time_unique || cause != RefusalCause::ChangedRecords)
+                {
+                    let start_ms = saved.digest.get_start_ms();
+                    let evidence = summary.get_evidence(&self.batches[saved.batch_index as usize]);
+                    evidence.add_resemblance(cause, start_ms, is_hot);
+                    evidence.follows_withdrawal |= self.withdrawn_ms.contains(start_ms);
                 }
-                Some(cause @ RefusalCause::ChangedRecords) => {
-                    self.summary.changed_count += 1;
-                    self.summary.changed.add_time(cause, saved.digest.get_start_ms());
-                }
-                Some(cause) => {
-                    self.summary.copied_count += 1;
-                    self.summary.copied.add_time(cause, saved.digest.get_start_ms());
-                }
-                None => {}
             }
+        }
+        for (batch, equal_count) in self.batches.iter().zip(equal_counts) {
+            summary.get_evidence(batch).equal_count += equal_count;
         }
     }
 }
 
-/// Compares two different pieces of one key.
-fn find_resemblance(new: &PieceDigest, saved: &PieceDigest) -> Option<RefusalCause> {
-    let is_rounded = |piece: &PieceDigest, unit_ms| {
-        piece.end_ms.is_multiple_of(unit_ms) && piece.get_start_ms().is_multiple_of(unit_ms)
-    };
-    let differs_by_rounding = |unit_ms| {
-        is_rounded(new, unit_ms) != is_rounded(saved, unit_ms)
-            && new.end_ms.abs_diff(saved.end_ms) < unit_ms
-            && new.get_start_ms().abs_diff(saved.get_start_ms()) < unit_ms
-    };
-    if new.byte_count == saved.byte_count && [1000, MAX_TIME_UNIT_MS].into_iter().any(differs_by_rounding) {
-        return Some(RefusalCause::RoundedTimes);
+/// A piece of the input.
+pub(super) struct MatchedPiece {
+    pub digest: RecordDigest,
+    pub result: PieceMatch,
+    equal_index: Option<usize>,
+}
+
+impl MatchedPiece {
+    pub fn is_new(&self) -> bool {
+        self.result == PieceMatch::New
     }
-    // All pieces that were cut at one boundary have the same end.
-    let has_same_time =
-        new.end_ms == saved.end_ms && (new.duration_ms == saved.duration_ms || !new.end_ms.is_multiple_of(INTERVAL_MS));
-    has_same_time.then_some(RefusalCause::ChangedRecords)
+}
+
+/// Returns whether a `pair` of consecutive pieces shows that their key is hot.
+fn are_near(pair: &[SavedPiece]) -> bool {
+    pair[1].digest.end_ms - pair[0].digest.end_ms < HOT_DISTANCE_MS
+        && has_same_direction(&pair[0].digest, &pair[1].digest)
+}
+
+/// Returns whether both pieces can be whole records, or both parts of records.
+fn is_cut_alike(new: &RecordDigest, saved: &RecordDigest) -> bool {
+    saved.record_tag == RecordDigest::UNKNOWN_TAG || (new.record_tag == 0) == (saved.record_tag == 0)
+}
+
+fn has_same_times(left: &RecordDigest, right: &RecordDigest) -> bool {
+    (left.end_ms, left.duration_ms) == (right.end_ms, right.duration_ms)
+}
+
+/// An unknown direction can be either.
+fn has_same_direction(left: &RecordDigest, right: &RecordDigest) -> bool {
+    left.direction == right.direction || [left.direction, right.direction].contains(&Direction::Unknown)
 }

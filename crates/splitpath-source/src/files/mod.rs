@@ -1,6 +1,7 @@
 //! Sends files, each record once. A command's list of files and a watched directory share all of this.
 
 mod comparison;
+mod concurrent_input;
 mod content;
 mod entry;
 mod file_times;
@@ -8,12 +9,15 @@ mod ledger;
 mod legacy;
 mod live_check;
 mod live_history;
+mod live_marks;
 mod matcher;
 mod open_file;
 mod pages;
+mod piece_cache;
 mod reader;
 mod refusal;
 mod repeats;
+mod resemblance;
 mod sender;
 mod task;
 

@@ -4,13 +4,14 @@ use super::file_times::{FileTimes, FileTimesBuilder};
 use crate::input::InputWindow;
 use crate::record_buffer::RecordBuffer;
 use crate::record_file::RecordFile;
+use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::start_index::StartIndex;
 use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects, InvalidRecord};
 use anyhow::Result;
 use splitpath_netflow::{Collector, Defect};
-use splitpath_record::{AttributesKey, BatchBuilder, Record};
+use splitpath_record::{AttributesKey, BatchBuilder, Record, SequenceSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -157,18 +158,22 @@ impl FileReader {
         Ok(invalid.length > 0)
     }
 
-    /// Reads the times of the whole file. If one stops the reader it could become any time when the file is
+    /// Reads the times of the whole file, and the digests of the records that end in `saved_ms`.
+    ///
+    /// If a time stops the reader it could become any time when the file is
     /// repaired, so the index then promises nothing. The error is reported when `read_units` reaches it.
     ///
     /// Fails if the file cannot be decompressed: its checksum comes last, and the damage before it may look valid.
-    pub fn scan_times(&mut self) -> Result<FileTimes> {
-        let mut times = FileTimesBuilder::new();
-        let mut times_ms = Vec::new();
+    pub fn scan_times(&mut self, saved_ms: &SequenceSet) -> Result<FileTimes> {
+        let mut times = FileTimesBuilder::default();
+        let mut output = ScanOutput {
+            candidate_ends_ms: saved_ms.widen_ranges(1),
+            ..ScanOutput::default()
+        };
         let is_complete = loop {
-            times_ms.clear();
-            let result = self.records.scan_unit(&mut times_ms);
+            let result = self.records.scan_unit(&mut output);
             match result.or_else(|error| self.skip_invalid_input(error)) {
-                Ok(true) => times.add_unit(self.records.input.consumed_length(), &times_ms),
+                Ok(true) => times.add_unit(self.records.input.consumed_length(), &mut output),
                 Ok(false) => break true,
                 Err(error) if error.is::<io::Error>() => {
                     return Err(error.context("the file is truncated, damaged or unreadable"));

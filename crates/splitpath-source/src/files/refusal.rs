@@ -6,7 +6,7 @@ use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
 /// A message names at most this many commands.
 const MAX_COMMAND_COUNT: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub(super) enum RefusalCause {
     #[error("it is a version of a file that was already sent, and saved records of that file have changed")]
     ChangedRecords,
@@ -38,6 +38,12 @@ impl Conflicts {
         if !time_ms.is_empty() {
             self.cause.get_or_insert(cause);
             self.intervals_ms = self.intervals_ms.union(&time_ms.align_ranges(INTERVAL_MS));
+        }
+    }
+
+    pub fn add_conflicts(&mut self, other: &Self) {
+        if let Some(cause) = other.cause {
+            self.add_times(cause, &other.intervals_ms);
         }
     }
 

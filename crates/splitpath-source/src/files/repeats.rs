@@ -4,10 +4,12 @@
 //! one, and past retention for the records of which it has digests.
 
 use super::entry::{EntryKind, FileEntry};
-use super::matcher::{MIN_CHANGED_RECORD_COUNT, MatchSummary, PieceMatch, PieceMatcher};
+use super::file_times::FileTimes;
+use super::matcher::{MatchedPiece, PieceMatch, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
-use crate::tally::{RecordTally, digest_record};
-use splitpath_record::{BatchBuilder, Ledger, MAX_TIME_UNIT_MS, PieceDigest, Record, SequenceSet};
+use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
+use crate::tally::{RecordTally, digest_record, get_digest_limit};
+use splitpath_record::{BatchBuilder, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -91,18 +93,16 @@ pub(super) struct RepeatCheck {
     prefix_indexes: Vec<usize>,
     /// The sorted digests of the entries past retention, with the entry's index, and whether a record has matched.
     digests: Vec<(u64, u32, bool)>,
-    /// The time of all withdrawals and losses.
-    changed_ms: SequenceSet,
-    pub has_running_totals: bool,
-    pub is_resent: bool,
+    /// Set if the file has running totals: the streams whose totals its exporter state has not seen.
+    pub unseen_epochs: Option<SequenceSet>,
     pub repeats: RepeatedPieces,
     pub conflicts: Conflicts,
     /// Of the current pass.
     tally: RecordTally,
-    pieces: Vec<(PieceDigest, PieceMatch)>,
-    /// The records that are saved as they are, and those with a piece that is not.
+    pieces: Vec<MatchedPiece>,
+    /// The records that are saved as they are, and the first of those with a new piece.
     pub equal_count: u64,
-    new_count: u64,
+    new_records: Vec<RecordDigest>,
     /// The entries, by index, with a digest near that of a new record past retention, the least distance, and the
     /// times of those records.
     near_entries: BTreeMap<usize, (u64, Conflicts)>,
@@ -125,15 +125,13 @@ impl RepeatCheck {
                 .collect(),
             statuses,
             digests: Vec::new(),
-            changed_ms: ledger.get_changed_ms(0),
-            has_running_totals: false,
-            is_resent: false,
+            unseen_epochs: None,
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
             pieces: Vec::new(),
             equal_count: 0,
-            new_count: 0,
+            new_records: Vec::new(),
             near_entries: Default::default(),
         }
     }
@@ -160,72 +158,52 @@ impl RepeatCheck {
         let record_index = self.tally.record_count;
         let first_index = self.repeats.next_index;
         self.tally.add_record(&record);
-        self.pieces.clear();
-        record.cut_at_intervals(|piece| self.pieces.push((PieceDigest::from_piece(piece), PieceMatch::New)));
-        self.repeats.next_index += self.pieces.len();
-        let key_hash = self.pieces[0].0.key_hash;
-        if !matcher.key_hashes.contains(&key_hash) {
+        record.cut_at_intervals(|_| self.repeats.next_index += 1);
+        let record = RecordDigest::from_record(&record);
+        if !matcher.key_hashes.contains(&record.key_hash) {
             return;
         }
-        // Two records can have an equal piece by chance. A saved record would have all its pieces in the log.
-        let is_missing = |(piece, _): &(PieceDigest, _)| {
-            let start_ms = piece.get_start_ms();
-            start_ms >= matcher.retained_from_ms
-                && !self.changed_ms.contains(start_ms)
-                && matcher.find_equal_piece(piece).is_none()
-        };
-        let is_other_record = self.pieces.len() > 1 && self.pieces.iter().any(is_missing);
-        for (piece, found) in &mut self.pieces {
-            if !is_other_record || matcher.find_equal_piece(piece).is_none() {
-                *found = matcher.match_piece(piece);
-            }
-        }
-        let is_expired = record.start_ms < matcher.retained_from_ms;
-        let digest = digest_record(key_hash, record.byte_count, record.end_ms);
+        let retained_from_ms = matcher.retained_from_ms;
+        let is_expired = record.get_start_ms() < retained_from_ms;
+        let digest = digest_record(record.key_hash, record.byte_count, record.end_ms);
         let digest_indexes = if is_expired {
             self.match_digest(digest)
         } else {
             Vec::new()
         };
-        // The pieces of a record are saved together, so a retained one tells about the expired ones.
-        let (last, last_match) = self.pieces[self.pieces.len() - 1];
-        let is_last_decisive =
-            last.get_start_ms() >= matcher.retained_from_ms && !self.changed_ms.contains(last.get_start_ms());
-        let mut saved_count = 0;
-        for (&(piece, found), index) in self.pieces.iter().zip(first_index..) {
-            let start_ms = piece.get_start_ms();
-            let is_retained = start_ms >= matcher.retained_from_ms;
+        let is_listed = |start_ms| {
             let is_intact = |&index: &usize| self.statuses[index].intact_ms.contains(start_ms);
             let is_in_prefix = |&&index: &&usize| Some(record_index) < self.statuses[index].prefix_count;
-            let is_saved = found != PieceMatch::New
-                || self.prefix_indexes.iter().filter(is_in_prefix).any(is_intact)
-                || !is_retained && digest_indexes.iter().any(is_intact)
-                || !is_retained && last_match != PieceMatch::New && !self.changed_ms.contains(start_ms);
-            if is_saved {
+            self.prefix_indexes.iter().filter(is_in_prefix).any(is_intact)
+                || start_ms < retained_from_ms && digest_indexes.iter().any(is_intact)
+        };
+        matcher.match_record(&record, is_listed, &mut self.pieces);
+        let last = &self.pieces[self.pieces.len() - 1];
+        let is_certainly_new = last.is_new() && matcher.is_decisive(&last.digest) && self.unseen_epochs.is_none();
+        for (piece, index) in self.pieces.iter().zip(first_index..) {
+            let start_ms = piece.digest.get_start_ms();
+            // A lost batch takes only the retained pieces of its records with it.
+            let may_hide_piece = |status: &EntryStatus| {
+                status.may_hide_piece(start_ms, &record)
+                    && (!is_certainly_new || status.is_doubtful(last.digest.get_start_ms()))
+            };
+            if !piece.is_new() {
                 self.repeats.insert_piece(index);
-                saved_count += 1;
-            } else if is_retained {
-                matcher.find_similar_piece(&piece);
-                if self.has_running_totals {
-                    matcher.find_overlapping_pieces(&piece, self.is_resent);
+            } else if start_ms < retained_from_ms {
+                if self.statuses.iter().any(may_hide_piece) {
+                    self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
                 }
-            } else if (self.has_running_totals || !is_last_decisive || last_match != PieceMatch::New)
-                && self
-                    .statuses
-                    .iter()
-                    .any(|status| status.may_hide_piece(start_ms, &record))
-            {
-                self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
+            } else if let Some(epochs) = &self.unseen_epochs {
+                matcher.note_overlapping_pieces(&piece.digest, epochs);
             }
         }
-        if saved_count == 0 {
-            matcher.find_other_start(&last, record.byte_count);
-            if is_expired {
-                self.find_near_digests(digest, record.start_ms);
-            }
+        self.equal_count += u64::from(self.pieces.iter().all(|piece| piece.result == PieceMatch::Equal));
+        if self.pieces.iter().any(MatchedPiece::is_new) && (self.new_records.len() as u64) < get_digest_limit() {
+            self.new_records.push(record);
         }
-        self.equal_count += u64::from(saved_count == self.pieces.len() && last_match != PieceMatch::OtherDirection);
-        self.new_count += u64::from(saved_count < self.pieces.len());
+        if is_expired && self.pieces.iter().all(MatchedPiece::is_new) {
+            self.find_near_digests(digest, record.get_start_ms());
+        }
     }
 
     /// Consumes one copy of `digest` from each entry that has one left, and returns the indexes of those entries.
@@ -253,9 +231,7 @@ impl RepeatCheck {
         let first_index = self
             .digests
             .partition_point(|other| other.0 <= digest.saturating_sub(MAX_TIME_UNIT_MS));
-        let later = self.digests[first_index..]
-            .iter()
-            .take(MIN_CHANGED_RECORD_COUNT as usize);
+        let later = self.digests[first_index..].iter().take(MIN_SIMILAR_COUNT as usize);
         for &(other, index, _) in later.take_while(|other| other.0.abs_diff(digest) < MAX_TIME_UNIT_MS) {
             let status = &self.statuses[index as usize];
             if other == digest && status.intact_ms.contains(start_ms) && !status.is_resumed() {
@@ -271,63 +247,55 @@ impl RepeatCheck {
         }
     }
 
-    /// Returns whether another file that counts in `time_ms` has a record of this one, or `None` if digests are missing.
-    fn has_overlapping_entry(&mut self, time_ms: &SequenceSet) -> Option<bool> {
-        self.tally.digests.sort_unstable();
-        let mut has_all_digests = self.tally.digests_from_ms == 0;
-        for status in &self.statuses {
-            if status.prefix_count.is_none() && !status.counted_ms.is_disjoint(time_ms) {
-                if (status.entry.digests.iter()).any(|digest| self.tally.digests.binary_search(digest).is_ok()) {
-                    return Some(true);
-                }
-                has_all_digests &= status.entry.get_digests_from_ms() == 0;
-            }
-        }
-        has_all_digests.then_some(false)
+    /// Returns whether the file is an edited copy of the entry of `status`, with which it shares `shared_count` records:
+    /// it has other counters for all of the entry's records, or has most of them and one new record for each other one.
+    fn is_edited_copy(&self, status: &EntryStatus, shared_count: u64, times: &FileTimes) -> bool {
+        let entry = &status.entry.summary;
+        let has_same_halves = entry.record_count >= MIN_SIMILAR_COUNT
+            && self.tally.digests_from_ms == 0
+            && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
+        let is_inside =
+            |record: &&RecordDigest| entry.time_ms.contains(record.get_start_ms()) && !entry.precedes_record(record);
+        has_same_halves && self.equal_count == 0
+            || status.intact_ms == entry.time_ms
+                && entry.time_ms.is_subset(&times.get_entry_time_ms())
+                && (entry.record_count.div_ceil(2)..entry.record_count).contains(&shared_count)
+                && shared_count + self.new_records.iter().filter(is_inside).count() as u64 == entry.record_count
     }
 
-    pub fn finish(mut self, mut summary: MatchSummary) -> (RepeatedPieces, Conflicts) {
+    pub fn finish(mut self, mut summary: MatchSummary, times: &FileTimes) -> (RepeatedPieces, Conflicts) {
+        let prefixes = || self.prefix_indexes.iter().map(|&index| &self.statuses[index]);
         // The equal rows of one file all count, wherever a crash divides them.
-        let repeats_only_prefix =
-            (self.statuses.iter()).any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count));
-        let has_sent_prefix = !self.prefix_indexes.is_empty();
-        // A file that is sent again after a withdrawal equals its own remaining pieces. Only the ledger tells whether
-        // the changed pieces are from a corrected version of it or from unrelated files.
-        let has_withdrawn_prefix = (self.statuses.iter())
-            .any(|status| status.prefix_count.is_some() && status.counted_ms != status.entry.summary.time_ms);
-        let has_other_version = match has_withdrawn_prefix {
-            true => self.has_overlapping_entry(summary.get_changed_ms()),
-            false => None,
-        };
-        if has_other_version == Some(false) {
-            summary.discard_chance_changes();
+        if prefixes().any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count)) {
+            summary.remove_cause(RefusalCause::FurtherCopies);
         }
-        let found = if repeats_only_prefix {
-            summary.certain
-        } else {
-            summary.into_conflicts(has_sent_prefix && has_other_version != Some(true))
+        let is_resent = match self.prefix_indexes.is_empty() {
+            true => self.equal_count > 0,
+            false => prefixes().any(|status| status.counted_ms != status.entry.summary.time_ms),
         };
+        // The records that were not read are new.
+        let new_count = times.record_count.saturating_sub(self.equal_count);
+        summary.add_conflicts(new_count, is_resent, &mut self.conflicts);
         let time_unit_ms = self.tally.get_time_unit_ms();
-        self.near_entries.retain(|&index, (distance_ms, _)| {
+        for (&index, (distance_ms, conflicts)) in &self.near_entries {
             let entry_unit_ms = self.statuses[index].entry.summary.time_unit_ms;
-            entry_unit_ms != time_unit_ms && *distance_ms < entry_unit_ms.max(time_unit_ms)
-        });
-        for Conflicts { cause, intervals_ms } in self.near_entries.values().map(|(_, near)| near).chain([&found]) {
-            cause.inspect(|&cause| self.conflicts.add_times(cause, intervals_ms));
+            if entry_unit_ms != time_unit_ms && *distance_ms < entry_unit_ms.max(time_unit_ms) {
+                self.conflicts.add_conflicts(conflicts);
+            }
         }
-        let file_ms = self.tally.get_time_ms();
-        for status in self.statuses.iter().filter(|status| status.prefix_count.is_none()) {
-            let entry = &status.entry.summary;
-            let has_same_halves = entry.record_count >= MIN_CHANGED_RECORD_COUNT
-                && self.tally.digests_from_ms == 0
-                && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
-            let has_most_records = status.intact_ms == entry.time_ms
-                && entry.time_ms.is_subset(&file_ms)
-                && (entry.record_count.div_ceil(2)..entry.record_count).contains(&self.equal_count);
-            if self.new_count > 0 && !has_sent_prefix && (has_most_records || has_same_halves && self.equal_count == 0)
-            {
-                self.conflicts
-                    .add_times(RefusalCause::ChangedRecords, &status.counted_ms);
+        if self.prefix_indexes.is_empty() && !self.new_records.is_empty() {
+            let mut matched_counts = vec![0; self.statuses.len()];
+            for &(_, index, is_matched) in &self.digests {
+                matched_counts[index as usize] += u64::from(is_matched);
+            }
+            for (status, matched_count) in self.statuses.iter().zip(matched_counts) {
+                if [matched_count, self.equal_count]
+                    .into_iter()
+                    .any(|count| self.is_edited_copy(status, count, times))
+                {
+                    self.conflicts
+                        .add_times(RefusalCause::ChangedRecords, &status.counted_ms);
+                }
             }
         }
         self.repeats.next_index = 0;
@@ -336,12 +304,16 @@ impl RepeatCheck {
 }
 
 impl EntryStatus {
+    fn is_doubtful(&self, start_ms: u64) -> bool {
+        self.counted_ms.contains(start_ms) && !self.intact_ms.contains(start_ms)
+    }
+
     fn is_resumed(&self) -> bool {
         self.prefix_count.is_some() && self.entry.summary.kind == EntryKind::Interrupted
     }
 
     /// Returns whether it is unknown if the entry counts the piece at `start_ms` of `record`.
-    fn may_hide_piece(&self, start_ms: u64, record: &Record) -> bool {
+    fn may_hide_piece(&self, start_ms: u64, record: &RecordDigest) -> bool {
         let summary = &self.entry.summary;
         let is_identified = self.prefix_count.is_some() || record.end_ms >= self.entry.get_digests_from_ms();
         self.counted_ms.contains(start_ms)

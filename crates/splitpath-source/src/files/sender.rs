@@ -1,11 +1,13 @@
 //! Works through a queue of files: scans each, compares it with what is saved, reads it, and commits it once it is saved.
 
 use super::comparison::{FilePlan, plan_file};
+use super::concurrent_input::find_duplicated_intervals;
 use super::content::LeadingBytes;
-use super::entry::{EntryKind, FileEntry, FileSummary};
+use super::entry::{EntryKind, FileEntry, FileSummary, MAX_RANGE_COUNT};
 use super::file_times::FileTimes;
 use super::ledger::{LedgerRound, RoundPosition};
 use super::open_file::OpenFile;
+use super::piece_cache::PieceCache;
 use super::reader::{FileReader, FileVersion, ReadOptions, add_unreadable_file, is_system_error};
 use super::task::Task;
 use crate::tally::RecordTally;
@@ -13,12 +15,17 @@ use crate::{DecodeOptions, Defects};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use splitpath_netflow::Collector;
-use splitpath_record::{BatchBuilder, Ledger, LedgerStore, SequenceSet, TapDiagnostics};
-use std::collections::VecDeque;
+use splitpath_record::time::format_time;
+use splitpath_record::{
+    BatchBuilder, CandidateFilter, Ledger, LedgerStore, SequenceSet, SourceQuality, TapDiagnostics,
+};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// The first pass over a file of this size takes long enough to announce it.
 const SLOW_SCAN_BYTES: u64 = 1 << 30;
+/// At most this many files share one read of the log.
+const MAX_SHARING_FILE_COUNT: usize = 256;
 
 /// How files are read and sent.
 #[derive(Clone, Debug, Default)]
@@ -63,13 +70,59 @@ struct ScannedFile {
     version: FileVersion,
     /// `None` in a single pass.
     times: Option<Arc<FileTimes>>,
+    /// Its scan has collected no candidates, because those of the files before it took all the memory.
+    lacks_candidates: bool,
     /// The earliest start of this file and all later ones, once all are scanned.
     unread_from_ms: u64,
 }
 
+/// What the scan of a file takes over from the files before it.
+struct ScanState {
+    exporter_state: Collector,
+    /// The time that has records once those files are sent.
+    saved_ms: SequenceSet,
+    candidate_count: usize,
+}
+
+impl ScanState {
+    fn new(round: &LedgerRound) -> Self {
+        Self {
+            exporter_state: round.exporter_states.current.clone(),
+            saved_ms: round.get_entry_times_ms(),
+            candidate_count: 0,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.candidate_count >= 2 * CandidateFilter::get_capacity()
+    }
+
+    fn scan_file(&mut self, version: &FileVersion, options: &ReadOptions) -> Result<Arc<FileTimes>> {
+        if version.length >= SLOW_SCAN_BYTES {
+            tracing::info!(
+                "reading the times of {} ({} MiB)",
+                version.path.display(),
+                version.length >> 20
+            );
+        }
+        let mut reader = FileReader::open(&version.path, options, &self.exporter_state, false)?;
+        if self.is_full() {
+            self.saved_ms = SequenceSet::default();
+        }
+        let times = reader.scan_times(&self.saved_ms)?;
+        reader.records.swap_collector(&mut self.exporter_state);
+        self.saved_ms = self
+            .saved_ms
+            .union(&times.get_entry_time_ms())
+            .limit_range_count(MAX_RANGE_COUNT);
+        self.candidate_count += times.candidates.len();
+        Ok(Arc::new(times))
+    }
+}
+
 enum TaskResult {
     Locked(Box<LedgerRound>),
-    Planned(Box<LedgerRound>, Result<FilePlan>),
+    Planned(Box<(LedgerRound, PieceCache, Result<FilePlan>)>),
     Committed,
 }
 
@@ -82,8 +135,12 @@ pub(crate) struct FileSender {
     task: Option<Task<Result<TaskResult>>>,
     position: RoundPosition,
     unscanned_files: VecDeque<FileVersion>,
-    /// The exporter state after the last scanned file.
-    scan_state: Option<Collector>,
+    /// The state after the last scanned file.
+    scan_state: Option<ScanState>,
+    piece_cache: PieceCache,
+    /// For a supplement that has sent records: their times, and the `compared_counts` of the first file.
+    unverified: Option<(SequenceSet, BTreeMap<u32, u64>)>,
+    verification: Option<Task<Result<SequenceSet>>>,
     files: VecDeque<ScannedFile>,
     open_file: Option<OpenFile>,
     uncommitted_files: Vec<FileVersion>,
@@ -117,6 +174,9 @@ impl FileSender {
             round: None,
             unscanned_files: VecDeque::new(),
             scan_state: None,
+            piece_cache: PieceCache::default(),
+            unverified: None,
+            verification: None,
             files: VecDeque::new(),
             open_file: None,
             uncommitted_files: Vec::new(),
@@ -217,8 +277,10 @@ impl FileSender {
                 self.position.ledger_version = self.round.insert(round).version;
                 Ok(SenderEvent::Progress)
             }
-            TaskResult::Planned(round, plan) => {
-                self.round = Some(round);
+            TaskResult::Planned(result) => {
+                let (round, piece_cache, plan) = *result;
+                self.round = Some(Box::new(round));
+                self.piece_cache = piece_cache;
                 let version = self.files[0].version.clone();
                 let event = plan.and_then(|plan| self.open_planned_file(&version, plan));
                 // The plan holds only for the version that it has read.
@@ -241,23 +303,12 @@ impl FileSender {
 
     fn scan_file(&mut self, version: FileVersion) -> Result<SenderEvent> {
         let round = self.round.as_ref().expect("a round has begun");
-        let state = self
-            .scan_state
-            .get_or_insert_with(|| round.exporter_states.current.clone());
-        let scan_times = || {
-            if version.length >= SLOW_SCAN_BYTES {
-                tracing::info!(
-                    "reading the times of {} ({} MiB)",
-                    version.path.display(),
-                    version.length >> 20
-                );
-            }
-            let mut reader = FileReader::open(&version.path, &self.read_options, state, false)?;
-            let times = reader.scan_times()?;
-            reader.records.swap_collector(state);
-            anyhow::Ok(Arc::new(times))
-        };
-        match (!self.options.is_single_pass).then(scan_times).transpose() {
+        let state = self.scan_state.get_or_insert_with(|| ScanState::new(round));
+        let lacks_candidates = state.is_full();
+        match (!self.options.is_single_pass)
+            .then(|| state.scan_file(&version, &self.read_options))
+            .transpose()
+        {
             Ok(times) => {
                 let unread_from_ms = times
                     .as_ref()
@@ -265,6 +316,7 @@ impl FileSender {
                 self.files.push_back(ScannedFile {
                     version,
                     times,
+                    lacks_candidates,
                     unread_from_ms,
                 });
                 self.remove_current_file();
@@ -288,14 +340,44 @@ impl FileSender {
         Ok(SenderEvent::Progress)
     }
 
+    /// Scans the first files again, for their candidates. A file that fails is compared by its times alone.
+    fn collect_candidates(&mut self, round: &LedgerRound) {
+        let mut state = ScanState::new(round);
+        for file in &mut self.files {
+            file.lacks_candidates = false;
+            if let Ok(times) = state.scan_file(&file.version, &self.read_options) {
+                file.times = Some(times);
+            }
+            if state.is_full() {
+                break;
+            }
+        }
+    }
+
     fn begin_comparison(&mut self) {
         let mut round = self.round.take().expect("a round has begun");
+        if self.files[0].lacks_candidates {
+            self.collect_candidates(&round);
+        }
         let path = self.files[0].version.path.clone();
-        let times = self.files[0].times.clone();
+        let mut queue = Vec::new();
+        let mut candidate_count = 0;
+        for times in self
+            .files
+            .iter()
+            .take(MAX_SHARING_FILE_COUNT)
+            .flat_map(|file| &file.times)
+        {
+            candidate_count += times.candidates.len();
+            if queue.is_empty() || candidate_count <= CandidateFilter::get_capacity() {
+                queue.push(times.clone());
+            }
+        }
         let options = self.read_options.clone();
+        let mut cache = std::mem::take(&mut self.piece_cache);
         self.task = Some(Task::new(async move {
-            let plan = plan_file(&path, times, &options, &mut round).await;
-            Ok(TaskResult::Planned(round, plan))
+            let plan = plan_file(&path, queue, &options, &mut round, &mut cache).await;
+            Ok(TaskResult::Planned(Box::new((*round, cache, plan))))
         }));
     }
 
@@ -344,6 +426,14 @@ impl FileSender {
         let previous_count = file.pushed_count;
         let has_more = file.read_records(builder, piece_limit);
         self.record_count += file.pushed_count - previous_count;
+        if file.pushed_count > previous_count && round.store.get_run_start().is_supplement {
+            let (time_ms, _) = self
+                .unverified
+                .get_or_insert_with(|| (SequenceSet::default(), file.plan.compared_counts.clone()));
+            *time_ms = time_ms
+                .union(&file.tally.get_time_ms())
+                .limit_range_count(MAX_RANGE_COUNT);
+        }
         self.defects.extend([
             std::mem::take(&mut file.reader.defects),
             file.reader.records.take_defects(),
@@ -467,6 +557,45 @@ impl FileSender {
             }
         }
         Ok(Some(Vec::new()))
+    }
+
+    /// Returns whether `mark_concurrent_repeats` has work left.
+    pub fn has_unverified_files(&self) -> bool {
+        self.unverified.is_some()
+    }
+
+    /// Ends the round of a supplement, and marks the records that the live tap has saved too in the meantime. Returns at
+    /// the next request. Everything that was read must be saved.
+    pub fn mark_concurrent_repeats(&mut self, builder: &mut BatchBuilder) -> Result<()> {
+        if self.finish_round()?.is_none() {
+            return Ok(());
+        }
+        let ((time_ms, compared_counts), store) = self
+            .unverified
+            .clone()
+            .zip(self.store.clone())
+            .expect("files were sent");
+        let task = (self.verification).get_or_insert_with(|| {
+            Task::new(find_duplicated_intervals(
+                store,
+                time_ms,
+                compared_counts,
+                self.position.ledger_version,
+            ))
+        });
+        if let Some(duplicated_ms) = task.poll_result() {
+            self.unverified = None;
+            self.verification = None;
+            for time_ms in duplicated_ms?.ranges() {
+                let [from, to] = [time_ms.start, time_ms.end].map(format_time);
+                tracing::warn!(
+                    "the live tap has saved records of these files while they were sent, so the intervals from {from} to {to} \
+                     are marked as partial; withdraw them, and send the files again"
+                );
+                builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
+            }
+        }
+        Ok(())
     }
 
     /// Returns a lower bound of the starts of the queue's unread records.

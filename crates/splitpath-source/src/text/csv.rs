@@ -9,11 +9,11 @@ use super::nfdump::{NO_RECORDS_LINE, NfdumpReader, SUMMARY_LINE, SUMMARY_ROW_COU
 use super::record_parser::{FieldError, RecordParser, describe_row};
 use super::row_limit::TextDecoder;
 use super::vector::{CsvSplitter, VectorReader};
+use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, RecordOutput};
-use std::ops::Range;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -281,15 +281,15 @@ impl Decoder for CsvDecoder {
         std::mem::take(&mut self.nfdump.defects)
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
         if let Some(reader) = &mut self.vector_reader
-            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, times_ms)
+            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, output)
         {
             return Ok(length);
         }
         self.read_row(input, is_last, |parser, nfdump, fields| match fields.header.dialect {
-            Dialect::Standard => parser.parse_times(fields).map(|time_ms| times_ms.push(time_ms)),
-            Dialect::Nfdump => nfdump.scan_row(parser, fields, times_ms),
+            Dialect::Standard => parser.scan_record(fields, output),
+            Dialect::Nfdump => nfdump.scan_row(parser, fields, output),
         })
     }
 }

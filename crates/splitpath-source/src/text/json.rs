@@ -6,10 +6,10 @@ use super::nfdump::{NO_RECORDS_LINE, NfdumpReader};
 use super::record_parser::{FieldError, RecordParser, describe_row};
 use super::row_limit::TextDecoder;
 use super::vector::{JsonSplitter, VectorReader};
+use crate::scan_output::ScanOutput;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
 use splitpath_netflow::{Collector, RecordOutput};
-use std::ops::Range;
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
@@ -167,10 +167,10 @@ impl Decoder for JsonDecoder {
         std::mem::take(&mut self.nfdump.defects)
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
         self.read_object(input, is_last, |parser, nfdump, object| match object.dialect() {
-            Dialect::Standard => parser.parse_times(object).map(|time_ms| times_ms.push(time_ms)),
-            Dialect::Nfdump => nfdump.scan_row(parser, object, times_ms),
+            Dialect::Standard => parser.scan_record(object, output),
+            Dialect::Nfdump => nfdump.scan_row(parser, object, output),
         })
     }
 }

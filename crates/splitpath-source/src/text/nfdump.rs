@@ -9,6 +9,7 @@ use super::integer::parse_integer;
 use super::record_parser::{FieldError, RecordParser, parse_counter};
 use super::time::split_fraction;
 use crate::defects::{CollectorOutput, Defects};
+use crate::scan_output::ScanOutput;
 use splitpath_netflow::{CollectedRow, Collector, CollectorSettings, ExporterOptions, FieldMapping, RecordOutput};
 use splitpath_record::Record;
 
@@ -138,15 +139,16 @@ impl NfdumpReader {
         &mut self,
         parser: &mut RecordParser,
         fields: &impl Fields<'a>,
-        times_ms: &mut Vec<std::ops::Range<u64>>,
+        output: &mut ScanOutput,
     ) -> Result<(), FieldError> {
         let is_event = !matches!(fields.get_field(Column::FirewallEvent).trim_whitespace(), b"" | b"0");
         if self.has_running_totals || is_event {
-            return self.decode_row(parser, fields, &mut |record: &Record| {
-                times_ms.push(record.start_ms..record.end_ms)
-            });
+            return self.decode_row(parser, fields, &mut |record: &Record| output.add_record(record));
         }
-        times_ms.push(parser.parse_time(&StandardFields(fields), Column::Start)?..parse_end(parser, fields)?);
+        let time_ms = parser.parse_time(&StandardFields(fields), Column::Start)?..parse_end(parser, fields)?;
+        output.add_row(time_ms, |mut emit_record| {
+            _ = self.decode_row(parser, fields, &mut emit_record)
+        });
         Ok(())
     }
 

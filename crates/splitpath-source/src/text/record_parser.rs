@@ -6,6 +6,7 @@ use super::field::{TextField, build_low_mask, match_range, pack_keyword};
 use super::integer::parse_integer;
 use super::time::TimeParser;
 use crate::InvalidRecord;
+use crate::scan_output::ScanOutput;
 use jiff::tz::TimeZone;
 use splitpath_record::{
     Attributes, Direction, Endpoint, MAX_RECORD_DURATION_MS, MAX_SERVER_NAME_BYTES, Record, Role, protocol,
@@ -95,8 +96,12 @@ pub(super) struct RecordParser {
 impl RecordParser {
     /// Returns the start and the end, without checking their order.
     #[inline(always)]
-    pub fn parse_times<'a>(&mut self, fields: &impl Fields<'a>) -> Result<std::ops::Range<u64>, FieldError> {
-        Ok(self.parse_time(fields, Column::Start)?..self.parse_time(fields, Column::End)?)
+    pub fn scan_record<'a>(&mut self, fields: &impl Fields<'a>, output: &mut ScanOutput) -> Result<(), FieldError> {
+        let time_ms = self.parse_time(fields, Column::Start)?..self.parse_time(fields, Column::End)?;
+        output.add_row(time_ms, |emit_record| {
+            _ = self.parse_standard_record(fields, emit_record)
+        });
+        Ok(())
     }
 
     pub fn new(time_zone: Option<TimeZone>) -> Self {

@@ -1,9 +1,9 @@
 //! Makes a row beyond the size limit one invalid record, after which a text decoder continues.
 
+use crate::scan_output::ScanOutput;
 use crate::{DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, RecordSink};
 use memchr::memchr2;
 use splitpath_netflow::{Collector, RecordOutput};
-use std::ops::Range;
 
 pub(crate) trait TextDecoder: Decoder {
     /// Returns the number of the next line, from 1.
@@ -64,8 +64,8 @@ impl<D: TextDecoder> Decoder for RowLimiter<D> {
         }
     }
 
-    fn scan_unit(&mut self, input: &[u8], is_last: bool, times_ms: &mut Vec<Range<u64>>) -> DecodeResult {
-        self.read_unit(input, |decoder| decoder.scan_unit(input, is_last, times_ms))
+    fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
+        self.read_unit(input, |decoder| decoder.scan_unit(input, is_last, output))
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -3,5 +3,6 @@
 mod command;
 mod deliveries;
 mod fixture;
+mod late_records;
 mod marks;
 mod repeats;

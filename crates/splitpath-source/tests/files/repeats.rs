@@ -181,6 +181,7 @@ fn a_partly_withdrawn_file_is_refused_while_its_correction_counts() {
         format_changed_file(0..300, 0..300),
         format_changed_file(0..300, 0..20),
         format_changed_file(0..3600, 7..8),
+        format_changed_file(0..20, 0..20),
     ] {
         let mut fixture = FileFixture::new(1000);
         fixture.send_file(format_file(0..3600));
@@ -194,6 +195,27 @@ fn a_partly_withdrawn_file_is_refused_while_its_correction_counts() {
         fixture.send_file(format_file(0..3600));
         fixture.saved_ids.sort();
         assert!(fixture.saved_ids.iter().copied().eq(0..3600));
+    }
+}
+
+#[test]
+fn a_withdrawn_file_is_refused_while_a_patch_of_one_record_counts() {
+    let mut fixture = FileFixture::new(1000);
+    fixture.send_file(format_file(0..600));
+    fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
+    fixture.send_file(format_changed_file(7..8, 7..8));
+    for original in [format_file(0..600), format_changed_file((0..600).rev(), 0..0)] {
+        fixture.assert_file_refused(original, "saved records of that file have changed");
+    }
+}
+
+#[test]
+fn a_corrected_part_is_refused_among_any_number_of_new_records() {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    let mut fixture = FileFixture::new(100);
+    fixture.send_file(format_file(0..3000));
+    for changed_ids in [2950..2951, 0..3000] {
+        fixture.assert_file_refused(format_changed_file(2900..9000, changed_ids), "have changed");
     }
 }
 

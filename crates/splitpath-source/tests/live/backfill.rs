@@ -1,27 +1,37 @@
 //! Files that repeat records which a live tap has saved, and live input that repeats saved records.
 
 use crate::fixture::*;
-use splitpath_record::Source;
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{BatchBuilder, Source, SourceProgress, SourceQuality};
+use splitpath_runtime::{Limits, set_thread_limits};
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// `is_piped` says that the input is standard input and not a socket.
-fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_piped: bool) {
+fn open_live_source(fixture: &mut LiveFixture, rows: &str, is_piped: bool) -> SharedPositionSource {
     let position = std::mem::take(&mut fixture.position);
-    let stream = fixture.open_stream(format!("{CSV_HEADER}{}", format_rows(byte_counts)));
+    let stream = fixture.open_stream(format!("{CSV_HEADER}{rows}"));
     fixture.position = position;
-    let source = SharedPositionSource::new(SourceKind::Spool, stream).with_repeatable_input(is_piped);
-    let source = fixture.resume_source(source);
+    fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream).with_repeatable_input(is_piped))
+}
+
+fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_piped: bool) {
+    let source = open_live_source(fixture, &format_rows(byte_counts), is_piped);
     fixture.save_all(source)
 }
 
-fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
+fn send_rows(fixture: &mut LiveFixture, rows: &str) -> anyhow::Result<()> {
     let path = fixture.directory.path().join("backfill.csv");
-    std::fs::write(&path, format!("{CSV_HEADER}{}", format_rows(byte_counts)))?;
+    std::fs::write(&path, format!("{CSV_HEADER}{rows}"))?;
     let files = FileSource::open([path], FileOptions::default())?;
     let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files));
     fixture.save_until(&mut source, |_| false);
     source.finish_run()
+}
+
+fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
+    send_rows(fixture, &format_rows(byte_counts))
 }
 
 #[test]
@@ -75,4 +85,138 @@ fn equal_records_from_a_socket_all_count_across_restarts() {
     (0..24).for_each(|_| receive_rows(&mut fixture, 0..100, false));
     assert_eq!(fixture.saved_byte_counts.len(), 2400);
     assert!(fixture.position.len() < 1000, "{}", fixture.position.len());
+}
+
+#[test]
+fn a_live_record_that_shares_only_a_piece_with_a_saved_one_counts_in_full() {
+    let format_row = |before_ms, after_ms, byte_count| {
+        format!(
+            "{},{},gre,192.0.2.1,192.0.2.2,0,0,{byte_count}\n",
+            START_MS - before_ms,
+            START_MS + after_ms
+        )
+    };
+    let mut fixture = LiveFixture::new();
+    send_rows(&mut fixture, &format_row(1000, 1000, 200)).unwrap();
+    for _ in 0..2 {
+        let rows = format_row(1000, 3000, 400) + &format_row(1000, 1000, 200) + &format_row(7000, 1000, 800);
+        let source = open_live_source(&mut fixture, &rows, true);
+        fixture.save_all(source);
+        assert_eq!(fixture.saved_byte_counts.iter().sum::<u64>(), 1400);
+    }
+    assert_eq!(fixture.quality.loss_marks, 0);
+}
+
+#[test]
+fn live_input_past_retention_is_marked_only_while_a_file_of_its_time_counts() {
+    for is_resent in [false, true] {
+        let mut fixture = LiveFixture::new();
+        send_file(&mut fixture, 0..100).unwrap();
+        fixture.ledger.withdraw_records(START_MS..START_MS + INTERVAL_MS);
+        if is_resent {
+            send_file(&mut fixture, 0..100).unwrap();
+        }
+        fixture.ledger.expire_records(START_MS + INTERVAL_MS);
+        receive_rows(&mut fixture, 0..100, false);
+        assert_eq!(fixture.quality.loss_marks > 0, is_resent);
+    }
+}
+
+/// Reports one loss, or its retraction, for some intervals after `START_MS`.
+struct MarkingSource(Range<u64>, SourceQuality);
+
+impl Source for MarkingSource {
+    fn resume_from(&mut self, _position: &[u8], _watermark_ms: u64) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    fn read_records(&mut self, builder: &mut BatchBuilder, _max_record_count: usize) -> anyhow::Result<SourceProgress> {
+        builder.add_quality(
+            START_MS + self.0.start * INTERVAL_MS..START_MS + self.0.end * INTERVAL_MS,
+            self.1,
+        );
+        Ok(SourceProgress {
+            position: "position".into(),
+            ..SourceProgress::default()
+        })
+    }
+}
+
+/// Returns by how much a run of `source` changes the marks of the first three intervals.
+fn save_marks(fixture: &mut LiveFixture, source: MarkingSource) -> [i64; 3] {
+    let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, source));
+    let mut builder = BatchBuilder::new(0);
+    let progress = source.read_records(&mut builder, 1).unwrap();
+    source.check_batch(&mut builder);
+    let mut changes = [0; 3];
+    for (slice_ms, quality) in builder
+        .finish(&progress)
+        .header
+        .quality
+        .iter()
+        .flat_map(|dated| dated.iter_slices())
+    {
+        changes[((slice_ms - START_MS) / INTERVAL_MS) as usize] += quality.loss_marks.cast_signed();
+    }
+    fixture.position = progress.position;
+    changes
+}
+
+#[test]
+fn a_live_tap_lifts_only_the_marks_that_were_not_withdrawn() {
+    let mut fixture = LiveFixture::new();
+    let mark = SourceQuality::new_mark();
+    assert_eq!(save_marks(&mut fixture, MarkingSource(0..2, mark)), [1, 1, 0]);
+    fixture
+        .ledger
+        .withdraw_records(START_MS + INTERVAL_MS..START_MS + 3 * INTERVAL_MS);
+    assert_eq!(save_marks(&mut fixture, MarkingSource(2..3, mark)), [0, 0, 1]);
+    assert_eq!(
+        save_marks(&mut fixture, MarkingSource(0..3, mark.to_retraction())),
+        [-1, 0, -1]
+    );
+}
+
+/// One key has records of a constant rate, so many of them have equal pieces. Each seed delivers random parts by all routes.
+#[test]
+fn records_with_equal_pieces_count_once_by_any_route_and_across_withdrawals() {
+    set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+    const STEP_MS: u64 = INTERVAL_MS / 3;
+    let records = Vec::from_iter((0..12_u64).flat_map(|start| (start + 1..=12).map(move |end| start..end)));
+    for seed in 0..12 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut fixture = LiveFixture::new();
+        let mut saved_steps = BTreeSet::new();
+        for _ in 0..10 {
+            let part = Vec::from_iter(records.iter().enumerate().filter(|_| random.u8(..4) == 0));
+            let rows = String::from_iter(part.iter().map(|(_, steps)| {
+                let [start_ms, end_ms] = [steps.start, steps.end].map(|step| START_MS + step * STEP_MS);
+                format!(
+                    "{start_ms},{end_ms},gre,192.0.2.1,192.0.2.2,0,0,{}\n",
+                    end_ms - start_ms
+                )
+            }));
+            if random.bool() {
+                send_rows(&mut fixture, &rows).unwrap();
+            } else {
+                let source = open_live_source(&mut fixture, &rows, true);
+                fixture.save_all(source);
+            }
+            let steps = part
+                .iter()
+                .flat_map(|&(index, steps)| steps.clone().map(move |step| (index, step)));
+            let expected_bytes = steps.filter(|&step| saved_steps.insert(step)).count() as u64 * STEP_MS;
+            assert_eq!(
+                fixture.saved_byte_counts.drain(..).sum::<u64>(),
+                expected_bytes,
+                "seed {seed}"
+            );
+            let interval = random.u64(..8);
+            fixture
+                .ledger
+                .withdraw_records(START_MS + interval * INTERVAL_MS..START_MS + (interval + 1) * INTERVAL_MS);
+            saved_steps.retain(|(_, step)| step / 3 != interval);
+        }
+        assert_eq!(fixture.quality.loss_marks, 0, "seed {seed}");
+    }
 }

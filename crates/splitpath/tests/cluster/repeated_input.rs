@@ -136,6 +136,59 @@ fn a_file_that_overlaps_a_running_live_tap_adds_only_its_other_records() {
 }
 
 #[test]
+fn a_running_live_tap_leaves_out_the_records_of_a_file_that_was_sent_beside_it() {
+    let (trace, cluster) = start_cluster();
+    let tap = &trace.taps[0];
+    let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
+    let mut command = cluster.build_tap_command(tap, "--stdin");
+    let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
+    wait_until(|| {
+        let status = cluster.fetch_status();
+        status["taps"][0]["watermark"]
+            .is_string()
+            .then_some(())
+            .ok_or(status.to_string())
+    });
+    expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
+    std::io::Write::write_all(&mut live.0.stdin.take().unwrap(), text.as_bytes()).unwrap();
+    live.wait_for_success();
+    cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
+    cluster.wait_for_truth(&trace);
+}
+
+#[test]
+fn records_that_a_live_tap_saves_while_their_file_is_sent_are_marked() {
+    let (trace, cluster) = start_cluster();
+    let tap = &trace.taps[0];
+    let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
+    let wait_for_counter = |pointer: &str, min_count: u64| {
+        wait_until(|| {
+            let report: serde_json::Value = serde_json::from_str(&cluster.fetch_report()).unwrap();
+            let row = &report[0]["taps"][0];
+            let count = row.pointer(pointer).and_then(serde_json::Value::as_u64);
+            (row["tap"] == **tap && count >= Some(min_count))
+                .then_some(())
+                .ok_or(report.to_string())
+        })
+    };
+    let mut command = cluster.build_tap_command(tap, "--stdin");
+    let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
+    let (first_rows, other_rows) = text.split_at(text.match_indices('\n').nth(20).unwrap().0 + 1);
+    std::io::Write::write_all(live.0.stdin.as_mut().unwrap(), first_rows.as_bytes()).unwrap();
+    cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
+    wait_for_counter("/bytes", 1);
+    let mut command = cluster.build_tap_command(tap, &format!("--rate {} --report-progress", text.lines().count() / 5));
+    let mut file_tap = Process::spawn(command.arg(trace.get_tap_path(tap)).stdout(Stdio::piped()));
+    std::io::Read::read_exact(file_tap.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    file_tap.send_signal(Signal::STOP);
+    std::io::Write::write_all(&mut live.0.stdin.take().unwrap(), other_rows.as_bytes()).unwrap();
+    live.wait_for_success();
+    file_tap.send_signal(Signal::CONT);
+    file_tap.wait_for_success();
+    wait_for_counter("/source_quality/loss_marks", 1);
+}
+
+#[test]
 fn a_node_without_free_space_leaves_the_ledger_whole() {
     let (trace, cluster) = start_cluster();
     // Only node 1, which taps call first, has a capacity of 0.

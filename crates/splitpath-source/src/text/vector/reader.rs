@@ -9,6 +9,7 @@ use super::group::{GroupSplitter, MAX_GROUP_BYTES, MAX_ROW_COUNT, RowGroup};
 use super::integers::parse_integers;
 use super::lanes::{VECTOR_BYTES, match_range};
 use crate::RecordSink;
+use crate::scan_output::ScanOutput;
 use crate::text::column::{Column, Fields};
 use crate::text::field::TextField;
 use crate::text::record_parser::RecordParser;
@@ -242,15 +243,29 @@ impl<G: GroupSplitter> VectorReader<G> {
         result.is_ok()
     }
 
-    /// Appends the times of some leading rows to `times_ms`, and returns their length.
-    pub fn scan_rows(&mut self, input: &[u8], parser: &mut RecordParser, times_ms: &mut Vec<Range<u64>>) -> usize {
+    /// Adds some leading rows to `output`, and returns their length.
+    pub fn scan_rows(&mut self, input: &[u8], parser: &mut RecordParser, output: &mut ScanOutput) -> usize {
         let row_count = self.split_group(input);
         dispatch!(self.level, simd => self.values.parse_times(simd, &self.group, row_count, parser));
         let [starts_ms, ends_ms] = &self.values.times_ms;
         let valid_count = (0..row_count)
             .take_while(|&row| starts_ms[row].min(ends_ms[row]) > 0)
             .count();
-        times_ms.extend((starts_ms[..valid_count].iter().zip(ends_ms)).map(|(&start_ms, &end_ms)| start_ms..end_ms));
+        let times_ms = (starts_ms[..valid_count].iter().zip(ends_ms)).map(|(&start_ms, &end_ms)| start_ms..end_ms);
+        let bound_ms = output.candidate_ends_ms.get_bounds().end;
+        if ends_ms[..valid_count].iter().all(|&end_ms| end_ms >= bound_ms) {
+            output.times_ms.extend(times_ms);
+        } else {
+            for (row, time_ms) in times_ms.enumerate() {
+                let fields = GroupRow {
+                    group: &self.group,
+                    row,
+                };
+                output.add_row(time_ms, |emit_record| {
+                    _ = parser.parse_standard_record(&fields, emit_record)
+                });
+            }
+        }
         self.measure_rows(0..valid_count)
     }
 

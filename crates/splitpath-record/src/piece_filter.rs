@@ -1,0 +1,180 @@
+//! Selects the saved pieces that new input can repeat.
+
+use crate::time::{INTERVAL_MS, SLICE_MS};
+use crate::{BlockError, BlockReader, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, hash_directed_key, mix_words};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Bounds the size of a request.
+const MAX_RANGE_COUNT: usize = 1024;
+
+/// Selects the pieces that can be a copy or a version of a *candidate*: a new record of a time with saved records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CandidateFilter {
+    slices_ms: SequenceSet,
+    /// Most candidates end at a whole second, so their originals can have other ends.
+    is_rounded: bool,
+    /// A Bloom filter in 64-bit blocks, of the values of `list_hashes`.
+    words: Bytes,
+}
+
+/// Returns the hash of the key, and that of the key and the end. The second one excludes most pieces of a hot key.
+#[inline(always)]
+fn list_hashes(record: &RecordDigest) -> [u64; 2] {
+    [record.key_hash, mix_words(record.key_hash, record.end_ms)]
+}
+
+/// Returns the index of the word that stores `hash`, and its bits in that word.
+#[inline(always)]
+fn locate_bits(hash: u64, word_count: usize) -> (usize, u64) {
+    let mask = [0, 6, 12, 18]
+        .iter()
+        .fold(0, |mask, shift| mask | 1 << (hash >> shift & 63));
+    ((((hash >> 32) * word_count as u64) >> 32) as usize, mask)
+}
+
+impl CandidateFilter {
+    /// Returns the number of candidates up to which a filter passes at most about 2% of the other keys: 2,097,152.
+    pub fn get_capacity() -> usize {
+        splitpath_limits::get_limits().target_page_bytes / 4
+    }
+
+    pub fn new<'a>(candidates: impl Iterator<Item = &'a RecordDigest> + Clone) -> Self {
+        let candidate_count = candidates.clone().count();
+        let mut words = vec![0_u64; candidate_count.min(Self::get_capacity() / 4)];
+        let mut slices_ms = SequenceSet::default();
+        let mut second_count = 0;
+        let mut minute_count = 0;
+        for record in candidates {
+            for hash in list_hashes(record) {
+                let (index, mask) = locate_bits(hash, words.len());
+                words[index] |= mask;
+            }
+            let start_ms = record.get_start_ms();
+            if slices_ms.find_first_missing(start_ms) <= record.end_ms {
+                slices_ms.insert_range(start_ms / SLICE_MS * SLICE_MS..(record.end_ms / SLICE_MS + 1) * SLICE_MS);
+            }
+            second_count += usize::from(record.end_ms.is_multiple_of(1000));
+            minute_count += usize::from(record.is_rounded_to(MAX_TIME_UNIT_MS));
+        }
+        if 2 * minute_count > candidate_count {
+            slices_ms = slices_ms.widen_ranges(MAX_TIME_UNIT_MS);
+        }
+        Self {
+            slices_ms: slices_ms.limit_range_count(MAX_RANGE_COUNT),
+            is_rounded: 2 * second_count > candidate_count,
+            words: words.into_iter().flat_map(u64::to_le_bytes).collect(),
+        }
+    }
+
+    #[inline(always)]
+    fn contains_hash(&self, hash: u64) -> bool {
+        let words = self.words.as_chunks().0;
+        let (index, mask) = locate_bits(hash, words.len());
+        words
+            .get(index)
+            .is_some_and(|&word| u64::from_le_bytes(word) & mask == mask)
+    }
+
+    /// A piece that ends at a whole second needs only the key of a candidate, because it may have been cut or rounded.
+    #[inline(always)]
+    pub fn selects_piece(&self, piece: &RecordDigest) -> bool {
+        self.contains_hash(piece.key_hash)
+            && (self.is_rounded || piece.end_ms.is_multiple_of(1000) || self.contains_hash(list_hashes(piece)[1]))
+            && self.slices_ms.contains(piece.get_start_ms())
+    }
+
+    /// Returns whether this filter can replace `other`, which was built from `candidates`.
+    pub fn includes_filter(&self, other: &Self, candidates: &[RecordDigest]) -> bool {
+        other.slices_ms.is_subset(&self.slices_ms)
+            && (self.is_rounded || !other.is_rounded)
+            && candidates
+                .iter()
+                .flat_map(list_hashes)
+                .all(|hash| self.contains_hash(hash))
+    }
+}
+
+/// Selects pieces by their times alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TimeFilter {
+    /// Includes the start of each slice to read.
+    pub slices_ms: SequenceSet,
+    /// A piece that ends at a whole minute always passes, because it may have been cut or rounded.
+    pub ends_ms: SequenceSet,
+}
+
+impl TimeFilter {
+    /// Selects all pieces of the intervals that overlap `time_ms`.
+    pub fn from_intervals(time_ms: &SequenceSet) -> Self {
+        let intervals_ms = time_ms.align_ranges(INTERVAL_MS);
+        Self {
+            slices_ms: intervals_ms.clone(),
+            ends_ms: intervals_ms,
+        }
+    }
+}
+
+/// Selects the pieces in a range of key hashes that pass `times` or `candidates`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PieceFilter {
+    pub times: TimeFilter,
+    pub candidates: CandidateFilter,
+    pub min_key_hash: u64,
+    pub max_key_hash: u64,
+}
+
+impl PieceFilter {
+    pub fn new(times: TimeFilter, candidates: CandidateFilter) -> Self {
+        Self {
+            times,
+            candidates,
+            min_key_hash: 0,
+            max_key_hash: u64::MAX,
+        }
+    }
+
+    /// Returns a set with the start of each slice to read.
+    pub fn get_slices_ms(&self) -> SequenceSet {
+        self.times.slices_ms.union(&self.candidates.slices_ms)
+    }
+
+    /// Appends the selected pieces of the block of `reader` to `pieces`.
+    pub(crate) fn select_pieces(&self, reader: &BlockReader, pieces: &mut Vec<RecordDigest>) -> Result<(), BlockError> {
+        let TimeFilter { slices_ms, ends_ms } = &self.times;
+        let has_slice = slices_ms.contains(reader.slice_start_ms());
+        let bounds_ms = ends_ms.get_bounds();
+        reader.for_each_entry(
+            #[inline(always)]
+            |entry| {
+                entry.for_each_record(
+                    #[inline(always)]
+                    |record| {
+                        let end_ms = reader.slice_start_ms() + u64::from(record.start_offset_ms + record.duration_ms);
+                        let side = usize::from(record.side & 1);
+                        let piece = RecordDigest {
+                            key_hash: hash_directed_key(
+                                entry.protocol,
+                                &entry.endpoints[side],
+                                &entry.endpoints[side ^ 1],
+                            ),
+                            end_ms,
+                            duration_ms: record.duration_ms,
+                            byte_count: record.byte_count,
+                            record_tag: 0,
+                            direction: reader.attributes()[record.attributes_index as usize].direction,
+                        };
+                        let has_time = has_slice
+                            && (bounds_ms.contains(&end_ms) && ends_ms.contains(end_ms)
+                                || end_ms.is_multiple_of(MAX_TIME_UNIT_MS));
+                        if (has_time || self.candidates.selects_piece(&piece))
+                            && (self.min_key_hash..=self.max_key_hash).contains(&piece.key_hash)
+                        {
+                            pieces.push(piece);
+                        }
+                    },
+                )
+            },
+        )
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds the records that a live tap has saved while a file with the same records was sent beside it.
+//!
+//! The file was compared with the live batches that were saved before it, and the live tap compares its input with the
+//! file once it has read the ledger that lists it. Only the batches in between are left.
+
+use super::live_history::LiveHistory;
+use super::matcher::PieceMatcher;
+use anyhow::Result;
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{CandidateFilter, LedgerStore, PieceFilter, PieceQuery, SequenceSet, TimeFilter};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Returns the intervals in which a record counts twice. The files have records in `time_ms`, were compared with the first
+/// `compared_counts` batches of each stream, and were committed under a lock of `ledger_version`.
+pub(super) async fn find_duplicated_intervals(
+    store: Arc<dyn LedgerStore>,
+    time_ms: SequenceSet,
+    compared_counts: BTreeMap<u32, u64>,
+    ledger_version: u64,
+) -> Result<SequenceSet> {
+    while let Some((epoch, position)) = store.wait_for_live_position().await?
+        && (LiveHistory::decode(&position)?).is_some_and(|history| history.precedes_ledger(epoch, ledger_version + 1))
+    {
+    }
+    let own_epoch = u64::from(store.get_run_start().epoch);
+    let own_epochs = SequenceSet::from(own_epoch..own_epoch + 1);
+    let mut live_query = PieceQuery::new(PieceFilter::new(
+        TimeFilter::from_intervals(&time_ms),
+        CandidateFilter::default(),
+    ));
+    live_query.epochs = live_query.epochs.difference(&own_epochs);
+    live_query.known.batch_counts = compared_counts;
+    let mut live_query = Some(live_query);
+    let mut duplicated_ms = SequenceSet::default();
+    let mut matches = Vec::new();
+    while let Some(query) = live_query {
+        let live = store.read_pieces(query.clone()).await?;
+        live_query = query.continue_after(&live);
+        let pieces = Vec::from_iter(live.batches.into_iter().flat_map(|batch| batch.pieces));
+        let mut own_query = (!pieces.is_empty()).then(|| PieceQuery {
+            epochs: own_epochs.clone(),
+            ..PieceQuery::new(PieceFilter::new(
+                TimeFilter::default(),
+                CandidateFilter::new(pieces.iter()),
+            ))
+        });
+        while let Some(query) = own_query {
+            let own = store.read_pieces(query.clone()).await?;
+            own_query = query.continue_after(&own);
+            let mut matcher = PieceMatcher::new(own, SequenceSet::default());
+            for piece in &pieces {
+                matcher.match_record(piece, |_| false, &mut matches);
+                if !matches[0].is_new() {
+                    let start_ms = piece.get_start_ms() / INTERVAL_MS * INTERVAL_MS;
+                    duplicated_ms.insert_range(start_ms..start_ms + INTERVAL_MS);
+                }
+            }
+        }
+    }
+    Ok(duplicated_ms)
+}
