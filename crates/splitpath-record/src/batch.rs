@@ -1,7 +1,7 @@
 //! The batch: the immutable unit that a tap saves on two nodes.
 
 use crate::block_info::BlockInfo;
-use crate::time::SLICE_MS;
+use crate::time::{INTERVAL_MS, SLICE_MS};
 use crate::{DatedQuality, SourceQuality};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,16 @@ pub struct StreamTotals {
 }
 
 impl StreamTotals {
+    /// Returns the earliest start of a next record that is no later than one before it, if the stream had late ones.
+    /// The control state knows the lateness only in whole intervals.
+    pub fn find_late_from_ms(&self) -> Option<u64> {
+        (self.late_block_count > 0).then(|| {
+            self.time_ms
+                .end
+                .saturating_sub(self.max_lateness_ms.next_multiple_of(INTERVAL_MS))
+        })
+    }
+
     pub(crate) fn add_block(&mut self, block: &BlockInfo) {
         let start_ms = if self.time_ms.is_empty() {
             block.slice_start_ms

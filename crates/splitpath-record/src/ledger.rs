@@ -57,6 +57,15 @@ impl LedgerContent {
         self.list_blobs().map(|blob| blob.digest).collect()
     }
 
+    /// States that records of `time_ms` may count which neither the ledger nor the tap's position knows.
+    pub fn add_lost_page(&mut self, time_ms: Range<u64>) {
+        self.pages.push(LedgerPage {
+            time_ms: time_ms.into(),
+            file_count: 0,
+            entries: None,
+        });
+    }
+
     /// Drops each value that has a blob in `lost`.
     pub fn remove_lost_blobs(&mut self, lost: &BTreeSet<Digest>) {
         let entries = self.pages.iter_mut().map(|page| &mut page.entries);
@@ -128,7 +137,7 @@ impl Ledger {
         while self.withdrawals_ms.len() > MAX_WITHDRAWAL_COUNT {
             let dropped_ms = self.withdrawals_ms.remove(0);
             self.dropped_withdrawal_count += 1;
-            self.add_doubt(self.dropped_withdrawal_count, dropped_ms);
+            self.add_doubt(self.dropped_withdrawal_count, dropped_ms.into());
         }
     }
 
@@ -139,17 +148,14 @@ impl Ledger {
     }
 
     /// States that any record in `time_ms` that was saved so far may be lost.
-    pub fn add_loss(&mut self, time_ms: Range<u64>) {
+    pub fn add_loss(&mut self, time_ms: SequenceSet) {
         self.add_withdrawal(0..0, u64::MAX);
         self.add_doubt(self.count_withdrawals(), time_ms);
     }
 
-    fn add_doubt(&mut self, withdrawal_count: usize, time_ms: Range<u64>) {
+    fn add_doubt(&mut self, withdrawal_count: usize, time_ms: SequenceSet) {
         self.doubtful_withdrawal_count = self.doubtful_withdrawal_count.max(withdrawal_count);
-        self.doubtful_ms = self
-            .doubtful_ms
-            .union(&time_ms.into())
-            .limit_range_count(MAX_RANGE_COUNT);
+        self.doubtful_ms = self.doubtful_ms.union(&time_ms).limit_range_count(MAX_RANGE_COUNT);
     }
 }
 

@@ -83,7 +83,7 @@ impl MemoryLedger {
     pub fn lose_records(&self, start_ms: u64) {
         let mut stored = self.0.lock();
         stored.blocks.retain(|&(_, slice_ms, _)| slice_ms < start_ms);
-        stored.ledger.add_loss(start_ms..u64::MAX);
+        stored.ledger.add_loss((start_ms..u64::MAX).into());
     }
 
     /// Deletes the log before `floor_ms`.

@@ -1,5 +1,6 @@
 //! Changes a stream's eligible nodes in the background as the membership changes.
 
+use crate::TapConfig;
 use crate::placement::{HEDGE_COUNT, Placement, collect_nodes, collect_zones};
 use crate::retry::retry_operation;
 use crate::sender::{FencedError, Sender};
@@ -7,7 +8,8 @@ use crate::window::Destination;
 use anyhow::Result;
 use splitpath_control::state::streams::{COPY_COUNT, EligibleZones, StreamStatus, StreamsCommand};
 use splitpath_control::{Command, ControlClient, MembershipState};
-use splitpath_record::NodeId;
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{NodeId, StreamTotals};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
@@ -31,6 +33,8 @@ struct CommittedSet<'a> {
     version: u64,
     nodes: BTreeSet<NodeId>,
     zones: EligibleZones,
+    /// Of the last prefix that was committed.
+    totals: StreamTotals,
 }
 
 impl CommittedSet<'_> {
@@ -66,8 +70,29 @@ impl CommittedSet<'_> {
         if (&eligible, &zones) == (&self.nodes, &self.zones) {
             return Ok(());
         }
+        self.propose_set(eligible, zones).await
+    }
+
+    /// Commits the saved prefix if its records reach further back than the control state knows. If the last batches are
+    /// lost with their nodes, nothing else shows which intervals to mark.
+    async fn commit_earlier_times(&mut self) -> Result<()> {
+        let totals = self.sender.window.lock().saved_prefix().totals.clone();
+        let count_intervals = |totals: &StreamTotals| {
+            [
+                totals.time_ms.start / INTERVAL_MS,
+                totals.max_lateness_ms.div_ceil(INTERVAL_MS),
+            ]
+        };
+        if count_intervals(&totals) == count_intervals(&self.totals) {
+            return Ok(());
+        }
+        self.propose_set(self.nodes.clone(), self.zones.clone()).await
+    }
+
+    async fn propose_set(&mut self, eligible: BTreeSet<NodeId>, zones: EligibleZones) -> Result<()> {
         (self.nodes, self.zones, self.version) = (eligible.clone(), zones.clone(), self.version + 1);
         let (stream, saved_prefix) = (self.sender.stream, self.sender.window.lock().saved_prefix().clone());
+        self.totals = saved_prefix.totals.clone();
         let command = StreamsCommand::SetEligible {
             stream,
             eligible_version: self.version,
@@ -107,7 +132,7 @@ pub(crate) async fn maintain_eligible_set(
     client: &ControlClient,
     sender: &Sender,
     version: u64,
-    home_node: Option<&str>,
+    config: &TapConfig,
 ) -> Result<Infallible> {
     let destinations = sender.window.lock().list_destinations();
     let (nodes, zones) = (collect_nodes(&destinations), collect_zones(&destinations));
@@ -117,6 +142,7 @@ pub(crate) async fn maintain_eligible_set(
         version,
         nodes,
         zones,
+        totals: StreamTotals::default(),
     };
     let (mut avoided_until, mut only_zone) = (BTreeMap::new(), None);
     let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
@@ -127,6 +153,9 @@ pub(crate) async fn maintain_eligible_set(
             _ = timeout_at(deadline, sender.node_suspected.notified()).await;
         }
         sleep(CHECK_INTERVAL).await;
+        if config.is_live {
+            committed.commit_earlier_times().await?;
+        }
         let now = Instant::now();
         let failing_nodes = sender.window.lock().list_failing_nodes(now);
         avoided_until.extend(failing_nodes.iter().map(|&node| (node, now + AVOIDANCE_DURATION)));
@@ -147,7 +176,7 @@ pub(crate) async fn maintain_eligible_set(
         let period_index = client.environment().host.get_wall_time_ms() / ROTATION_PERIOD_MS;
         let placement = Placement {
             tap: sender.stream.tap,
-            home_node,
+            home_node: config.home_node.as_deref(),
             avoided_nodes: avoided_until.keys().copied().collect(),
             only_zone: only_zone.as_ref().map(|(zone, _)| zone.as_str()),
             rotation: if is_busy { period_index as usize } else { 0 },

@@ -122,7 +122,7 @@ pub async fn run_tap(
             .map(Ok),
         sender.send_batches(batch_receiver),
     );
-    let maintenance = maintain_eligible_set(&client, &sender, eligible_version, config.home_node.as_deref());
+    let maintenance = maintain_eligible_set(&client, &sender, eligible_version, &config);
     let report_periodically = async {
         loop {
             tokio::time::sleep(DIAGNOSTICS_INTERVAL).await;

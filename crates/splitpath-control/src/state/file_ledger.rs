@@ -92,7 +92,7 @@ impl LedgerState {
     /// Before cluster version 3, a release of lost batches left no trace in the ledger.
     pub fn add_unrecorded_loss(&mut self, cluster_version: ClusterVersion, has_released_batches: bool) {
         if cluster_version < 3 && has_released_batches {
-            Arc::make_mut(&mut self.value).add_loss(0..u64::MAX);
+            Arc::make_mut(&mut self.value).add_loss((0..u64::MAX).into());
         }
     }
 

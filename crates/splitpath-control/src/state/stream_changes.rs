@@ -212,10 +212,11 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             wall_time_ms,
         } => {
             let kind = state.streams.get_unsealed_mut(stream)?.map(|stream| stream.kind);
+            let late_from_ms = saved_prefix.totals.find_late_from_ms();
             seal_stream(state, stream, saved_prefix)?;
             // Files are read again from the position of the seal.
             if kind == Some(StreamKind::Live) {
-                state.report_lost_end(stream.tap, wall_time_ms);
+                state.report_lost_end(stream.tap, late_from_ms, wall_time_ms);
             }
         }
         StreamsCommand::ExtendSavedPrefixes(prefixes) => {

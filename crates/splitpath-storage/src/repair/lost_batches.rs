@@ -71,6 +71,8 @@ struct CountedInput {
     batch_count: u64,
     /// The plan has waited for the tap from this time on, so later batches have only late records up to `until_ms`.
     awaited_from_ms: u64,
+    /// The first `batch_count` batches have a record at or after this time, unless it is 0.
+    reached_ms: u64,
 }
 
 /// Consecutive lost batches.
@@ -90,16 +92,17 @@ impl LostRange {
             return 0..0;
         }
         let on_time_ms = self.previous.watermark_ms.max(after.time_ms.start);
-        let late_ms = (after.late_block_count > before.late_block_count).then(|| {
-            before
+        let is_awaited = on_time_ms >= counted.awaited_from_ms;
+        let mut start_ms = on_time_ms.max(if is_awaited { counted.until_ms } else { 0 });
+        if after.late_block_count > before.late_block_count {
+            let late_ms = before
                 .time_ms
                 .end
-                .saturating_sub(after.max_lateness_ms)
-                .max(after.time_ms.start)
-        });
-        let start_ms = late_ms.map_or(on_time_ms, |late_ms| late_ms.min(on_time_ms));
-        let is_counted =
-            self.end_sequence <= counted.batch_count || late_ms.is_none() && on_time_ms >= counted.awaited_from_ms;
+                .max(counted.reached_ms)
+                .saturating_sub(after.max_lateness_ms);
+            start_ms = start_ms.min(late_ms.max(after.time_ms.start));
+        }
+        let is_counted = self.end_sequence <= counted.batch_count;
         start_ms.max(if is_counted { counted.until_ms } else { 0 })..after.time_ms.end
     }
 }
@@ -132,10 +135,13 @@ fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_
     let awaited_from_ms = tap
         .get_retirement_ms()
         .map_or(tap.changes.last().map_or(0, |change| change.time_ms), |_| u64::MAX);
+    let position = processing.live.checkpoints[&start_ms].position.get(&stream);
+    let has_reached_start = position.is_some_and(|read| (1..=batch_count).contains(&read.remaining.get_bounds().end));
     CountedInput {
         until_ms: start_ms.max(frozen_until_ms),
         batch_count,
         awaited_from_ms,
+        reached_ms: if has_reached_start { start_ms } else { 0 },
     }
 }
 
@@ -152,8 +158,10 @@ impl Storage {
     ) -> Result<Vec<ReportedLoss>> {
         let checkpoint = &state.processing.live.checkpoints[&start_ms];
         let mut counted = find_counted_input(state, stream, start_ms, is_frozen);
-        // A tap that was retired has late blocks that are ahead of its own watermark.
-        if !lost.is_disjoint(&state.processing.get_uncounted_sequences(stream)) {
+        // A tap that was retired has late blocks that are ahead of its own watermark, and so has a supplement.
+        if state.streams.streams[&stream].kind == StreamKind::Supplement
+            || !lost.is_disjoint(&state.processing.get_uncounted_sequences(stream))
+        {
             counted.awaited_from_ms = u64::MAX;
         }
         let uncounted = checkpoint
@@ -240,6 +248,7 @@ impl Storage {
         } else if batch_count < sequences.end && state.streams.streams[&stream].kind == StreamKind::Live {
             // Nothing is known about the last batches. Those of files are sent again.
             (totals.byte_count, totals.time_ms.end) = (u128::MAX, self.environment.host.get_wall_time_ms());
+            totals.late_block_count += u64::from(totals.late_block_count > 0);
         }
         Ok(LostRange {
             end_sequence: sequences.end,
@@ -354,12 +363,14 @@ mod tests {
                 until_ms: 70,
                 batch_count,
                 awaited_from_ms,
+                reached_ms: if batch_count > 0 { 70 } else { 0 },
             })
         };
         assert_eq!(get_time_ms(5, 1, 0, 0), 0..0);
         assert_eq!(get_time_ms(9, 1, 0, 0), 70..90);
         assert_eq!(get_time_ms(9, 1, 0, u64::MAX), 50..90);
         assert_eq!(get_time_ms(9, 2, 0, 0), 20..90);
+        assert_eq!(get_time_ms(9, 2, 3, 0), 30..90);
         assert_eq!(get_time_ms(9, 2, 7, u64::MAX), 70..90);
     }
 }

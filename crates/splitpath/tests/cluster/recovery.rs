@@ -143,6 +143,78 @@ fn live_tap_that_is_lost_with_its_nodes_continues_under_its_name() {
 }
 
 #[test]
+fn lost_end_of_a_stream_with_late_records_marks_their_hours() {
+    let cluster = start_cluster(7);
+    send_file(
+        &cluster,
+        "east",
+        &encode_records([1, HOUR + 1], 100),
+        3,
+        "--home-node node-1",
+    );
+    let mut tap = start_live_tap(
+        &cluster,
+        &encode_records([2, 2 * HOUR + 1200], 2000),
+        2 * HOUR + 600,
+        "--home-node node-5",
+    );
+    wait_for_hour(&cluster, 1, 100);
+    tap.0
+        .stdin
+        .as_mut()
+        .unwrap()
+        .write_all(encode_records([HOUR + 1800], 5).as_bytes())
+        .unwrap();
+    wait_for_hour(&cluster, 1, 105);
+    drop(tap);
+    destroy_site(&cluster);
+    retry_command(&cluster, "release-lost-data --confirm");
+    send_file(&cluster, "west", &encode_records([], 0), 3, "");
+    wait_until(|| {
+        let hour = wait_for_hour(&cluster, 1, 105);
+        has_loss_note(&hour).then_some(()).ok_or(hour.to_string())
+    });
+    wait_for_status(&cluster, |status| status["is_caught_up"] == true);
+    assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 2100)));
+}
+
+#[test]
+fn files_of_published_hours_are_recognised_after_the_loss_of_batches_with_late_records() {
+    let cluster = start_cluster(3);
+    send_file(
+        &cluster,
+        "east",
+        &encode_records([1, HOUR + 1], 100),
+        2,
+        "--home-node node-1",
+    );
+    let files = [
+        (encode_records([700], 2000), 1, 2100),
+        (encode_records([800], 5), 1, 2105),
+        (encode_records([HOUR + 2], 7), 2, 107),
+    ];
+    for (records, hour_count, expected_bytes) in &files {
+        send_file(&cluster, "west", records, *hour_count, "");
+        wait_for_hour(&cluster, hour_count - 1, *expected_bytes);
+    }
+    let path = cluster.directory.path().join("backup.tar.gz");
+    expect_success(cluster.build_command("backup").arg(&path));
+    destroy_nodes(&cluster, &[1, 2, 3]);
+    expect_success(
+        build_command("restore --config")
+            .arg(cluster.directory.path().join("node-2.toml"))
+            .arg(path),
+    );
+    expect_success(&mut cluster.build_up_command(3));
+    retry_command(&cluster, "release-lost-data --confirm");
+    for (records, ..) in &files {
+        send_file(&cluster, "west", records, 2, "");
+    }
+    wait_for_status(&cluster, |status| status["is_caught_up"] == true);
+    assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 2105)));
+}
+
+#[test]
 fn spool_that_outlives_its_nodes_repeats_no_counted_record() {
     let cluster = start_cluster(7);
     send_file(

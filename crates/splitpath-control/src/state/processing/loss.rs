@@ -11,7 +11,7 @@ use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId};
+use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -92,6 +92,19 @@ impl LostData {
                 && !self.affects_published_hours(state, time_ms)
         });
         floor.map_or(start_ms, |(time_ms, _)| time_ms.min(start_ms))
+    }
+
+    /// Returns the taps that will resume before batches which the checkpoint at `start_ms` or a report has counted. Release
+    /// 0.1.0 kept the positions of such batches only in the log.
+    fn list_unpositioned_taps(&self, state: &ClusterState, start_ms: u64) -> BTreeSet<TapId> {
+        let positions = &state.processing.live.checkpoints[&start_ms].position;
+        let unpositioned = state.streams.streams.iter().filter(|&(stream, known)| {
+            let read_count = positions.get(stream).map_or(0, |position| position.batch_count);
+            known.saved_prefix.batch_count < read_count.max(state.processing.get_published_batch_count(*stream))
+                && (self.stream_ends.get(stream))
+                    .is_some_and(|end| end.source_position == known.saved_prefix.source_position)
+        });
+        unpositioned.map(|(stream, _)| stream.tap).collect()
     }
 
     fn affects_late_records(&self, processing: &ProcessingState) -> bool {
@@ -207,10 +220,7 @@ pub(super) fn release_lost_data(
         ));
     }
     let floor_ms = lost.find_floor_ms(state, start_ms);
-    let has_late_blocks =
-        |stream| (state.streams.streams.get(stream)).is_none_or(|entry| entry.saved_prefix.totals.late_block_count > 0);
-    let has_lost_late_records =
-        lost.contains_any(&state.processing.expired.sums) || lost.batches.keys().any(has_late_blocks);
+    let unpositioned_taps = lost.list_unpositioned_taps(state, start_ms);
     if lost.affects_published_hours(state, floor_ms) {
         freeze_published_hours(state);
     }
@@ -259,15 +269,16 @@ pub(super) fn release_lost_data(
     live.checkpoints
         .retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
     if state.cluster_version >= 3 {
-        // Published hours keep their records, apart from late ones that they did not have yet.
-        let start_ms = if has_lost_late_records {
-            0
-        } else {
-            state.archive.published_until_ms
-        };
-        let time_ms = start_ms.min(state.processing.get_joinable_from_ms())..u64::MAX;
-        for tap in state.streams.taps.values_mut() {
-            Arc::make_mut(&mut tap.ledger.value).add_loss(time_ms.clone());
+        let published_until_ms = state.archive.published_until_ms;
+        let unpublished_ms = published_until_ms.min(state.processing.get_joinable_from_ms())..u64::MAX;
+        for (tap, registration) in &mut state.streams.taps {
+            // Published hours keep their records, apart from late ones, for which they get a note.
+            let noted_ms = (notes.iter().filter(|loss| loss.taps.contains(tap))).map(|loss| loss.time_ms.clone());
+            let ledger = Arc::make_mut(&mut registration.ledger.value);
+            ledger.add_loss(noted_ms.chain([unpublished_ms.clone()]).collect());
+            if unpositioned_taps.contains(tap) {
+                ledger.content.add_lost_page(0..start_ms.max(published_until_ms));
+            }
         }
     }
     for (&stream, prefix) in &lost.stream_ends {

@@ -2,7 +2,7 @@
 
 use super::reported_losses::ReportedLoss;
 use crate::state::archive::ArchiveCommand;
-use crate::state::streams::StreamStatus;
+use crate::state::streams::{StreamKind, StreamStatus};
 use crate::state::{ClusterState, Rejection};
 use splitpath_record::TapId;
 use splitpath_record::time::{DAY_MS, format_time};
@@ -43,10 +43,11 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
 }
 
 /// Reports that `tap` may have saved records up to `end_ms` in batches that the control state does not know.
-fn report_unknown_batches(state: &mut ClusterState, tap: TapId, end_ms: u64, text: &str) {
+/// `late_from_ms` is that of its live stream.
+fn report_unknown_batches(state: &mut ClusterState, tap: TapId, late_from_ms: Option<u64>, end_ms: u64, text: &str) {
     let loss = ReportedLoss {
         taps: vec![tap],
-        time_ms: get_known_watermark_ms(state, tap)..end_ms,
+        time_ms: get_known_watermark_ms(state, tap).min(late_from_ms.unwrap_or(u64::MAX))..end_ms,
         text: text.to_owned(),
     };
     report_lost_records(state, loss, 0);
@@ -76,13 +77,13 @@ pub(super) fn report_lost_records(state: &mut ClusterState, mut loss: ReportedLo
 
 impl ClusterState {
     /// Reports that both copies of the last batches of a live stream of `tap` may be lost.
-    pub(crate) fn report_lost_end(&mut self, tap: TapId, wall_time_ms: u64) {
+    pub(crate) fn report_lost_end(&mut self, tap: TapId, late_from_ms: Option<u64>, wall_time_ms: u64) {
         let name = &self.streams.taps[&tap].name;
         let text = format!(
             "the last batches that tap {name:?} saved before {} were lost with their nodes",
             format_time(wall_time_ms)
         );
-        report_unknown_batches(self, tap, wall_time_ms, &text);
+        report_unknown_batches(self, tap, late_from_ms, wall_time_ms, &text);
     }
 }
 
@@ -102,7 +103,9 @@ pub(super) fn record_restore(state: &mut ClusterState, wall_time_ms: u64) {
             "the cluster was restored from a backup at {}, and what the taps had saved after that backup is lost",
             format_time(wall_time_ms)
         );
-        report_unknown_batches(state, tap, end_ms, &text);
+        let live = (state.streams.list_unsealed_streams(tap)).find(|(_, stream)| stream.kind == StreamKind::Live);
+        let late_from_ms = live.and_then(|(_, stream)| stream.saved_prefix.totals.find_late_from_ms());
+        report_unknown_batches(state, tap, late_from_ms, end_ms, &text);
     }
     for tap in state.streams.taps.values_mut() {
         tap.next_epoch = tap.next_epoch.saturating_add(RESTORE_EPOCH_STEP);
