@@ -17,6 +17,7 @@ struct StoredLedger {
     ledger: Ledger,
     version: u64,
     run_start: RunStart,
+    stream_times_ms: BTreeMap<u32, Range<u64>>,
     /// The epoch and the sequence number, the slice and the content of each block.
     blocks: Vec<((u32, u64), u64, Bytes)>,
     /// The batches of all streams are numbered together.
@@ -27,6 +28,17 @@ struct StoredLedger {
     is_locked: bool,
     budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
+}
+
+impl StoredLedger {
+    fn update_status(&mut self) -> LedgerStatus {
+        self.run_start.status = LedgerStatus {
+            ledger_version: self.version,
+            ledger: Arc::new(self.ledger.clone()),
+            stream_times_ms: self.stream_times_ms.clone(),
+        };
+        self.run_start.status.clone()
+    }
 }
 
 /// Clones share one ledger, which one source uses at a time.
@@ -43,8 +55,7 @@ impl MemoryLedger {
         }
         stored.run_start.epoch += 1;
         stored.run_start.position = position.clone();
-        stored.run_start.status.ledger_version = version;
-        stored.run_start.status.ledger = Arc::new(stored.ledger.clone());
+        stored.update_status();
         drop(stored);
         source.attach_ledger(Arc::new(self.clone()));
         source.resume_from(position, watermark_ms)
@@ -62,12 +73,7 @@ impl MemoryLedger {
                 slice_ms,
                 payload.split_to(info.length as usize),
             ));
-            let time_ms = stored
-                .run_start
-                .status
-                .stream_times_ms
-                .entry(epoch)
-                .or_insert(slice_ms..slice_ms);
+            let time_ms = stored.stream_times_ms.entry(epoch).or_insert(slice_ms..slice_ms);
             *time_ms = time_ms.start.min(slice_ms)..time_ms.end.max(slice_ms + 1);
         }
         stored.batch_count += 1;
@@ -114,11 +120,7 @@ impl LedgerStore for MemoryLedger {
 
     fn take_changed_status(&self) -> Option<LedgerStatus> {
         let stored = &mut *self.0.lock();
-        let status = &mut stored.run_start.status;
-        (*status.ledger != stored.ledger).then(|| {
-            status.ledger = Arc::new(stored.ledger.clone());
-            status.clone()
-        })
+        (*stored.run_start.status.ledger != stored.ledger).then(|| stored.update_status())
     }
 
     fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>> {
