@@ -1,8 +1,7 @@
-//! The trailer of a block, which tells from which record each piece was cut. Only the check for repeated input reads it.
+//! The section of a block that tells from which record each piece was cut. Only the check for repeated input reads it.
 //!
-//! It has a little-endian word for each piece of a cut record: 48 bits of the piece's hash, and the
-//! [`record_tag`](RecordDigest::record_tag). The last 4 bytes are the number of words plus 1. The blocks of 0.2.0 end with
-//! their zero padding instead, and its readers ignore the trailer.
+//! It has a count (4 bytes), and a little-endian word for each piece of a cut record: 48 bits of the piece's hash, and its
+//! [`record_tag`](RecordDigest::record_tag).
 
 use crate::time::INTERVAL_MS;
 use crate::{RecordDigest, mix_words};
@@ -14,33 +13,39 @@ fn hash_piece(piece: &RecordDigest) -> u64 {
     mix_words(mix_words(piece.key_hash, piece.byte_count), time_hash) & !TAG_MASK
 }
 
-pub(super) fn append_piece(trailer: &mut Vec<u8>, piece: &RecordDigest) {
-    trailer.extend((hash_piece(piece) | u64::from(piece.record_tag)).to_le_bytes());
+/// The section of the block under construction.
+#[derive(Default)]
+pub(super) struct TagWriter {
+    count: [u8; 4],
+    words: Vec<[u8; 8]>,
 }
 
-pub(super) fn finish_trailer(trailer: &mut Vec<u8>) {
-    trailer.extend(((trailer.len() / 8) as u32 + 1).to_le_bytes());
+impl TagWriter {
+    pub fn add_piece(&mut self, piece: &RecordDigest) {
+        self.words
+            .push((hash_piece(piece) | u64::from(piece.record_tag)).to_le_bytes());
+        self.count = (self.words.len() as u32).to_le_bytes();
+    }
+
+    pub fn list_parts(&self) -> [&[u8]; 2] {
+        [&self.count, self.words.as_flattened()]
+    }
 }
 
-/// Returns `None` if the block that ends with `block_end` has no trailer.
-fn find_words(block_end: &[u8]) -> Option<&[[u8; 8]]> {
-    let (rest, count) = block_end.split_last_chunk()?;
-    let words = rest.as_rchunks().1;
-    words.get(
-        words
-            .len()
-            .checked_sub(u32::from_le_bytes(*count).checked_sub(1)? as usize)?..,
-    )
+/// Consumes the section at the front of `input`, and returns its words.
+pub(super) fn read_tag_words<'a>(input: &mut &'a [u8]) -> Option<&'a [[u8; 8]]> {
+    let count = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
+    Some(input.split_off(..count as usize * 8)?.as_chunks().0)
 }
 
-/// Sets the tags of `pieces`, which has either all copies of a piece of the block that ends with `block_end`, or none.
-pub(super) fn assign_tags(block_end: &[u8], pieces: &mut [RecordDigest]) {
+/// Sets the tags of `pieces`, which has either all copies of a piece of a block, or none. `words` are those of its section.
+pub(super) fn assign_tags(words: Option<&[[u8; 8]]>, pieces: &mut [RecordDigest]) {
     let touches_boundary = |piece: &&mut RecordDigest| {
         piece.duration_ms > 0
             && (piece.end_ms.is_multiple_of(INTERVAL_MS) || piece.get_start_ms().is_multiple_of(INTERVAL_MS))
     };
     let pieces = pieces.iter_mut().filter(touches_boundary);
-    let Some(words) = find_words(block_end) else {
+    let Some(words) = words else {
         return pieces.for_each(|piece| piece.record_tag = RecordDigest::UNKNOWN_TAG);
     };
     let mut pieces = Vec::from_iter(pieces.map(|piece| (hash_piece(piece), piece)));

@@ -9,7 +9,7 @@ use super::matcher::{MatchedPiece, PieceMatch, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
 use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
 use crate::tally::{RecordTally, digest_record, get_digest_limit};
-use splitpath_record::{BatchBuilder, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
+use splitpath_record::{AttributesKey, BatchBuilder, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -63,9 +63,11 @@ impl RepeatedPieces {
         let mut index = self.next_index;
         record.cut_at_intervals(|_| self.next_index += 1);
         if (index..self.next_index).any(|index| self.contains_piece(index)) {
+            let record_tag = RecordDigest::from_record(&record).compute_tag();
             record.cut_at_intervals(|piece| {
                 if !self.contains_piece(index) {
-                    builder.push(piece);
+                    builder.check_size(piece);
+                    builder.push_piece(piece, AttributesKey::pack_record(piece), record_tag);
                 }
                 index += 1;
             });
@@ -247,20 +249,37 @@ impl RepeatCheck {
         }
     }
 
-    /// Returns whether the file is an edited copy of the entry of `status`, with which it shares `shared_count` records:
-    /// it has other counters for all of the entry's records, or has most of them and one new record for each other one.
-    fn is_edited_copy(&self, status: &EntryStatus, shared_count: u64, times: &FileTimes) -> bool {
+    /// Returns the number of records that the file shares with `entry`, or 0 if that is unknown.
+    fn count_shared_records(&self, entry: &FileEntry) -> u64 {
+        if entry.get_digests_from_ms() == 0 && self.tally.digests_from_ms == 0 {
+            (entry.digests.iter())
+                .filter(|digest| self.tally.digests.binary_search(digest).is_ok())
+                .count() as u64
+        } else if self.statuses.len() == 1 {
+            self.equal_count
+        } else {
+            0
+        }
+    }
+
+    /// Returns whether the file is an edited copy of the entry of `status`: it has other counters for all of the entry's
+    /// records, or has most of them and one new record for each other one. The digests of `tally` must be sorted.
+    fn is_edited_copy(&self, status: &EntryStatus, file_ms: &SequenceSet) -> bool {
         let entry = &status.entry.summary;
-        let has_same_halves = entry.record_count >= MIN_SIMILAR_COUNT
-            && self.tally.digests_from_ms == 0
-            && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
+        if self.equal_count == 0 {
+            return entry.record_count >= MIN_SIMILAR_COUNT
+                && self.tally.digests_from_ms == 0
+                && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
+        } else if status.intact_ms != entry.time_ms || !entry.time_ms.is_subset(file_ms) {
+            return false;
+        }
+        let shared_count = self.count_shared_records(&status.entry);
         let is_inside =
             |record: &&RecordDigest| entry.time_ms.contains(record.get_start_ms()) && !entry.precedes_record(record);
-        has_same_halves && self.equal_count == 0
-            || status.intact_ms == entry.time_ms
-                && entry.time_ms.is_subset(&times.get_entry_time_ms())
-                && (entry.record_count.div_ceil(2)..entry.record_count).contains(&shared_count)
-                && shared_count + self.new_records.iter().filter(is_inside).count() as u64 == entry.record_count
+        // Among the many files that a merged one overlaps, a small one can have these counts by chance.
+        (shared_count == self.equal_count || shared_count >= MIN_SIMILAR_COUNT)
+            && (entry.record_count / 2 + 1..entry.record_count).contains(&shared_count)
+            && shared_count + self.new_records.iter().filter(is_inside).count() as u64 == entry.record_count
     }
 
     pub fn finish(mut self, mut summary: MatchSummary, times: &FileTimes) -> (RepeatedPieces, Conflicts) {
@@ -284,15 +303,10 @@ impl RepeatCheck {
             }
         }
         if self.prefix_indexes.is_empty() && !self.new_records.is_empty() {
-            let mut matched_counts = vec![0; self.statuses.len()];
-            for &(_, index, is_matched) in &self.digests {
-                matched_counts[index as usize] += u64::from(is_matched);
-            }
-            for (status, matched_count) in self.statuses.iter().zip(matched_counts) {
-                if [matched_count, self.equal_count]
-                    .into_iter()
-                    .any(|count| self.is_edited_copy(status, count, times))
-                {
+            self.tally.digests.sort_unstable();
+            let file_ms = times.get_entry_time_ms();
+            for status in &self.statuses {
+                if self.is_edited_copy(status, &file_ms) {
                     self.conflicts
                         .add_times(RefusalCause::ChangedRecords, &status.counted_ms);
                 }

@@ -135,13 +135,22 @@ fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_
     let awaited_from_ms = tap
         .get_retirement_ms()
         .map_or(tap.changes.last().map_or(0, |change| change.time_ms), |_| u64::MAX);
-    let position = processing.live.checkpoints[&start_ms].position.get(&stream);
-    let has_reached_start = position.is_some_and(|read| (1..=batch_count).contains(&read.remaining.get_bounds().end));
+    let live = &processing.live;
+    let positions = (live
+        .checkpoints
+        .iter()
+        .map(|(&time_ms, checkpoint)| (time_ms, &checkpoint.position)))
+    .chain([(live.planned_until_ms, &live.position)]);
+    let reached_times_ms = positions.filter_map(|(time_ms, position)| {
+        (1..=batch_count)
+            .contains(&position.get(&stream)?.remaining.get_bounds().end)
+            .then_some(time_ms)
+    });
     CountedInput {
         until_ms: start_ms.max(frozen_until_ms),
         batch_count,
         awaited_from_ms,
-        reached_ms: if has_reached_start { start_ms } else { 0 },
+        reached_ms: reached_times_ms.max().unwrap_or(0),
     }
 }
 
