@@ -37,8 +37,20 @@ Nanoseconds per record, with the binaries sharing one CPU of a busy Zen 5 guest,
 | this one, AVX-512 | 47, 42, 49 | 212, 195, 208 |
 | this one, AVX2 | 58, 53, 62 | 228, 207, 224 |
 
-**With AVX-512, JSON Lines and fully quoted CSV take 1.3 to 1.5 times as long as before** to parse and push. The former
-code handled all fields of a row in one vector.
+### JSON Lines and quoted CSV
+
+With AVX-512, both at first took 1.3 to 1.5 times as long as before, because the former code handled all fields of a row
+in one vector. Nanoseconds per record on 600,000 rows, before and after each change, in three runs that shared a CPU:
+
+| change | stage | before | after |
+|---|---|---|---|
+| a trie of the text around JSON values, instead of a hash and a parse of each member; empty members omitted | parsing and pushing | 601, 563, 507 | 483, 452, 404 |
+| the same, with all members and spaces | parsing and pushing | 640, 653, 544 | 488, 489, 409 |
+| the first pass over JSON Lines uses the vector path, which it had never done; empty members omitted | first pass | 323, 344, 369 | 213, 217, 233 |
+| the same, with all members and spaces | first pass | 380, 475, 308 | 208, 223, 172 |
+| quotes are removed in a loop without conditions | both passes of fully quoted CSV | 586, 492, 476 | 513, 428, 412 |
+
+A member still takes about 11 ns, in both passes. The next step is to compare a column of members at once where all lines have one layout.
 
 ## What did not help
 

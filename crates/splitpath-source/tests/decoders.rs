@@ -691,9 +691,14 @@ proptest! {
     }
 
     #[test]
-    fn a_scan_finds_the_earliest_start_of_each_unit(offsets in prop::collection::vec(0..1000u64, 200)) {
-        let (header, row) = (CSV.lines().next().unwrap(), CSV.lines().last().unwrap().split_once(',').unwrap().1);
-        let rows = Vec::from_iter(offsets.iter().map(|offset| format!("{},{row}\n", 1_799_405_000 + offset)));
+    fn a_scan_finds_the_earliest_start_of_each_unit(offsets in prop::collection::vec(0..1000u64, 200), is_json: bool) {
+        let header = if is_json { "" } else { CSV.lines().next().unwrap() };
+        let format_row = |start: u64| if is_json {
+            format!(r#"{{"start":{start},"end":1799406000,"src_ip":"192.0.2.1","src_port":1,"dst_port":2}}"#)
+        } else {
+            format!("{start},{}", CSV.lines().last().unwrap().split_once(',').unwrap().1)
+        };
+        let rows = Vec::from_iter(offsets.iter().map(|offset| format_row(1_799_405_000 + offset) + "\n"));
         let units = scan_input(format!("{header}\n{}", rows.concat()).as_bytes());
         let count_rows = |end: usize| (end - header.len() - 1) / rows[0].len();
         prop_assert_eq!(count_rows(units[units.len() - 1].0), rows.len());

@@ -168,6 +168,11 @@ impl Decoder for JsonDecoder {
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
+        if let Some(reader) = &mut self.vector_reader
+            && let length @ 1.. = reader.scan_rows(input, &mut self.parser, output)
+        {
+            return Ok(length);
+        }
         self.read_object(input, is_last, |parser, nfdump, object| match object.dialect() {
             Dialect::Standard => parser.scan_record(object, output),
             Dialect::Nfdump => nfdump.scan_row(parser, object, output),
