@@ -1,23 +1,28 @@
 //! Checkpoints of a joiner's live flows and of its input that is not yet joined.
 //!
 //! A part is a version byte, the joiner's time, its class names and a sequence of sections. A section is its kind,
-//! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding.
+//! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding. A compressed part
+//! is the version byte 3 and a zstd frame of such a part.
 
 use crate::flow::Flow;
 use crate::frame::IndexedFrame;
 use crate::label::ClassKey;
 use crate::legacy::unpack_run_v1;
-use crate::live_flows::FlowRun;
+use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
 use crate::{HeadRange, HeadVolumes, JoinError, Joiner, KeyHash, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 /// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
 const FORMAT_VERSION: u8 = 2;
+const COMPRESSED_VERSION: u8 = 3;
+/// Saves about 40%. LZ4 saves only 25%, because flows repeat few strings of four bytes.
+const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
 enum CheckpointSectionKind {
@@ -78,6 +83,28 @@ fn take_section<'a>(input: &mut &'a [u8]) -> Option<(CheckpointSectionKind, Part
     Some((kind, partitions, input.split_off(..length as usize)?))
 }
 
+/// Returns a smaller form of `part`, which nodes read from cluster version 3 on.
+pub fn compress_checkpoint(part: &[u8]) -> Bytes {
+    if part.len() > get_limits().max_body_bytes {
+        return Bytes::copy_from_slice(part);
+    }
+    let frame = zstd::bulk::compress(part, COMPRESSION_LEVEL).expect("zstd accepts any input");
+    [&[COMPRESSED_VERSION], &frame[..]].concat().into()
+}
+
+/// Inverts [`compress_checkpoint`], and returns any other part unchanged.
+fn decompress_checkpoint(part: &[u8]) -> Result<Cow<'_, [u8]>, JoinError> {
+    let [COMPRESSED_VERSION, frame @ ..] = part else {
+        return Ok(part.into());
+    };
+    let length = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+    length
+        .filter(|&length| length <= get_limits().max_body_bytes as u64)
+        .and_then(|length| zstd::bulk::decompress(frame, length as usize).ok())
+        .map(Cow::Owned)
+        .ok_or(JoinError::InvalidCheckpoint)
+}
+
 /// Returns `part` with only the state of those keys in `partitions` that `is_selected` accepts. It restores nothing.
 pub fn filter_checkpoint(
     part: &Bytes,
@@ -85,6 +112,10 @@ pub fn filter_checkpoint(
     partitions: &PartitionSet,
     is_selected: impl Fn(KeyHash) -> bool,
 ) -> Result<Bytes, JoinError> {
+    let part = match decompress_checkpoint(part)? {
+        Cow::Borrowed(_) => part.clone(),
+        Cow::Owned(decompressed) => decompressed.into(),
+    };
     let mut input = &part[..];
     check_version("checkpoint", &mut input, FORMAT_VERSION)?;
     take_value::<(u64, Vec<ClassKey>)>(&mut input).ok_or(JoinError::InvalidCheckpoint)?;
@@ -190,12 +221,7 @@ impl Joiner {
     pub fn start_checkpoint(&self) -> CheckpointParts {
         let mut header = vec![FORMAT_VERSION];
         append_value(&mut header, &(self.time_ms, self.classes.names()));
-        let mut runs = Vec::from_iter(self.live_flows.values().flatten());
-        // If there are several parts, each gets the runs of few partitions. A reader accepts any order.
-        if self.memory_bytes() > get_limits().target_page_bytes {
-            runs.sort_by_key(|run| run.partitions.start);
-        }
-        let runs = runs.into_iter().map(|run| {
+        let runs = self.live_flows.values().flatten().map(|run| {
             (
                 self.partitions.intersection(&run.partitions.clone().into()),
                 SectionContent::Run(run.clone()),
@@ -211,16 +237,29 @@ impl Joiner {
                 SectionContent::MeasuredHead(head.clone(), *volumes),
             )
         });
+        let mut sections = Vec::from_iter(runs.chain(frames).chain(heads));
+        // If there are several parts, each gets few partitions. What the joiner frees soonest comes first, because the
+        // snapshot keeps it in memory until its part is encoded. A reader accepts any order.
+        if self.memory_bytes() > get_limits().target_page_bytes {
+            sections.sort_by_key(|(partitions, content)| {
+                let is_long_lived = match content {
+                    SectionContent::Run(run) => Some(run.expiry_ms >= self.time_ms + SHORT_LIFETIME_MS),
+                    _ => None,
+                };
+                (is_long_lived, partitions.iter().next())
+            });
+        }
         CheckpointParts {
             header,
             unlisted_partitions: self.partitions.clone(),
-            sections: runs.chain(frames).chain(heads).collect(),
+            sections: sections.into(),
         }
     }
 
     /// Loads the joiner's own partitions from one `part` of a checkpoint that was written at the joiner's time. Each
     /// part is restored at most once. After an error, the joiner must be discarded.
-    pub fn restore(&mut self, mut part: &[u8]) -> Result<(), JoinError> {
+    pub fn restore(&mut self, part: &[u8]) -> Result<(), JoinError> {
+        let mut part = &decompress_checkpoint(part)?[..];
         check_version("checkpoint", &mut part, FORMAT_VERSION)?;
         let (actual_ms, class_names): (u64, Vec<ClassKey>) =
             take_value(&mut part).ok_or(JoinError::InvalidCheckpoint)?;

@@ -48,6 +48,11 @@ impl DiskUsage {
         take_percent(self.capacity_bytes, RETENTION_PERCENT).saturating_sub(self.get_checkpoint_reserve_bytes())
     }
 
+    /// Whether the checkpoints that a disk must hold would take over half of it, with `size_bytes` of each on this node.
+    pub fn is_small_for_checkpoint(&self, size_bytes: u64) -> bool {
+        size_bytes * CHECKPOINTS_PER_CORRECTION > self.capacity_bytes / 2
+    }
+
     /// Returns how much retention should free on this node.
     pub fn get_excess_bytes(&self) -> u64 {
         self.get_committed_bytes()

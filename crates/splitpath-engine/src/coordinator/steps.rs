@@ -12,6 +12,7 @@ use splitpath_control::state::processing::{
 use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_runtime::get_limits;
+use splitpath_storage::DiskUsage;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -274,7 +275,7 @@ impl PlanContext<'_> {
             .1
             .get_live_flow_bytes();
         let scaled_bytes = base_bytes * (last_size / self.count_owners() / LARGE_CHECKPOINT_BYTES).max(1);
-        let space_bytes = disk.map_or(u64::MAX, |usage| usage.get_log_space_bytes()) / COPY_COUNT as u64;
+        let space_bytes = compute_mean_log_space(&Vec::from_iter(inventories.list_disk_usages())) / COPY_COUNT as u64;
         let scaled_bytes = scaled_bytes
             .min(space_bytes / MIN_CHECKPOINTS_PER_LOG_ROOM)
             .max(base_bytes);
@@ -286,6 +287,17 @@ impl PlanContext<'_> {
             })
             .max(1)
     }
+}
+
+/// Returns the mean size of the log on `disks` when the first of them has no space left for it. The nodes of a busy tap
+/// get several times the mean share.
+fn compute_mean_log_space(disks: &[DiskUsage]) -> u64 {
+    let mean_log_bytes = disks.iter().map(|usage| usage.log_bytes).sum::<u64>() / disks.len().max(1) as u64;
+    let sizes_bytes = disks.iter().map(|usage| {
+        let relative_share = usage.log_bytes as f64 / mean_log_bytes.max(1) as f64;
+        (usage.get_log_space_bytes() as f64 / relative_share.max(1.0)) as u64
+    });
+    sizes_bytes.min().unwrap_or(u64::MAX)
 }
 
 /// Returns the steps after the last planned checkpoint, newest first.
@@ -408,6 +420,19 @@ mod tests {
                 Vec::from_iter((-240..=60).step_by(30).filter(has_checkpoint)),
                 expected_seconds
             );
+        }
+    }
+
+    #[test]
+    fn node_with_the_largest_share_of_the_log_limits_the_distance_between_checkpoints() {
+        let create_usage = |log_bytes| DiskUsage {
+            log_bytes,
+            capacity_bytes: 1_000_000,
+            ..DiskUsage::default()
+        };
+        let space_bytes = create_usage(0).get_log_space_bytes();
+        for (log_sizes, expected) in [([0; 3], space_bytes), ([7; 3], space_bytes), ([10, 40, 10], space_bytes / 2)] {
+            assert_eq!(compute_mean_log_space(&log_sizes.map(create_usage)), expected);
         }
     }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use splitpath_control::state::processing::{
     BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange,
 };
+use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
@@ -25,6 +26,14 @@ const MAX_CELL_BYTES: usize = 128;
 /// Returns at least one part, each within the size limit of a blob.
 pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
     totals.encode_parts(splitpath_runtime::get_limits().max_body_bytes / MAX_CELL_BYTES)
+}
+
+/// Whether the disk is small enough for a checkpoint of `size_bytes` to be worth the CPU time of its compression.
+pub(super) fn needs_compression(services: &Services, size_bytes: usize) -> bool {
+    let is_compressed = services.control.get_state().cluster_version >= 3
+        && services.storage.get_disk_usage().is_small_for_checkpoint((size_bytes * COPY_COUNT) as u64);
+    tracing::debug!(size_bytes, is_compressed, "storing a checkpoint");
+    is_compressed
 }
 
 /// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected.

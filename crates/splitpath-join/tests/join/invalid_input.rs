@@ -5,7 +5,7 @@ use crate::strategies::generate_records;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
-use splitpath_join::JoinError;
+use splitpath_join::{JoinError, compress_checkpoint};
 use splitpath_record::PartitionSet;
 use splitpath_record::time::SLICE_MS;
 
@@ -50,7 +50,7 @@ proptest! {
         records.iter_mut().for_each(|(_, record)| record.end_ms = record.end_ms.min(cut_ms));
         let mut writer = create_joiner(START_MS);
         process_records(&mut writer, &records, &POLICY);
-        for (_, part) in writer.start_checkpoint() {
+        for part in writer.start_checkpoint().flat_map(|(_, part)| [compress_checkpoint(&part), part]) {
             assert!(matches!(create_joiner(END_MS).restore(&part), Err(JoinError::TimeMismatch { .. })));
             prop_assert!(create_joiner(writer.time_ms()).restore(&part[..part.len() - 1]).is_err());
             for &edit in &edits {

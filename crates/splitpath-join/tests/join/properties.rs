@@ -5,7 +5,7 @@ use crate::strategies::{generate_hot_key, generate_records, generate_settings};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
-use splitpath_join::Joiner;
+use splitpath_join::{Joiner, compress_checkpoint, filter_checkpoint};
 use splitpath_join::reference_model::compute_totals;
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
@@ -61,7 +61,13 @@ fn generate_steps() -> impl Strategy<Value = Vec<SliceStep>> {
 
 fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettings) {
     let time_ms = owners[0].time_ms();
-    let parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
+    let mut parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
+    for (_, part) in parts.iter_mut().step_by(2) {
+        let compressed = compress_checkpoint(part);
+        let filter_part = |part| filter_checkpoint(part, HASH_SEED, &PartitionSet::all(), |key| key.partition < 2000);
+        assert_eq!(filter_part(&compressed).unwrap(), filter_part(part).unwrap());
+        *part = compressed;
+    }
     assert!(
         parts
             .iter()
