@@ -2,89 +2,163 @@
 //!
 //! Nearly all of a node's memory is in large blocks that one thread allocates and another frees. mimalloc rounds those
 //! up, and keeps up to 6 MiB of pages for them on each thread (journal/node-memory.md).
+//!
+//! No thread waits for that heap, since its current user may have a low priority and be preempted. While it is busy,
+//! mimalloc serves large blocks too, and frees are left to its next user.
 
 use mimalloc::MiMalloc;
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::alloc::{GlobalAlloc, Layout};
+use std::ptr::{NonNull, null_mut};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::time::Duration;
 
 /// The largest block in mimalloc's pages of 64 KiB.
 const MAX_SMALL_BYTES: usize = 10 << 10;
-/// A block of this size gets its own mapping. glibc accepts no higher threshold.
+/// glibc gives a block of this size its own mapping, whatever its settings.
 const MIN_MAPPED_BYTES: usize = 32 << 20;
+/// A few microseconds, in which a running thread finishes its use of the heap.
+const LOCK_ATTEMPT_COUNT: usize = 200;
 /// Memory that is released more often is only faulted in again for the next slice.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The total size of the large blocks, and its maximum in the current `RELEASE_INTERVAL`.
-static LARGE_BYTES: AtomicUsize = AtomicUsize::new(0);
-static PEAK_LARGE_BYTES: AtomicUsize = AtomicUsize::new(0);
-
 #[global_allocator]
-static ALLOCATOR: HybridAllocator = HybridAllocator;
+static ALLOCATOR: HybridAllocator = HybridAllocator {
+    is_heap_busy: AtomicBool::new(false),
+    deferred_frees: AtomicPtr::new(null_mut()),
+    heap_bytes: AtomicUsize::new(0),
+    peak_heap_bytes: AtomicUsize::new(0),
+};
 
-struct HybridAllocator;
-
-fn count_large_block(size_bytes: usize) {
-    PEAK_LARGE_BYTES.fetch_max(
-        LARGE_BYTES.fetch_add(size_bytes, Relaxed).wrapping_add(size_bytes),
-        Relaxed,
-    );
+struct HybridAllocator {
+    is_heap_busy: AtomicBool,
+    /// A stack of the heap's blocks, linked by their first words.
+    deferred_frees: AtomicPtr<u8>,
+    /// The total size of the heap's blocks, and its maximum in the current `RELEASE_INTERVAL`.
+    heap_bytes: AtomicUsize,
+    peak_heap_bytes: AtomicUsize,
 }
 
-// SAFETY: a block's size selects the same allocator when it is allocated and when it is resized or freed.
+/// Whether a block of `layout` comes from the heap, unless that is busy.
+#[inline]
+fn prefers_heap(layout: Layout) -> bool {
+    (MAX_SMALL_BYTES + 1..MIN_MAPPED_BYTES).contains(&layout.size())
+        && layout.align() <= align_of::<libc::max_align_t>()
+}
+
+#[inline]
+fn is_in_heap(block: *mut u8, layout: Layout) -> bool {
+    // SAFETY: the function accepts any pointer.
+    prefers_heap(layout) && unsafe { !mimalloc::sys::mi_any_heap_contains(block.cast()) }
+}
+
+impl HybridAllocator {
+    /// Runs `operation` as the only user of the heap. Returns `None` if that is busy.
+    fn try_use_heap<T>(&self, operation: impl FnOnce() -> T) -> Option<T> {
+        (0..LOCK_ATTEMPT_COUNT).find(|_| {
+            let is_busy = self.is_heap_busy.load(Relaxed) || self.is_heap_busy.swap(true, Acquire);
+            if is_busy {
+                std::hint::spin_loop();
+            }
+            !is_busy
+        })?;
+        let mut block = self.deferred_frees.swap(null_mut(), Acquire);
+        while !block.is_null() {
+            // SAFETY: `free_in_heap` has written the link, and no other thread has the blocks of this stack.
+            unsafe {
+                let next_block = block.cast::<*mut u8>().read();
+                libc::free(block.cast());
+                block = next_block;
+            }
+        }
+        let result = operation();
+        self.is_heap_busy.store(false, Release);
+        Some(result)
+    }
+
+    #[inline(never)]
+    fn try_allocate_in_heap(&self, size_bytes: usize) -> Option<NonNull<u8>> {
+        // SAFETY: `malloc` accepts any size.
+        let block = NonNull::new(self.try_use_heap(|| unsafe { libc::malloc(size_bytes) })?)?;
+        let heap_bytes = self.heap_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
+        self.peak_heap_bytes.fetch_max(heap_bytes, Relaxed);
+        Some(block.cast())
+    }
+
+    /// # Safety
+    ///
+    /// `block` must be from the heap, and must not be used again.
+    #[inline(never)]
+    unsafe fn free_in_heap(&self, block: *mut u8, size_bytes: usize) {
+        self.heap_bytes.fetch_sub(size_bytes, Relaxed);
+        _ = self.deferred_frees.fetch_update(Release, Relaxed, |next_block| {
+            // SAFETY: the block is large enough and aligned for a pointer, and only this thread has it.
+            unsafe { block.cast::<*mut u8>().write(next_block) };
+            Some(block)
+        });
+        self.try_use_heap(|| ());
+    }
+}
+
+// SAFETY: each block is resized and freed by the allocator that it is from.
 unsafe impl GlobalAlloc for HybridAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if layout.size() <= MAX_SMALL_BYTES {
-            // SAFETY: the caller's guarantees apply unchanged.
-            return unsafe { MiMalloc.alloc(layout) };
+        if prefers_heap(layout)
+            && let Some(block) = self.try_allocate_in_heap(layout.size())
+        {
+            return block.as_ptr();
         }
-        count_large_block(layout.size());
-        // SAFETY: as above.
-        unsafe { System.alloc(layout) }
+        // SAFETY: the caller's guarantees apply unchanged.
+        unsafe { MiMalloc.alloc(layout) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if layout.size() <= MAX_SMALL_BYTES {
-            // SAFETY: the caller's guarantees apply unchanged.
-            return unsafe { MiMalloc.alloc_zeroed(layout) };
+        if prefers_heap(layout)
+            && let Some(block) = self.try_allocate_in_heap(layout.size())
+        {
+            // SAFETY: the block has this size.
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block.as_ptr();
         }
-        count_large_block(layout.size());
-        // SAFETY: as above.
-        unsafe { System.alloc_zeroed(layout) }
+        // SAFETY: the caller's guarantees apply unchanged.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if layout.size() <= MAX_SMALL_BYTES {
-            // SAFETY: `block` has this size, so it is from this allocator.
-            return unsafe { MiMalloc.dealloc(block, layout) };
+        // SAFETY: the caller gives up `block`.
+        unsafe {
+            if is_in_heap(block, layout) {
+                self.free_in_heap(block, layout.size());
+            } else {
+                MiMalloc.dealloc(block, layout);
+            }
         }
-        LARGE_BYTES.fetch_sub(layout.size(), Relaxed);
-        // SAFETY: as above.
-        unsafe { System.dealloc(block, layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        let old_size = layout.size();
-        if old_size.max(new_size) <= MAX_SMALL_BYTES {
-            // SAFETY: both sizes select this allocator.
+        // SAFETY: the caller guarantees that `new_size` is valid for the alignment.
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+        if !prefers_heap(layout) && !prefers_heap(new_layout) {
+            // SAFETY: the block is from this allocator.
             return unsafe { MiMalloc.realloc(block, layout, new_size) };
         }
-        // glibc would copy a growing block of its heap under the lock that all threads share.
-        if new_size > MAX_SMALL_BYTES && (new_size <= old_size || old_size >= MIN_MAPPED_BYTES) {
-            LARGE_BYTES.fetch_sub(old_size, Relaxed);
-            count_large_block(new_size);
-            // SAFETY: both sizes select this allocator.
-            return unsafe { System.realloc(block, layout, new_size) };
+        // A growing block would be copied while the heap is busy.
+        if new_size <= layout.size() && prefers_heap(new_layout) && is_in_heap(block, layout) {
+            // SAFETY: the block is from `malloc`, and stays valid if the call fails.
+            let shrunk = self.try_use_heap(|| unsafe { libc::realloc(block.cast(), new_size) });
+            if let Some(shrunk) = shrunk.and_then(NonNull::new) {
+                self.heap_bytes.fetch_sub(layout.size() - new_size, Relaxed);
+                return shrunk.as_ptr().cast();
+            }
         }
-        // SAFETY: the caller guarantees that `new_size` is valid for the alignment, and that `block` has `layout`. The
-        // new block does not overlap it, and both have the copied length.
+        // SAFETY: the new block does not overlap `block`, and both have the copied length.
         unsafe {
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let new_block = self.alloc(new_layout);
             if !new_block.is_null() {
-                new_block.copy_from_nonoverlapping(block, old_size.min(new_size));
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
                 self.dealloc(block, layout);
             }
             new_block
@@ -115,21 +189,19 @@ pub unsafe fn configure_allocators() {
 }
 
 /// Returns the free part of the heap to the system whenever the demand for it has halved. Never returns.
-///
-/// All large allocations wait meanwhile, so it does not happen under a steady load.
 pub fn release_unused_memory() {
     let mut resident_bytes = 0;
     loop {
         std::thread::sleep(RELEASE_INTERVAL);
-        let peak_bytes = PEAK_LARGE_BYTES.swap(LARGE_BYTES.load(Relaxed), Relaxed);
+        let peak_bytes = ALLOCATOR
+            .peak_heap_bytes
+            .swap(ALLOCATOR.heap_bytes.load(Relaxed), Relaxed);
         resident_bytes = peak_bytes.max(resident_bytes);
         if peak_bytes < resident_bytes / 2 {
             resident_bytes = peak_bytes;
             #[cfg(target_env = "gnu")]
             // SAFETY: the function is thread-safe, and touches only free memory.
-            unsafe {
-                libc::malloc_trim(0);
-            }
+            ALLOCATOR.try_use_heap(|| unsafe { libc::malloc_trim(0) });
         }
     }
 }
@@ -137,6 +209,37 @@ pub fn release_unused_memory() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn busy_heap_delays_no_allocation_and_frees_blocks_later() {
+        const SIZE_BYTES: usize = 2 * MAX_SMALL_BYTES;
+        let is_heap_block = |block: &Vec<u8>| is_in_heap(block.as_ptr().cast_mut(), Layout::for_value(&block[..]));
+        let mut heap_block = std::iter::repeat_with(|| vec![1; SIZE_BYTES]).find(is_heap_block);
+        let mut use_busy_heap = || {
+            assert!(!is_heap_block(&vec![2; SIZE_BYTES]));
+            drop(heap_block.take());
+            assert!(!ALLOCATOR.deferred_frees.load(Relaxed).is_null());
+        };
+        while ALLOCATOR.try_use_heap(&mut use_busy_heap).is_none() {}
+    }
+
+    #[test]
+    fn concurrent_threads_get_disjoint_blocks() {
+        std::thread::scope(|scope| {
+            for value in 0..8_u8 {
+                scope.spawn(move || {
+                    let mut random = fastrand::Rng::with_seed(value.into());
+                    let expected = vec![value; 4 * MAX_SMALL_BYTES];
+                    let mut blocks = vec![Vec::new(); 16];
+                    for _ in 0..20_000 {
+                        let block = &mut blocks[random.usize(..16)];
+                        assert!(expected.starts_with(block));
+                        *block = expected[..random.usize(..expected.len())].to_vec();
+                    }
+                });
+            }
+        });
+    }
 
     #[test]
     fn resizing_keeps_the_content_within_and_between_the_allocators() {

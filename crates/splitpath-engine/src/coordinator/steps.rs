@@ -431,7 +431,11 @@ mod tests {
             ..DiskUsage::default()
         };
         let space_bytes = create_usage(0).get_log_space_bytes();
-        for (log_sizes, expected) in [([0; 3], space_bytes), ([7; 3], space_bytes), ([10, 40, 10], space_bytes / 2)] {
+        for (log_sizes, expected) in [
+            ([0; 3], space_bytes),
+            ([7; 3], space_bytes),
+            ([10, 40, 10], space_bytes / 2),
+        ] {
             assert_eq!(compute_mean_log_space(&log_sizes.map(create_usage)), expected);
         }
     }
