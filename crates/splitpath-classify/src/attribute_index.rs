@@ -25,15 +25,16 @@ type RowOffset = u32;
 
 /// The rules that accept the IP protocol, `app_protocol` and `content_type` of one half of a flow.
 #[derive(Clone, Copy, Default)]
+#[repr(C)]
 pub struct HalfMatch {
+    /// The first word of the intersection of the rows that apply to a client half.
+    client_word: u64,
+    /// The same for a server half. Most flows need no further field.
+    server_word: u64,
     protocol: RowOffset,
     client_protocol: RowOffset,
     server_protocol: RowOffset,
     content_type: RowOffset,
-    /// The first word of the intersection of the rows that apply to a client half.
-    client_word: u64,
-    /// The same for a server half.
-    server_word: u64,
 }
 
 struct TextAttribute {

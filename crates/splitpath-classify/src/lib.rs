@@ -7,7 +7,9 @@ mod attribute_index;
 mod class;
 mod classifier;
 mod default_rules;
+mod index_list;
 mod lint;
+mod name_match;
 mod parser;
 mod range_index;
 mod range_tree;
@@ -19,10 +21,12 @@ pub use attribute_index::HalfMatch;
 pub use class::{
     Class, ClassIndex, ONE_SIDED_CLASS, ONE_SIDED_LABEL, OTHER_CLASS, OTHER_LABEL, OVERLOAD_CLASS, OVERLOAD_LABEL,
 };
-pub use classifier::{Classifier, Features, MatchedFeatures, NameMatch};
+pub use classifier::{Classifier, Features, MatchedFeatures};
 pub use default_rules::DEFAULT_RULES;
 pub use lint::list_rule_warnings;
+pub use name_match::NameMatch;
 pub use rule_set::{RuleError, RuleSet};
+pub use suffix_index::NameWindow;
 
 /// The position of a rule in its file, from 0. The lowest matching index wins.
 type RuleIndex = u16;

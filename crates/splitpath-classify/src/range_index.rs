@@ -1,7 +1,7 @@
 //! Maps a number to the rules whose ranges contain it.
 
 use crate::RuleIndex;
-use crate::range_tree::RangeTree;
+use crate::range_tree::{RangeTree, TreeCursor, TreeNumber};
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
 use splitpath_record::Address;
@@ -104,20 +104,20 @@ impl PrefixIndex {
         &family.rules[family.tree.find_subrange(number)]
     }
 
-    /// Returns the first rule of `find_rules` that has no name condition, or `RuleIndex::MAX`.
+    /// One step of the search for the first rule of `find_rules` that has no name condition, or `RuleIndex::MAX`.
     #[inline(always)]
-    pub fn find_nameless_rule(&self, address: Address) -> RuleIndex {
+    pub fn search_nameless_rule(&self, cursor: TreeCursor, address: Address) -> TreeCursor {
         let (family, number) = self.select_family(address);
-        family.nameless_rules.find_subrange(number) as RuleIndex
+        family.nameless_rules.descend_level(cursor, number)
     }
 
     #[inline(always)]
-    fn select_family(&self, address: Address) -> (&FamilyIndex, u128) {
+    fn select_family(&self, address: Address) -> (&FamilyIndex, TreeNumber) {
         let bits = u128::from_be_bytes(address.0);
         if address.is_ipv4() {
-            (&self.ipv4, (bits as u32).into())
+            (&self.ipv4, TreeNumber::Narrow(bits as u32))
         } else {
-            (&self.ipv6, bits)
+            (&self.ipv6, TreeNumber::Wide(bits))
         }
     }
 }

@@ -9,7 +9,7 @@ const MIN_SLOT_COUNT: usize = 16;
 /// Slot flag: the other bits are the index of a node, and not that of a subrange.
 const IS_NODE: u32 = 1 << 31;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct TreeNode {
     /// The start of the first slot, which also has all lower numbers.
     base: u128,
@@ -20,9 +20,29 @@ struct TreeNode {
     last_slot_offset: u32,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum TreeNumber {
+    /// Faster, but only for a tree whose boundaries have 32 bits too.
+    Narrow(u32),
+    Wide(u128),
+}
+
+/// The state of a search: a node, or the subrange that was found. Every node is greater than every subrange.
+#[derive(Clone, Copy)]
+pub(crate) struct TreeCursor(pub u32);
+
+impl TreeCursor {
+    pub const ROOT: Self = Self(IS_NODE);
+
+    #[inline(always)]
+    pub fn is_node(self) -> bool {
+        self.0 >= IS_NODE
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct RangeTree {
-    root_slot: u32,
+    /// The first is the root.
     nodes: Vec<TreeNode>,
     slots: Vec<u32>,
 }
@@ -31,7 +51,10 @@ impl RangeTree {
     /// `boundaries` are the ascending starts of all subranges but the first, which starts at 0.
     pub fn build(boundaries: &[u128]) -> Self {
         let mut tree = Self::default();
-        tree.root_slot = tree.add_subtree(0, boundaries);
+        if tree.add_subtree(0, boundaries) != TreeCursor::ROOT.0 {
+            tree.nodes.push(TreeNode::default());
+            tree.slots.push(0);
+        }
         tree
     }
 
@@ -54,6 +77,13 @@ impl RangeTree {
         let first_slot = self.slots.len();
         let last_slot_offset = get_last_offset(shift) as usize;
         self.slots.resize(first_slot + last_slot_offset + 1, 0);
+        let slot = IS_NODE | self.nodes.len() as u32;
+        self.nodes.push(TreeNode {
+            base,
+            shift,
+            first_slot: first_slot as u32,
+            last_slot_offset: last_slot_offset as u32,
+        });
         for offset in 0..=last_slot_offset {
             let lowest = base + ((offset as u128) << shift);
             let highest = lowest + ((1 << shift) - 1);
@@ -61,38 +91,49 @@ impl RangeTree {
                 [lowest, highest].map(|number| boundaries.partition_point(|&boundary| boundary <= number));
             self.slots[first_slot + offset] = self.add_subtree(first_subrange + start, &boundaries[start..end]);
         }
-        self.nodes.push(TreeNode {
-            base,
-            shift,
-            first_slot: first_slot as u32,
-            last_slot_offset: last_slot_offset as u32,
-        });
-        IS_NODE | (self.nodes.len() - 1) as u32
+        slot
     }
 
     /// Returns a tree whose `find_subrange` returns the value of `get_value` for this tree's result.
     pub fn map_subranges(&self, get_value: impl Fn(usize) -> u16) -> Self {
         let mut tree = self.clone();
-        for slot in tree
-            .slots
-            .iter_mut()
-            .chain([&mut tree.root_slot])
-            .filter(|slot| **slot & IS_NODE == 0)
-        {
+        for slot in tree.slots.iter_mut().filter(|slot| **slot & IS_NODE == 0) {
             *slot = get_value(*slot as usize).into();
         }
         tree
     }
 
     #[inline(always)]
-    pub fn find_subrange(&self, number: u128) -> usize {
-        let mut slot = self.root_slot;
-        while let Some(node) = self.nodes.get((slot ^ IS_NODE) as usize) {
-            let offset = (number.saturating_sub(node.base) >> node.shift).min(node.last_slot_offset.into());
-            slot = self.slots[node.first_slot as usize + offset as usize];
+    pub fn find_subrange(&self, number: TreeNumber) -> usize {
+        let mut cursor = TreeCursor::ROOT;
+        while cursor.is_node() {
+            cursor = self.descend_level(cursor, number);
         }
-        slot as usize
+        cursor.0 as usize
     }
+
+    /// `cursor` must be a node.
+    #[inline(always)]
+    pub fn descend_level(&self, cursor: TreeCursor, number: TreeNumber) -> TreeCursor {
+        let node = &self.nodes[(cursor.0 ^ IS_NODE) as usize];
+        let offset = match number {
+            TreeNumber::Narrow(number) => {
+                let distance = number - compute_min(number, node.base as u32);
+                compute_min(distance.wrapping_shr(node.shift), node.last_slot_offset)
+            }
+            TreeNumber::Wide(number) => {
+                (number.saturating_sub(node.base) >> node.shift).min(node.last_slot_offset.into()) as u32
+            }
+        };
+        TreeCursor(self.slots[(node.first_slot + offset) as usize])
+    }
+}
+
+/// Returns `left.min(right)`. In a loop, the compiler turns that into a branch, which here is unpredictable.
+#[inline(always)]
+pub(crate) fn compute_min(left: u32, right: u32) -> u32 {
+    let difference = u64::from(left).wrapping_sub(right.into());
+    right.wrapping_add(difference as u32 & (difference >> u32::BITS) as u32)
 }
 
 #[cfg(test)]
@@ -113,7 +154,16 @@ mod tests {
             let tree = RangeTree::build(&boundaries);
             let numbers = boundaries.iter().flat_map(|&boundary| [boundary - 1, boundary, boundary.saturating_add(1)]);
             for number in numbers.chain([0, u128::MAX]) {
-                assert_eq!(tree.find_subrange(number), boundaries.partition_point(|&boundary| boundary <= number));
+                assert_eq!(tree.find_subrange(TreeNumber::Wide(number)), boundaries.partition_point(|&boundary| boundary <= number));
+            }
+        }
+
+        #[test]
+        fn narrow_search_equals_wide_search(seeds: Vec<(u32, u8)>) {
+            let numbers = std::collections::BTreeSet::from_iter(seeds.into_iter().map(|(bits, left)| (bits << (left % 32)).max(1 << (left % 32))));
+            let tree = RangeTree::build(&Vec::from_iter(numbers.iter().copied().map(u128::from)));
+            for number in numbers.into_iter().flat_map(|number| [number - 1, number]).chain([0, u32::MAX]) {
+                assert_eq!(tree.find_subrange(TreeNumber::Narrow(number)), tree.find_subrange(TreeNumber::Wide(number.into())));
             }
         }
     }

@@ -2,7 +2,10 @@
 
 use crate::label::{ClassTable, FIXED_CLASS_COUNT, Label};
 use crate::prefetch::prefetch_element;
-use crate::summary::{Link, RecordSummary};
+use crate::summary::{Link, RecordLanes, RecordSummary};
+use fearless_simd::prelude::*;
+use fearless_simd::{mask32x8, u32x8};
+use splitpath_record::lanes::{LANE_COUNT, store_transposed};
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_report::{ClassId, Counters, Totals};
 
@@ -56,11 +59,29 @@ impl Default for CellMatrix {
 }
 
 impl CellMatrix {
+    #[inline(always)]
+    pub fn prefetch_cells<const N: usize>(&self, additions: &AdditionColumns<N>, labels: &[u32]) {
+        for (&row_offset, &label) in additions.row_offsets.iter().zip(labels) {
+            prefetch_element(&self.cells, (row_offset + label) as usize);
+        }
+    }
+
+    /// Like `add_record`, for the first of `additions`, each under its element of `labels`.
+    #[inline(never)]
+    pub fn add_columns<const N: usize>(&mut self, additions: &AdditionColumns<N>, labels: &[u32]) {
+        self.reserve_additions(labels.len());
+        let cells = &mut self.cells[..];
+        for ((&row_offset, addend), &label) in additions.row_offsets.iter().zip(&additions.addends).zip(labels) {
+            let cell = &mut cells[(row_offset + label) as usize];
+            *cell = add_sums(*cell, bytemuck::must_cast(*addend));
+        }
+    }
+
     /// Counts a record of the current slice.
     #[inline(always)]
     pub fn add_record(&mut self, record: &RecordSummary, label: Label, is_first: bool) {
         self.add_to_cell(
-            record.origin.row_offset + label.0 as usize,
+            record.origin.get_row_offset() + label.0 as usize,
             record.byte_count,
             record.packet_count,
             is_first,
@@ -97,17 +118,29 @@ impl CellMatrix {
 
     #[inline(never)]
     fn apply_additions(&mut self) {
-        if self.applied_count + self.addition_count > MAX_ADDITION_COUNT {
-            let cells = self.cells.iter_mut().enumerate();
-            self.overflows
-                .extend(cells.filter_map(|(cell_index, cell)| Some((cell_index, take_counters(cell)?))));
-            self.applied_count = 0;
-        }
-        self.applied_count += self.addition_count;
+        let addition_count = std::mem::take(&mut self.addition_count);
+        self.reserve_additions(addition_count);
         let cells = &mut self.cells[..];
-        for &(cell_index, addend) in &self.additions[..std::mem::take(&mut self.addition_count)] {
+        for &(cell_index, addend) in &self.additions[..addition_count] {
             cells[cell_index] = add_sums(cells[cell_index], addend);
         }
+    }
+
+    /// Makes sure that no cell overflows in `addition_count` additions.
+    #[inline]
+    fn reserve_additions(&mut self, addition_count: usize) {
+        if self.applied_count + addition_count > MAX_ADDITION_COUNT {
+            self.empty_cells();
+        }
+        self.applied_count += addition_count;
+    }
+
+    #[cold]
+    fn empty_cells(&mut self) {
+        let cells = self.cells.iter_mut().enumerate();
+        self.overflows
+            .extend(cells.filter_map(|(cell_index, cell)| Some((cell_index, take_counters(cell)?))));
+        self.applied_count = 0;
     }
 
     /// Empties the cells of `other` into this matrix.
@@ -128,6 +161,47 @@ impl CellMatrix {
             label,
             counters,
         });
+    }
+}
+
+/// What up to `N` records add to their cells.
+pub(crate) struct AdditionColumns<const N: usize> {
+    row_offsets: [u32; N],
+    /// The halves of each word of a `NarrowSums`.
+    addends: [[u32; 4]; N],
+}
+
+impl<const N: usize> AdditionColumns<N> {
+    pub const ZEROS: Self = Self {
+        row_offsets: [0; _],
+        addends: [[0; _]; _],
+    };
+
+    /// Sets the eight additions from `start` on. Those that are not `is_counted` add nothing.
+    #[inline(always)]
+    pub fn set_lanes<S: Simd>(
+        &mut self,
+        start: usize,
+        records: &RecordLanes<S>,
+        is_counted: mask32x8<S>,
+        is_first: mask32x8<S>,
+    ) {
+        records
+            .row_offsets
+            .store_slice(&mut self.row_offsets[start..start + LANE_COUNT]);
+        let mask = is_counted.to_vector().cast_unsigned();
+        let packet_counts = records.packet_counts & mask;
+        let words = [
+            records.byte_counts & mask,
+            u32x8::splat(mask.simd, 0),
+            (packet_counts << FLOW_COUNT_BITS) - (is_counted & is_first).to_vector().cast_unsigned(),
+            packet_counts >> (u32::BITS - FLOW_COUNT_BITS),
+        ];
+        store_transposed(
+            words,
+            &mut self.addends.as_chunks_mut().0[start / LANE_COUNT],
+            |addend| addend,
+        );
     }
 }
 

@@ -3,22 +3,25 @@
 //! The encoding is a layout byte, the key, three time offsets in one word, the side flags, the label, the non-zero
 //! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
 
-use crate::boundary::{FlowBoundary, MAX_REQUEST_DURATION_MS};
+use crate::boundary::{BoundaryLanes, FlowBoundary, MAX_REQUEST_DURATION_MS};
 use crate::head::FlowHead;
-use crate::key::{FlowKey, IPV6_KEY_BYTES};
+use crate::key::FlowKey;
 use crate::label::Label;
+use crate::padded::append_prefixes;
+use crate::prefetch::{WRITE_PREFETCH_BYTES, prefetch_element};
 use crate::summary::HAS_TCP_FLAGS;
 use crate::summary::Link;
 use crate::{append_value, take_array, take_value};
+use fearless_simd::prelude::*;
+use fearless_simd::u32x8;
 use serde::{Deserialize, Serialize};
+use splitpath_record::lanes::keep_selected;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_report::Counters;
 
 /// Layout bits 0 and 1 say whether each side has a name digest, and bits 4 and 5 whether it lacks `HAS_TCP_FLAGS`.
 const IS_IPV6: u8 = 4;
 const HAS_PENDING_JOIN: u8 = 8;
-/// The longest encoding without a `PendingJoin`.
-const MAX_FIXED_BYTES: usize = 1 + IPV6_KEY_BYTES + 8 + 1 + 4 + 2 * 8;
 const TIME_OFFSET_BITS: usize = 21;
 const _: () = assert!(MAX_REQUEST_DURATION_MS + 2 * INTERVAL_MS < 1 << TIME_OFFSET_BITS);
 /// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
@@ -82,17 +85,20 @@ impl<'a> PendingJoin<'a> {
     }
 }
 
-impl<'a> Flow<'a> {
-    /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
+/// The low and the high half of a flow's time offsets, its side flags, and its layout byte without `IS_IPV6`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PackedState(pub [u32; 4]);
+
+impl PackedState {
     #[inline(always)]
-    pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
+    fn pack_boundary(boundary: &FlowBoundary, slice_start_ms: u64, has_pending_join: bool) -> Self {
         let FlowBoundary {
             start_ms,
             side_end_ms,
             side_flags,
             name_digests,
             ..
-        } = self.boundary;
+        } = *boundary;
         let base_ms = get_base_time_ms(slice_start_ms);
         let times = [start_ms, side_end_ms[0], side_end_ms[1]];
         let offsets = times.iter().rfold(0, |word, time_ms| {
@@ -100,26 +106,69 @@ impl<'a> Flow<'a> {
         });
         let layout = u8::from(name_digests[0] != 0)
             | u8::from(name_digests[1] != 0) << 1
-            | (u8::from(key.is_ipv6()) * IS_IPV6)
-            | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN)
+            | (u8::from(has_pending_join) * HAS_PENDING_JOIN)
             | !side_flags[0] & HAS_TCP_FLAGS
             | (!side_flags[1] & HAS_TCP_FLAGS) << 1;
-        // One resize replaces a capacity check for each field and a branch for each digest.
-        let flow_offset = output.len();
-        output.extend_from_slice(&[0; MAX_FIXED_BYTES]);
-        let (buffer, mut length) = (&mut output[flow_offset..][..MAX_FIXED_BYTES], 0);
-        let mut write_field = |field: &[u8], is_kept: bool| {
-            buffer[length..][..field.len()].copy_from_slice(field);
-            length += field.len() * usize::from(is_kept);
-        };
-        write_field(&[layout], true);
-        write_field(key.as_bytes(), true);
-        write_field(&offsets.to_le_bytes(), true);
-        write_field(&[side_flags[0] & 15 | side_flags[1] << 4], true);
-        write_field(&self.label.0.to_le_bytes(), true);
-        write_field(&name_digests[0].to_le_bytes(), name_digests[0] != 0);
-        write_field(&name_digests[1].to_le_bytes(), name_digests[1] != 0);
-        output.truncate(flow_offset + length);
+        Self([
+            offsets as u32,
+            (offsets >> u32::BITS) as u32,
+            (side_flags[0] & 15 | side_flags[1] << 4).into(),
+            layout.into(),
+        ])
+    }
+
+    /// Like `pack_boundary`, for times that are offsets from the slice's base time.
+    #[inline(always)]
+    pub fn pack_lanes<S: Simd>(boundary: &BoundaryLanes<S>) -> [u32x8<S>; 4] {
+        const BITS: u32 = TIME_OFFSET_BITS as u32;
+        let BoundaryLanes {
+            starts_ms,
+            side_ends_ms,
+            side_flags,
+            has_name_digest,
+            ..
+        } = *boundary;
+        [
+            (starts_ms | side_ends_ms[0] << BITS).cast_unsigned(),
+            (side_ends_ms[0] >> (u32::BITS - BITS) | side_ends_ms[1] << (2 * BITS - u32::BITS)).cast_unsigned(),
+            side_flags[0] & 15 | side_flags[1] << 4,
+            keep_selected(has_name_digest[0], 1)
+                | keep_selected(has_name_digest[1], 2)
+                | !side_flags[0] & u32::from(HAS_TCP_FLAGS)
+                | (!side_flags[1] & u32::from(HAS_TCP_FLAGS)) << 1,
+        ]
+    }
+
+    /// Appends a flow up to its `PendingJoin` to `output`. The layout byte selects among `name_digests`.
+    #[inline(always)]
+    pub fn write_flow(&self, key: FlowKey, label: Label, name_digests: [u64; 2], output: &mut Vec<u8>) {
+        let Self([low_offsets, high_offsets, side_flags, layout]) = *self;
+        prefetch_element(output, output.len() + WRITE_PREFETCH_BYTES);
+        let get_digest_length = |side: usize| size_of::<u64>() * (layout as usize >> side & 1);
+        append_prefixes(
+            output,
+            [
+                (&[layout as u8 | (u8::from(key.is_ipv6()) * IS_IPV6)], 1),
+                (key.as_bytes(), key.as_bytes().len()),
+                (
+                    &(u64::from(high_offsets) << u32::BITS | u64::from(low_offsets)).to_le_bytes(),
+                    8,
+                ),
+                (&[side_flags as u8], 1),
+                (&label.0.to_le_bytes(), 4),
+                (&name_digests[0].to_le_bytes(), get_digest_length(0)),
+                (&name_digests[1].to_le_bytes(), get_digest_length(1)),
+            ],
+        );
+    }
+}
+
+impl<'a> Flow<'a> {
+    /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
+    #[inline(always)]
+    pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
+        let state = PackedState::pack_boundary(&self.boundary, slice_start_ms, self.pending_join.is_some());
+        state.write_flow(key, self.label, self.boundary.name_digests, output);
         if let Some(pending_join) = &self.pending_join {
             append_value(output, pending_join);
         }
@@ -205,6 +254,6 @@ impl<'a> Flow<'a> {
 /// Earlier times are stored as this time. That changes no decision: they are before every later record's start, and a
 /// flow that started by then is too long to be a request.
 #[inline(always)]
-fn get_base_time_ms(slice_start_ms: u64) -> u64 {
+pub(crate) fn get_base_time_ms(slice_start_ms: u64) -> u64 {
     slice_start_ms.saturating_sub(MAX_REQUEST_DURATION_MS)
 }

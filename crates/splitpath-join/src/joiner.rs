@@ -159,13 +159,12 @@ impl Joiner {
         );
         let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
         map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| {
-            frame.resolve_names(hash_seed, labeller)
+            frame.resolve_names(hash_seed, Some(labeller))
         });
         self.accumulator.start_slice(slice_ms.start, &self.classes);
         let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
         SliceJoin {
             settings,
-            hash_seed,
             slice_ms,
             frames,
             measured_heads,

@@ -3,12 +3,12 @@
 //! A false positive gives both joins of a correction the same further key, which adds nothing to their difference.
 
 use crate::difference::KEY_LIST_VERSION;
-use crate::key::{FlowKey, KeyHash};
+use crate::key::KeyHash;
 use crate::prefetch::prefetch_element;
 use crate::{JoinError, check_version, decode_keys};
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 use splitpath_limits::get_limits;
-use splitpath_record::{EntryKey, KeySelector};
 
 /// The first byte of a page. A page of the previous version is a list of keys.
 const FORMAT_VERSION: u8 = KEY_LIST_VERSION + 1;
@@ -48,13 +48,27 @@ impl KeyFilter {
         self.words[index] & bits == bits
     }
 
-    pub(crate) fn create_selector(&self, hash_seed: u64) -> impl KeySelector {
-        FilterSelector {
-            filter: self,
-            hash_seed,
-            encoded_keys: Vec::new(),
-            probes: Vec::new(),
+    /// Replaces `output` with the indexes of the `keys` that pass.
+    #[inline(never)]
+    pub(crate) fn select_keys(&self, keys: &[KeyHash], output: &mut Vec<u16>) {
+        const MAX_CACHED_BYTES: usize = 256 << 10;
+        if size_of_val(&self.words[..]) > MAX_CACHED_BYTES {
+            keys.iter()
+                .for_each(|&key| prefetch_element(&self.words, self.locate_key(key).0));
         }
+        output.resize(keys.len(), 0);
+        let count = dispatch!(Level::new(), _ => self.list_passing_keys(keys, output));
+        output.truncate(count);
+    }
+
+    #[inline(always)]
+    fn list_passing_keys(&self, keys: &[KeyHash], output: &mut [u16]) -> usize {
+        let mut count = 0;
+        for (index, &key) in (0..).zip(keys) {
+            output[count] = index;
+            count += usize::from(self.contains(key));
+        }
+        count
     }
 
     /// Returns pages that each have a version byte and little-endian words.
@@ -85,47 +99,6 @@ impl KeyFilter {
     }
 }
 
-struct FilterSelector<'a> {
-    filter: &'a KeyFilter,
-    hash_seed: u64,
-    encoded_keys: Vec<u8>,
-    /// The results of `locate_key`.
-    probes: Vec<(usize, u64)>,
-}
-
-impl KeySelector for FilterSelector<'_> {
-    /// In one loop, the hash's overlapping loads would stall on the stores of its key, and few probes would overlap.
-    #[inline(always)]
-    fn select_keys<const ADDRESS_WORDS: usize>(
-        &mut self,
-        get_key: impl Fn(usize) -> EntryKey<ADDRESS_WORDS>,
-        is_selected: &mut [bool],
-    ) {
-        let key_length = FlowKey::get_length(ADDRESS_WORDS > 1);
-        let size_bytes = is_selected.len() * key_length;
-        self.encoded_keys.resize(self.encoded_keys.len().max(size_bytes), 0);
-        let encoded_keys = &mut self.encoded_keys[..size_bytes];
-        for (index, encoded) in encoded_keys.chunks_exact_mut(key_length).enumerate() {
-            let key = get_key(index);
-            FlowKey::encode_words(key.protocol, key.ports, &key.addresses, encoded);
-        }
-        let Self { filter, hash_seed, .. } = *self;
-        self.probes.clear();
-        self.probes.extend(encoded_keys.chunks_exact(key_length).map(
-            #[inline(always)]
-            |mut encoded| {
-                let key = FlowKey::take_from(&mut encoded, ADDRESS_WORDS > 1).expect("the chunk is one key");
-                let (index, bits) = filter.locate_key(key.compute_hash(hash_seed));
-                prefetch_element(&filter.words, index);
-                (index, bits)
-            },
-        ));
-        for (is_selected, &(index, bits)) in is_selected.iter_mut().zip(&self.probes) {
-            *is_selected = filter.words[index] & bits == bits;
-        }
-    }
-}
-
 impl Extend<KeyHash> for KeyFilter {
     fn extend<I: IntoIterator<Item = KeyHash>>(&mut self, keys: I) {
         for key in keys {
@@ -148,6 +121,7 @@ impl FromIterator<KeyHash> for KeyFilter {
 mod tests {
     use super::*;
     use crate::encode_keys;
+    use crate::key::FlowKey;
     use splitpath_limits::{Limits, set_thread_limits};
     use std::ops::Range;
 

@@ -3,12 +3,12 @@
 use crate::accumulator::CellMatrix;
 use crate::boundary::FlowBoundary;
 use crate::flow::Flow;
-use crate::head::{FlowHead, classify_pair, compute_volume};
+use crate::head::{FlowHead, compute_volume, find_deciding_pair, label_pair};
 use crate::head_volumes::{HeadVolumes, MeasuredHeads};
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
 use crate::live_flows::{RunBuilder, SHORT_LIFETIME_MS};
-use crate::summary::{RecordSummary, group_by_start};
+use crate::summary::RecordSummary;
 use splitpath_record::JoinSettings;
 use splitpath_report::Counters;
 use std::ops::Range;
@@ -23,61 +23,21 @@ pub(crate) struct KeyJoin<'a> {
     pub measured_heads: &'a MeasuredHeads,
     pub labeller: &'a mut Labeller,
     pub cells: &'a mut CellMatrix,
-    /// The flows that outlive the slice: until the lookahead's end, for a short time, and for longer.
-    pub new_runs: [RunBuilder; 3],
+    /// For each tile of a band, the flows that outlive the slice: until the lookahead's end, for a short time, and for
+    /// longer.
+    pub new_runs: Vec<[RunBuilder; 3]>,
+    /// The tile of the current key.
+    pub tile_index: u32,
 }
 
 impl KeyJoin<'_> {
-    /// A faster `join_records` for a key without live flow or lookahead that has two records, in order of side.
-    /// `label` is their result of `try_label_pair`.
-    #[inline(always)]
-    pub fn join_pair(
-        &mut self,
-        key: FlowKey,
-        fingerprint: Fingerprint,
-        first: &RecordSummary,
-        second: &RecordSummary,
-        label: Option<Label>,
-    ) {
-        if first.side() >= second.side()
-            || first.start_ms.abs_diff(second.start_ms) > self.settings.join_window_ms
-            || first.is_combined | second.is_combined
-        {
-            std::hint::cold_path();
-            return self.join_records(key, fingerprint, None, &mut [*first, *second]);
-        }
-        let boundary = FlowBoundary::from_halves(key.is_tcp(), first, second);
-        let label = match label {
-            Some(label) => label,
-            None => classify_pair(
-                key,
-                [*first, *second],
-                boundary.start_ms + self.settings.join_window_ms,
-                self.labeller,
-            ),
-        };
-        let is_in_order = first.compare_order(second).is_le();
-        self.cells.add_record(first, label, is_in_order);
-        self.cells.add_record(second, label, !is_in_order);
-        self.store_flow(
-            key,
-            fingerprint,
-            &Flow {
-                boundary,
-                label,
-                pending_join: None,
-            },
-            None,
-        );
-    }
-
     /// A faster `join_records` for a key without live flow or lookahead that has one record.
     #[inline(always)]
     pub fn join_single(&mut self, key: FlowKey, fingerprint: Fingerprint, record: RecordSummary) {
         if record.end_ms + self.settings.join_window_ms >= self.lookahead_end_ms {
             return self.join_records(key, fingerprint, None, &mut [record]);
         }
-        let label = if record.origin.attributes.is_bypassed {
+        let label = if record.origin.is_bypassed {
             Label::BYPASSED
         } else {
             Label::ONE_SIDED
@@ -122,27 +82,30 @@ impl KeyJoin<'_> {
                 .cmp(&right.start_ms)
                 .then_with(|| left.compare_order(right))
         });
-        let mut remaining = &*records;
-        while let Some(simultaneous) = group_by_start(remaining).next()
-            && simultaneous[0].start_ms < self.slice_ms.end
-        {
-            let counted_count = match &mut flow {
-                Some(flow) if !flow.boundary.is_ended_by(simultaneous, &self.settings) => {
-                    if flow.pending_join.is_some()
-                        && simultaneous.iter().any(|record| !flow.boundary.has_side(record.side()))
-                    {
-                        self.join_late(key, flow, remaining);
-                    }
-                    simultaneous.iter().for_each(|record| flow.boundary.add_record(record));
-                    self.count_records(flow, simultaneous, false);
-                    simultaneous.len()
-                }
-                _ => self.start_flow(key, remaining, &mut flow),
-            };
-            remaining = &remaining[counted_count..];
+        let slice_count = records
+            .iter()
+            .rposition(|record| record.start_ms < self.slice_ms.end)
+            .map_or(0, |index| index + 1);
+        let mut start = 0;
+        if let Some(flow) = &mut flow {
+            start = flow
+                .boundary
+                .add_continuing_records(&records[..slice_count], &self.settings);
+            self.count_continuation(key, flow, records, start);
+        }
+        while start < slice_count {
+            let mut boundary = FlowBoundary::new(key.is_tcp(), records[start].start_ms);
+            let flow_count = boundary.add_continuing_records(&records[start..slice_count], &self.settings);
+            flow = Some(self.start_flow(key, boundary, &records[start..], flow_count));
+            start += flow_count;
         }
         if let Some(flow) = &flow {
-            self.store_flow(key, fingerprint, flow, remaining.first().map(|record| record.start_ms));
+            self.store_flow(
+                key,
+                fingerprint,
+                flow,
+                records.get(slice_count).map(|record| record.start_ms),
+            );
         }
     }
 
@@ -154,101 +117,155 @@ impl KeyJoin<'_> {
         if expiry_ms >= next_start_ms.unwrap_or(self.lookahead_end_ms) {
             // The next record moves the flow to a newer run, so this run need not outlive that record.
             let needed_until_ms = next_start_ms.unwrap_or(expiry_ms);
-            let lifetime_index = usize::from(needed_until_ms >= self.lookahead_end_ms)
-                + usize::from(needed_until_ms >= self.slice_ms.end + SHORT_LIFETIME_MS);
-            self.new_runs[lifetime_index].push_flow(fingerprint, key, flow, needed_until_ms);
+            self.select_run(self.tile_index, needed_until_ms)
+                .push_flow(fingerprint, key, flow, needed_until_ms);
         }
     }
 
-    /// Sets `flow` to the one that starts with the first of `records`. Counts the records of its head that are in the
-    /// slice, and returns their number.
     #[inline(always)]
-    fn start_flow<'a>(&mut self, key: FlowKey, records: &[RecordSummary<'a>], flow: &mut Option<Flow<'a>>) -> usize {
-        let (mut head, mut boundary) = (
-            FlowHead::default(),
-            FlowBoundary::new(key.is_tcp(), records[0].start_ms),
-        );
-        let (volumes, record_count) = self.read_head(key, &mut head, &mut boundary, records);
-        let label = head.decide_label(key, volumes, self.labeller);
-        let next_start_ms = records
-            .get(record_count)
-            .map_or(self.lookahead_end_ms, |record| record.start_ms);
-        let may_join_late = !head.is_two_sided() && boundary.get_expiry_ms(&self.settings) >= next_start_ms;
-        let flow = flow.insert(Flow {
-            boundary,
-            label,
-            pending_join: may_join_late.then(Box::default),
-        });
-        self.count_records(flow, &records[..record_count], true);
-        record_count
+    pub fn select_run(&mut self, tile_index: u32, needed_until_ms: u64) -> &mut RunBuilder {
+        let lifetime_index = usize::from(needed_until_ms >= self.lookahead_end_ms)
+            + usize::from(needed_until_ms >= self.slice_ms.end + SHORT_LIFETIME_MS);
+        &mut self.new_runs[tile_index as usize][lifetime_index]
     }
 
-    /// Relabels `flow`, whose second side appears at the start of `records`, and moves the counters of that hour.
+    /// Labels and counts the new flow whose records in the slice are the first `flow_count` of `records`.
+    #[inline(always)]
+    fn start_flow<'a>(
+        &mut self,
+        key: FlowKey,
+        boundary: FlowBoundary,
+        records: &[RecordSummary<'a>],
+        flow_count: usize,
+    ) -> Flow<'a> {
+        let head = self.find_head(&boundary, records, flow_count);
+        let Some(halves) = find_deciding_pair(head) else {
+            return self.start_unusual_flow(key, boundary, head, records, flow_count);
+        };
+        let Self {
+            measured_heads,
+            settings,
+            ..
+        } = *self;
+        let get_volumes = || compute_volumes(key, head, measured_heads, &settings);
+        let label = label_pair::<true>(key, halves, get_volumes, self.labeller);
+        let mut flow = Flow {
+            boundary,
+            label,
+            pending_join: None,
+        };
+        self.count_records(&mut flow, &records[..flow_count], true);
+        flow
+    }
+
+    #[inline(never)]
+    fn start_unusual_flow<'a>(
+        &mut self,
+        key: FlowKey,
+        boundary: FlowBoundary,
+        head: &[RecordSummary<'a>],
+        records: &[RecordSummary<'a>],
+        flow_count: usize,
+    ) -> Flow<'a> {
+        let evidence = &mut FlowHead::default();
+        let label = self.label_head(
+            key,
+            evidence,
+            head,
+            compute_volumes(key, head, self.measured_heads, &self.settings),
+        );
+        let head_count = head.len().min(flow_count);
+        let next_start_ms = records
+            .get(flow_count)
+            .map_or(self.lookahead_end_ms, |record| record.start_ms);
+        let may_continue = head_count < flow_count || boundary.get_expiry_ms(&self.settings) >= next_start_ms;
+        let mut flow = Flow {
+            boundary,
+            label,
+            pending_join: (may_continue && !evidence.is_two_sided()).then(Box::default),
+        };
+        self.count_records(&mut flow, &records[..head_count], true);
+        self.count_continuation(key, &mut flow, &records[head_count..], flow_count - head_count);
+        flow
+    }
+
+    /// Counts the first `flow_count` of `records`, which are the last of `flow` in the slice. Its boundary has them.
+    #[inline(always)]
+    fn count_continuation<'a>(
+        &mut self,
+        key: FlowKey,
+        flow: &mut Flow<'a>,
+        records: &[RecordSummary<'a>],
+        flow_count: usize,
+    ) {
+        let mut start = 0;
+        if let Some(pending_join) = &flow.pending_join
+            && let Some(other) = records[..flow_count]
+                .iter()
+                .find(|record| !pending_join.head.has_side(record.side()))
+        {
+            start = records.partition_point(|record| record.start_ms < other.start_ms);
+            self.count_records(flow, &records[..start], false);
+            self.join_late(
+                key,
+                flow,
+                self.find_head(&flow.boundary, &records[start..], flow_count - start),
+            );
+        }
+        self.count_records(flow, &records[start..flow_count], false);
+    }
+
+    /// Relabels `flow`, whose second side appears at the start of `head`, and moves the counters of that hour.
     #[cold]
-    fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[RecordSummary<'a>]) {
+    fn join_late<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, head: &[RecordSummary<'a>]) {
         let Some(mut pending_join) = flow.pending_join.take() else {
             return;
         };
-        self.read_head(key, &mut pending_join.head, &mut { flow.boundary }, records);
-        let label = pending_join.head.decide_label(key, [0; 2], self.labeller);
-        for &(time_ms, link, counters) in pending_join.retain_hour(records[0].start_ms) {
+        let label = self.label_head(key, &mut pending_join.head, head, [0; 2]);
+        for &(time_ms, link, counters) in pending_join.retain_hour(head[0].start_ms) {
             self.cells.add_delta(time_ms, link, flow.label, -counters);
             self.cells.add_delta(time_ms, link, label, counters);
         }
         flow.label = label;
     }
 
-    /// Adds to `head` the flow's records that start within a join window of the first of `records`, and to `boundary`
-    /// those of them that are in the slice. Returns each side's volume, and the number of the latter.
-    #[inline(always)]
-    fn read_head<'a>(
-        &self,
+    /// Adds `records` to `evidence`, and returns its label.
+    fn label_head<'a>(
+        &mut self,
         key: FlowKey,
-        head: &mut FlowHead<'a>,
-        boundary: &mut FlowBoundary,
+        evidence: &mut FlowHead<'a>,
         records: &[RecordSummary<'a>],
-    ) -> (HeadVolumes, usize) {
-        let head_end_ms = records[0].start_ms + self.settings.join_window_ms;
-        let (mut volumes, mut record_count, mut has_combined, mut at_slice_end) = ([0; 2], 0, false, None);
-        for simultaneous in group_by_start(records) {
-            let start_ms = simultaneous[0].start_ms;
-            if record_count > 0 && (start_ms > head_end_ms || boundary.is_ended_by(simultaneous, &self.settings)) {
-                break;
-            }
-            if start_ms >= self.slice_ms.end {
-                at_slice_end.get_or_insert((*boundary, record_count));
-            }
-            record_count += simultaneous.len();
-            for record in simultaneous {
-                head.add_record(record);
-                boundary.add_record(record);
-                volumes[record.side()] += compute_volume(record, head_end_ms);
-                has_combined |= record.is_combined;
-            }
-        }
-        if has_combined {
-            volumes = self.apply_measured_volumes(key, head_end_ms, &records[..record_count]);
-        }
-        if let Some(at_slice_end) = at_slice_end {
-            (*boundary, record_count) = at_slice_end;
-        }
-        (volumes, record_count)
+        volumes: HeadVolumes,
+    ) -> Label {
+        records.iter().for_each(|record| evidence.add_record(record));
+        evidence.decide_label(key, volumes, self.labeller)
     }
 
-    /// Returns the volumes of the head with `records`, from the holders' measurements wherever there are any.
-    #[cold]
-    fn apply_measured_volumes(&self, key: FlowKey, head_end_ms: u64, records: &[RecordSummary]) -> HeadVolumes {
-        let ranges = self.measured_heads.find_ranges(key, head_end_ms);
-        let mut volumes = [0, 1].map(|side| ranges.iter().map(|(_, measured)| measured[side]).sum());
-        for record in records {
-            if !ranges
+    /// Returns a flow's records that start within a join window of the first of `records`. Its last records in the
+    /// slice are the first `flow_count`, and `boundary` has them.
+    #[inline(always)]
+    fn find_head<'a, 'b>(
+        &self,
+        boundary: &FlowBoundary,
+        records: &'b [RecordSummary<'a>],
+        flow_count: usize,
+    ) -> &'b [RecordSummary<'a>] {
+        let head_end_ms = records[0].start_ms + self.settings.join_window_ms;
+        let count_in_window = |records: &[RecordSummary]| {
+            records
                 .iter()
-                .any(|(range, _)| (range.from_ms..range.until_ms).contains(&record.start_ms))
-            {
-                volumes[record.side()] += compute_volume(record, head_end_ms);
+                .take_while(|record| record.start_ms <= head_end_ms)
+                .count()
+        };
+        let (own, later) = records.split_at(flow_count);
+        let head_count = match later.first() {
+            _ if own[flow_count - 1].start_ms > head_end_ms => count_in_window(own),
+            Some(next) if next.start_ms >= self.slice_ms.end => {
+                flow_count + { *boundary }.add_continuing_records(&later[..count_in_window(later)], &self.settings)
             }
-        }
-        volumes
+            _ => flow_count,
+        };
+        &records[..head_count]
     }
 
     #[inline(always)]
@@ -274,4 +291,30 @@ impl KeyJoin<'_> {
             }
         }
     }
+}
+
+/// Returns the volumes of `head`. With combined records, they are from the holders' measurements wherever there are any.
+fn compute_volumes(
+    key: FlowKey,
+    head: &[RecordSummary],
+    measured_heads: &MeasuredHeads,
+    settings: &JoinSettings,
+) -> HeadVolumes {
+    let head_end_ms = head[0].start_ms + settings.join_window_ms;
+    let has_combined = head.iter().any(|record| record.is_combined);
+    let ranges = if has_combined {
+        measured_heads.find_ranges(key, head_end_ms)
+    } else {
+        Vec::new()
+    };
+    let mut volumes = [0, 1].map(|side| ranges.iter().map(|(_, measured)| measured[side]).sum());
+    for record in head {
+        if !ranges
+            .iter()
+            .any(|(range, _)| (range.from_ms..range.until_ms).contains(&record.start_ms))
+        {
+            volumes[record.side()] += compute_volume(record, head_end_ms);
+        }
+    }
+    volumes
 }

@@ -183,8 +183,9 @@ impl FlowRun {
 pub(crate) struct RunBuilder {
     slice_start_ms: u64,
     expiry_ms: u64,
-    fingerprints: Vec<Fingerprint>,
-    flows: EncodedFlows,
+    /// The fingerprint and the offset of each flow.
+    flows: Vec<(Fingerprint, u32)>,
+    encoded: Vec<u8>,
 }
 
 impl RunBuilder {
@@ -196,36 +197,45 @@ impl RunBuilder {
     }
 
     pub fn flow_count(&self) -> usize {
-        self.fingerprints.len()
+        self.flows.len()
     }
 
     #[inline(always)]
     pub fn push_flow(&mut self, fingerprint: Fingerprint, key: FlowKey, flow: &Flow, expiry_ms: u64) {
+        flow.write_to(key, self.slice_start_ms, self.start_flow(fingerprint, expiry_ms));
+    }
+
+    /// Returns the vector to which the caller must append a flow.
+    #[inline(always)]
+    pub fn start_flow(&mut self, fingerprint: Fingerprint, expiry_ms: u64) -> &mut Vec<u8> {
         self.expiry_ms = self.expiry_ms.max(expiry_ms);
-        self.fingerprints.push(fingerprint);
-        self.flows.offsets.push(self.flows.encoded.len() as u32);
-        flow.write_to(key, self.slice_start_ms, &mut self.flows.encoded);
+        self.flows.push((fingerprint, self.encoded.len() as u32));
+        &mut self.encoded
     }
 
     /// Returns the flows that were pushed since the last call, unless there are none. All belong to `group`.
     #[inline(never)]
     pub fn take_run(&mut self, group: u16) -> Option<FlowRun> {
-        let [first, last] = [
-            self.fingerprints.iter().copied().min()?,
-            self.fingerprints.iter().copied().max()?,
-        ]
-        .map(|fingerprint| group * PARTITIONS_PER_GROUP + get_index_in_group(fingerprint) as u16);
+        let fingerprints = Vec::from_iter(self.flows.iter().map(|&(fingerprint, _)| fingerprint));
+        // Bytes vectorize on every processor.
+        let indexes = fingerprints
+            .iter()
+            .map(|&fingerprint| get_index_in_group(fingerprint) as u8);
+        let [first, last] =
+            [indexes.clone().min()?, indexes.max()?].map(|index| group * PARTITIONS_PER_GROUP + u16::from(index));
         let run = FlowRun {
             partitions: first..last + 1,
             slice_start_ms: self.slice_start_ms,
             expiry_ms: std::mem::take(&mut self.expiry_ms),
-            fingerprints: self.fingerprints.clone(),
-            flows: Arc::new(self.flows.clone()),
+            fingerprints,
+            flows: Arc::new(EncodedFlows {
+                offsets: Vec::from_iter(self.flows.iter().map(|&(_, offset)| offset)),
+                encoded: self.encoded.clone(),
+            }),
             removed_count: 0,
         };
-        self.fingerprints.clear();
-        self.flows.offsets.clear();
-        self.flows.encoded.clear();
+        self.flows.clear();
+        self.encoded.clear();
         Some(run)
     }
 }

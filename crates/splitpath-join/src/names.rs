@@ -3,7 +3,7 @@
 use crate::dictionary::ValueBounds;
 use crate::label::Labeller;
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
-use splitpath_classify::{NameMatch, RuleSet};
+use splitpath_classify::{NameMatch, NameWindow, RuleSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,32 +21,35 @@ pub(crate) struct ResolvedNames {
 }
 
 impl ResolvedNames {
+    /// Without a `labeller`, only the digests are valid.
     #[inline(never)]
-    pub fn new(bounds: &ValueBounds, buffer: &[u8], hash_seed: u64, labeller: &mut Labeller) -> Self {
-        let resolve_name = |index| {
-            let name = bounds.get_value(buffer, index);
-            prefetch_element(name, STREAM_PREFETCH_BYTES);
-            ResolvedName {
-                digest: compute_name_digest(name, hash_seed),
-                name_match: labeller.match_name(name),
-            }
-        };
+    pub fn new(bounds: &ValueBounds, buffer: &[u8], hash_seed: u64, mut labeller: Option<&mut Labeller>) -> Self {
+        let mut names = Vec::with_capacity(bounds.value_count());
+        for range in bounds.iter_ranges() {
+            prefetch_element(buffer, range.start + STREAM_PREFETCH_BYTES);
+            let name_match = match &mut labeller {
+                Some(labeller) => labeller.match_name(&NameWindow::new(&buffer[..range.end], range.start)),
+                None => NameMatch::default(),
+            };
+            let digest = compute_name_digest(&buffer[range], hash_seed);
+            names.push(ResolvedName { digest, name_match });
+        }
         Self {
-            names: (0..bounds.value_count()).map(resolve_name).collect(),
-            rules: labeller.get_rules().cloned(),
+            names: names.into(),
+            rules: labeller.and_then(|labeller| labeller.get_rules().cloned()),
         }
     }
 
-    pub fn is_valid_for(&self, labeller: &Labeller) -> bool {
+    pub fn is_valid_for(&self, labeller: Option<&Labeller>) -> bool {
         labeller
-            .get_rules()
+            .and_then(Labeller::get_rules)
             .is_none_or(|rules| self.rules.as_ref().is_some_and(|own| Arc::ptr_eq(own, rules)))
     }
 }
 
 /// Returns a keyed 64-bit hash of `name`, or 0 if it is empty. An idle flow keeps this, not the name.
 #[inline]
-pub(crate) fn compute_name_digest(name: &[u8], hash_seed: u64) -> u64 {
+fn compute_name_digest(name: &[u8], hash_seed: u64) -> u64 {
     if name.is_empty() {
         0
     } else {

@@ -5,6 +5,8 @@ pub(crate) use splitpath_record::prefetch_element;
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// How far ahead a sequential reader prefetches.
 pub(crate) const STREAM_PREFETCH_BYTES: usize = 2048;
+/// How far ahead a writer prefetches that appends to many buffers in turn.
+pub(crate) const WRITE_PREFETCH_BYTES: usize = 192;
 
 /// Starts loading the two cache lines that an item of typical size at `offset` can span.
 #[inline(always)]

@@ -217,12 +217,12 @@ fn visit_starts(
     let mut selected = Vec::new();
     for frame in frames {
         let entries = find_entries(frame, partition);
-        for (fingerprint, &offset) in frame.fingerprints[entries.clone()]
+        for (fingerprint, location) in frame.fingerprints[entries.clone()]
             .iter()
-            .zip(&frame.entry_offsets[entries])
+            .zip(&frame.entry_locations[entries])
         {
             if is_selected(fingerprint) {
-                let encoded = &frame.encoded[offset as usize..];
+                let encoded = &frame.encoded[location.get_offset()..];
                 prefetch_item(encoded, 0);
                 selected.push((*fingerprint, frame.slice_start_ms, encoded));
             }

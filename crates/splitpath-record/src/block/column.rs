@@ -23,7 +23,8 @@ pub(super) enum Encoding {
 
 /// Indexes wrap at the capacity, so that counts from an invalid block need no check on each access.
 #[derive(Clone, Copy)]
-pub(super) struct ColumnBuffer([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
+#[repr(align(32))]
+pub struct ColumnBuffer([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
 
 impl ColumnBuffer {
     pub const ZEROS: Self = Self([0; _]);
@@ -60,7 +61,7 @@ impl ColumnBuffer {
 
     /// Appends the first `value_count` values to `output`, and leaves arbitrary values in the column.
     #[inline(always)]
-    pub fn pack_values(&mut self, value_count: usize, encoding: Encoding, output: &mut Vec<u8>) {
+    pub(super) fn pack_values(&mut self, value_count: usize, encoding: Encoding, output: &mut Vec<u8>) {
         let values = &mut self.0[..value_count];
         let min_width = match encoding {
             Encoding::MinWidth(width) => width,
@@ -89,7 +90,7 @@ impl ColumnBuffer {
     }
 
     /// Inverts `pack_values`, consuming the front of `input`. Returns `None` if it is invalid.
-    pub fn unpack_values(&mut self, value_count: usize, encoding: Encoding, input: &mut &[u8]) -> Option<()> {
+    pub(super) fn unpack_values(&mut self, value_count: usize, encoding: Encoding, input: &mut &[u8]) -> Option<()> {
         let varying_bits = match encoding {
             Encoding::MinWidth(_) => None,
             Encoding::VaryingBits => Some((

@@ -3,26 +3,68 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x8, u32x4, u32x8};
 
-pub(super) const LANE_COUNT: usize = 8;
+pub const LANE_COUNT: usize = 8;
 
 /// Returns `first_index` and the seven indexes after it.
 #[inline(always)]
-pub(super) fn create_indexes<S: Simd>(simd: S, first_index: usize) -> u32x8<S> {
+pub fn create_indexes<S: Simd>(simd: S, first_index: usize) -> u32x8<S> {
     u32x8::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7]) + first_index as u32
 }
 
 #[inline(always)]
-pub(super) fn count_selected<S: Simd>(mask: mask32x8<S>) -> usize {
+pub fn count_selected<S: Simd>(mask: mask32x8<S>) -> usize {
     mask.to_bitmask().count_ones() as usize
+}
+
+#[inline(always)]
+pub fn has_flag<S: Simd>(values: u32x8<S>, flag: impl Into<u32>) -> mask32x8<S> {
+    let flag = flag.into();
+    (values & flag).simd_eq(flag)
+}
+
+/// Returns `values`, with 0 in the lanes outside `mask`.
+#[inline(always)]
+pub fn keep_selected<S: Simd>(mask: mask32x8<S>, values: impl SimdInto<u32x8<S>, S>) -> u32x8<S> {
+    let mask = mask.to_vector().cast_unsigned();
+    mask & values.simd_into(mask.simd)
 }
 
 /// Returns one vector for each of the four words that `get_words` returns for a lane.
 #[inline(always)]
-pub(super) fn transpose_words<S: Simd>(simd: S, get_words: impl Fn(usize) -> [u32; 4]) -> [u32x8<S>; 4] {
+pub fn transpose_words<S: Simd>(simd: S, get_words: impl Fn(usize) -> [u32; 4]) -> [u32x8<S>; 4] {
     let mut rows = [u32x8::splat(simd, 0); 4];
     for (lane, row) in rows.iter_mut().enumerate() {
         *row = u32x4::load_array(simd, get_words(lane)).combine(u32x4::load_array(simd, get_words(lane + 4)));
     }
+    transpose_halves(rows)
+}
+
+/// Inverts `transpose_words`: stores each lane of `columns` in the part of its row that `select_words` returns.
+#[inline(always)]
+pub fn store_transposed<S: Simd, R>(
+    columns: [u32x8<S>; 4],
+    rows: &mut [R; LANE_COUNT],
+    select_words: impl Fn(&mut R) -> &mut [u32; 4],
+) {
+    let transposed = transpose_halves(columns);
+    for lane in 0..4 {
+        let (low, high) = transposed[lane].split();
+        low.store_array(select_words(&mut rows[lane]));
+        high.store_array(select_words(&mut rows[lane + 4]));
+    }
+}
+
+/// Returns, for each lane, the sum of the values up to and including its own.
+#[inline(always)]
+pub fn sum_prefixes<S: Simd>(mut values: u32x8<S>) -> u32x8<S> {
+    values += values.shift_elements_right::<1>(0);
+    values += values.shift_elements_right::<2>(0);
+    values + values.shift_elements_right::<4>(0)
+}
+
+/// Transposes the low halves of `rows`, and their high halves.
+#[inline(always)]
+fn transpose_halves<S: Simd>(rows: [u32x8<S>; 4]) -> [u32x8<S>; 4] {
     let [even_low, even_high] = interleave_halves(rows[0], rows[2]);
     let [odd_low, odd_high] = interleave_halves(rows[1], rows[3]);
     let [first, second] = interleave_halves(even_low, odd_low);

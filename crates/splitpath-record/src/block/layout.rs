@@ -7,7 +7,7 @@ pub(super) const FORMAT_VERSION: u8 = 4;
 /// Has no record tags. It is written before cluster version 3.
 pub(super) const UNTAGGED_VERSION: u8 = 3;
 /// The largest number of entries in a row group. Its columns then fit in the L1 cache.
-pub(super) const ROW_GROUP_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
+pub const ROW_GROUP_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;
 
 /// Entry flag: the entry has two records, one from each side.
 pub(super) const IS_PAIR: u32 = 1;
@@ -164,10 +164,4 @@ impl Columns {
 pub(super) fn encode_difference(value: u32, base: u32) -> u32 {
     let difference = value.wrapping_sub(base) as i32;
     (difference << 1 ^ difference >> 31) as u32
-}
-
-/// Inverts `encode_difference`.
-#[inline(always)]
-pub(super) fn decode_difference(encoded: u32, base: u32) -> u32 {
-    base.wrapping_add(encoded >> 1 ^ (encoded & 1).wrapping_neg())
 }

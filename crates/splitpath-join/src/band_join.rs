@@ -1,0 +1,159 @@
+//! Joins a *band*: adjacent tiles of one slice.
+//!
+//! Only the keys that occur more than once are joined tile by tile. The *unshared* entries follow frame by frame, since
+//! one frame's dictionaries and its link's counters fit into the cache, and those of all frames do not.
+
+use crate::entry::{FrameEntry, Shape};
+use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns, iter_bits};
+use crate::key::PARTITIONS_PER_GROUP;
+use crate::key_join::KeyJoin;
+use crate::live_flows::RunBuilder;
+use crate::pair_burst::{PairQueue, RecordPair};
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
+use crate::summary::RecordDecoder;
+use crate::tile_join::{Tile, TileBuffers, TileJoin, TileOutput};
+
+/// One tile's entries in a frame of the slice.
+#[derive(Clone, Copy)]
+struct GroupedColumn<'a> {
+    column: FingerprintColumn<'a>,
+    tile_index: u32,
+    first_pattern_index: usize,
+}
+
+/// One thread's state for the bands of one slice.
+#[repr(align(128))]
+pub(crate) struct BandJoin<'a> {
+    tile_join: TileJoin<'a>,
+    tile_buffers: TileBuffers<'a>,
+    columns_by_frame: Vec<Vec<GroupedColumn<'a>>>,
+    /// See `Grouper::patterns`.
+    patterns: Vec<SetPattern>,
+}
+
+impl<'a> BandJoin<'a> {
+    pub fn new(tile_join: TileJoin<'a>) -> Self {
+        Self {
+            columns_by_frame: vec![Vec::new(); tile_join.slice_frame_count],
+            tile_join,
+            tile_buffers: TileBuffers::default(),
+            patterns: Vec::new(),
+        }
+    }
+
+    /// Returns the group and the output of each of `tiles`.
+    pub fn join_band(&mut self, tiles: &[Tile<'a>]) -> Vec<(u16, TileOutput)> {
+        let KeyJoin { new_runs, slice_ms, .. } = &mut self.tile_join.key_join;
+        new_runs.resize_with(new_runs.len().max(tiles.len()), || {
+            [slice_ms.start; _].map(RunBuilder::new)
+        });
+        self.patterns.clear();
+        let outputs = Vec::from_iter((0..).zip(tiles).map(|(index, tile)| self.join_shared_keys(index, tile)));
+        // `find_patterns` reads this far past a column.
+        self.patterns.extend([0; u64::BITS as usize]);
+        self.join_unshared_entries();
+        let outputs = tiles.iter().zip(outputs).zip(&mut self.tile_join.key_join.new_runs);
+        Vec::from_iter(outputs.map(|((tile, mut output), builders)| {
+            let group = tile.partitions.start / PARTITIONS_PER_GROUP;
+            output
+                .new_runs
+                .extend(builders.iter_mut().filter_map(|builder| builder.take_run(group)));
+            (group, output)
+        }))
+    }
+
+    fn join_shared_keys(&mut self, tile_index: u32, tile: &Tile<'a>) -> TileOutput {
+        self.tile_join.key_join.tile_index = tile_index;
+        let output = self.tile_join.join_tile(tile, &mut self.tile_buffers);
+        let mut first_pattern_index = self.patterns.len();
+        for &column in &tile.slice_columns {
+            self.columns_by_frame[column.source_index as usize].push(GroupedColumn {
+                column,
+                tile_index,
+                first_pattern_index,
+            });
+            first_pattern_index += column.fingerprints.len();
+        }
+        let patterns = &self.tile_buffers.grouper.patterns[1..][..first_pattern_index - self.patterns.len()];
+        self.patterns.extend_from_slice(patterns);
+        output
+    }
+
+    fn join_unshared_entries(&mut self) {
+        let TileJoin { key_join, decoders, .. } = &mut self.tile_join;
+        let TileBuffers {
+            ipv4_pairs, ipv6_pairs, ..
+        } = &mut self.tile_buffers;
+        for (frame_index, (columns, decoder)) in self.columns_by_frame.iter().zip(*decoders).enumerate() {
+            if let Some(next) = self
+                .columns_by_frame
+                .get(frame_index + 1)
+                .and_then(|columns| columns.first())
+            {
+                prefetch_front(&decoders[frame_index + 1].encoded[next.column.locations[0].get_offset()..]);
+            }
+            for (index, grouped) in columns.iter().enumerate() {
+                if let Some(next) = columns.get(index + 1) {
+                    prefetch_front(next.column.fingerprints);
+                    prefetch_front(next.column.locations);
+                    prefetch_front(&self.patterns[next.first_pattern_index..][..next.column.locations.len()]);
+                }
+                let patterns = &self.patterns[grouped.first_pattern_index..];
+                for start in (0..grouped.column.fingerprints.len()).step_by(u64::BITS as usize) {
+                    grouped.join_entries(start, &patterns[start..], decoder, ipv4_pairs, key_join);
+                    grouped.join_entries(start, &patterns[start..], decoder, ipv6_pairs, key_join);
+                }
+            }
+        }
+        ipv4_pairs.join_all_pairs(key_join);
+        ipv6_pairs.join_all_pairs(key_join);
+        self.columns_by_frame.iter_mut().for_each(Vec::clear);
+    }
+}
+
+impl<'a> GroupedColumn<'a> {
+    /// Joins the unshared entries of one address family among the 64 from `start` on, or adds them to `pairs`.
+    #[inline(never)]
+    fn join_entries<const IS_IPV6: bool>(
+        &self,
+        start: usize,
+        patterns: &[SetPattern],
+        decoder: &'a RecordDecoder<'a>,
+        pairs: &mut PairQueue<'a, IS_IPV6>,
+        key_join: &mut KeyJoin,
+    ) {
+        let fingerprints = &self.column.fingerprints[start..];
+        let locations = &self.column.locations[start..][..fingerprints.len()];
+        let select_entries = |weight: SetPattern| {
+            let pattern = weight + SetPattern::from(IS_IPV6);
+            find_patterns(patterns, fingerprints.len(), pattern..=pattern)
+        };
+        let get_entry = |index: usize, is_pair: bool| {
+            let offset = locations[index].get_offset();
+            prefetch_element(decoder.encoded, offset + 2 * STREAM_PREFETCH_BYTES);
+            FrameEntry::from_offset(Shape::from_layout(IS_IPV6, is_pair), decoder.encoded, offset)
+        };
+        key_join.tile_index = self.tile_index;
+        for index in iter_bits(select_entries(SINGLE_WEIGHT)) {
+            let entry = get_entry(index, false);
+            key_join.join_single(entry.key(), fingerprints[index], decoder.decode_record(entry, 0));
+        }
+        let mut pair_bits = select_entries(PAIR_WEIGHT);
+        // With a known length, the vector checks its capacity only once.
+        pairs.pairs.extend((0..pair_bits.count_ones()).map(|_| {
+            let index = pair_bits.trailing_zeros() as usize;
+            pair_bits &= pair_bits - 1;
+            let entry = get_entry(index, true);
+            RecordPair {
+                key: entry.key(),
+                fingerprint: fingerprints[index],
+                tile_index: self.tile_index,
+                halves: [
+                    decoder.resolve_fields(entry.get_narrow_fields(0)),
+                    decoder.resolve_fields(entry.get_narrow_fields(1)),
+                ],
+            }
+        }));
+        pairs.join_full_bursts(key_join);
+    }
+}

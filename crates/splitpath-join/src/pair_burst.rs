@@ -1,0 +1,256 @@
+//! Joins the most common flows: those that consist of one record from each side.
+//!
+//! They are labelled, stored and counted in bursts. All arithmetic is done for eight flows at once. The table look-ups
+//! are short loops without unpredictable branches, in which the cache misses of several flows overlap.
+
+use crate::accumulator::AdditionColumns;
+use crate::boundary::BoundaryLanes;
+use crate::flow::{PackedState, get_base_time_ms};
+use crate::grouping::iter_bits;
+use crate::head::{compute_volume, label_pair};
+use crate::key::{Fingerprint, FlowKey};
+use crate::key_join::KeyJoin;
+use crate::label::{Label, Labeller};
+use crate::summary::{NarrowRecord, RecordLanes};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x8};
+use splitpath_classify::MatchedFeatures;
+use splitpath_record::lanes::{LANE_COUNT, create_indexes, store_transposed};
+use std::hint::select_unpredictable;
+
+const BURST_LENGTH: usize = u64::BITS as usize;
+/// Stands for the label of a flow that needs more than the classifier's shortcut.
+const UNDECIDED: u32 = u32::MAX;
+
+/// Two records of a key that has no live flow, and no further records in the slice or its lookahead.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordPair<'a> {
+    pub key: FlowKey<'a>,
+    pub fingerprint: Fingerprint,
+    pub tile_index: u32,
+    /// In order of side.
+    pub halves: [NarrowRecord<'a>; 2],
+}
+
+impl<'a> RecordPair<'a> {
+    /// Returns `key`, with a length that the compiler knows.
+    #[inline(always)]
+    fn get_key<const IS_IPV6: bool>(&self) -> FlowKey<'a> {
+        FlowKey::take_from(&mut self.key.as_bytes(), IS_IPV6).expect("the key has the burst's address family")
+    }
+}
+
+/// What has been computed for each pair of a burst.
+struct BurstColumns {
+    labels: [u32; BURST_LENGTH],
+    states: [PackedState; BURST_LENGTH],
+    /// From the slice's base time.
+    expiry_offsets_ms: [u32; BURST_LENGTH],
+    additions: [AdditionColumns<BURST_LENGTH>; 2],
+}
+
+/// Each has a bit for each pair of a burst.
+#[derive(Default)]
+struct BurstMasks {
+    /// The records may not be one flow, or their order depends on the text of their names.
+    irregular: u64,
+    undecided: u64,
+    live: u64,
+}
+
+/// A faster `KeyJoin::join_records` for the pairs of one address family.
+pub(crate) struct PairQueue<'a, const IS_IPV6: bool> {
+    pub pairs: Vec<RecordPair<'a>>,
+    columns: Box<BurstColumns>,
+}
+
+impl<const IS_IPV6: bool> Default for PairQueue<'_, IS_IPV6> {
+    fn default() -> Self {
+        Self {
+            pairs: Vec::new(),
+            columns: Box::new(BurstColumns {
+                labels: [0; _],
+                states: [PackedState::default(); _],
+                expiry_offsets_ms: [0; _],
+                additions: [AdditionColumns::ZEROS; _],
+            }),
+        }
+    }
+}
+
+impl<const IS_IPV6: bool> PairQueue<'_, IS_IPV6> {
+    #[inline(always)]
+    pub fn join_full_bursts(&mut self, key_join: &mut KeyJoin) {
+        while let Some(pairs) = self.pairs.last_chunk::<BURST_LENGTH>() {
+            self.columns.join_burst::<IS_IPV6>(pairs, BURST_LENGTH, key_join);
+            self.pairs.truncate(self.pairs.len() - BURST_LENGTH);
+        }
+    }
+
+    pub fn join_all_pairs(&mut self, key_join: &mut KeyJoin) {
+        self.join_full_bursts(key_join);
+        if let Some(&padding) = self.pairs.last() {
+            let pair_count = self.pairs.len();
+            self.pairs.resize(pair_count.next_multiple_of(LANE_COUNT), padding);
+            self.columns.join_burst::<IS_IPV6>(&self.pairs, pair_count, key_join);
+            self.pairs.clear();
+        }
+    }
+}
+
+impl BurstColumns {
+    /// Joins the first `pair_count` of `pairs`, which fill whole vectors.
+    #[inline(never)]
+    fn join_burst<const IS_IPV6: bool>(&mut self, pairs: &[RecordPair], pair_count: usize, key_join: &mut KeyJoin) {
+        if !key_join.labeller.is_shed() {
+            self.classify_pairs::<IS_IPV6>(&pairs[..pair_count], key_join.labeller);
+        }
+        let masks = dispatch!(Level::new(), simd => self.evaluate_pairs(simd, pairs, pair_count, key_join));
+        self.classify_undecided::<IS_IPV6>(pairs, masks.undecided, key_join);
+        for additions in &self.additions {
+            key_join.cells.prefetch_cells(additions, &self.labels[..pair_count]);
+        }
+        self.store_flows::<IS_IPV6>(pairs, masks.live, key_join);
+        for additions in &self.additions {
+            key_join.cells.add_columns(additions, &self.labels[..pair_count]);
+        }
+        let tile_index = key_join.tile_index;
+        for pair in iter_bits(masks.irregular).map(|index| &pairs[index]) {
+            key_join.tile_index = pair.tile_index;
+            key_join.join_records(
+                pair.key,
+                pair.fingerprint,
+                None,
+                &mut pair.halves.map(NarrowRecord::decode_record),
+            );
+        }
+        key_join.tile_index = tile_index;
+    }
+
+    /// Sets `labels` as if each pair were inspected and not split, and its first side were the server.
+    #[inline(always)]
+    fn classify_pairs<const IS_IPV6: bool>(&mut self, pairs: &[RecordPair], labeller: &Labeller) {
+        let labels = &mut self.labels;
+        labeller.try_classify_flows::<BURST_LENGTH, _>(
+            pairs,
+            #[inline(always)]
+            |pair @ RecordPair {
+                 halves: [server, client],
+                 ..
+             }| MatchedFeatures {
+                server: pair.get_key::<IS_IPV6>().get_endpoint(0),
+                server_name: client.server_name.or(server.server_name).get_match(),
+                client_half: &client.origin.half_match,
+                server_half: &server.origin.half_match,
+            },
+            #[inline(always)]
+            move |index, label, is_decided| labels[index] = select_unpredictable(is_decided, label.0, UNDECIDED),
+        );
+    }
+
+    /// Completes `labels` where it can, and sets all other columns.
+    #[inline(always)]
+    fn evaluate_pairs<S: Simd>(
+        &mut self,
+        simd: S,
+        pairs: &[RecordPair],
+        pair_count: usize,
+        key_join: &KeyJoin,
+    ) -> BurstMasks {
+        let base_ms = get_base_time_ms(key_join.slice_ms.start);
+        let settings = key_join.settings;
+        let lookahead_end_ms = (key_join.lookahead_end_ms - base_ms) as i32;
+        let is_shed = u32x8::splat(simd, key_join.labeller.is_shed().into()).simd_ne(0);
+        let mut masks = BurstMasks::default();
+        for (start, pairs) in (0..BURST_LENGTH)
+            .step_by(LANE_COUNT)
+            .zip(pairs.as_chunks::<LANE_COUNT>().0)
+        {
+            let lanes = start..start + LANE_COUNT;
+            let first = RecordLanes::load_records(
+                simd,
+                base_ms,
+                #[inline(always)]
+                |lane| &pairs[lane].halves[0],
+            );
+            let second = RecordLanes::load_records(
+                simd,
+                base_ms,
+                #[inline(always)]
+                |lane| &pairs[lane].halves[1],
+            );
+            let is_pair = create_indexes(simd, start).cast_signed().simd_lt(pair_count as i32);
+            let (is_reversed, needs_names) = second.is_before(&first);
+            let is_regular = is_pair
+                & first.sides.simd_lt(second.sides)
+                & !needs_names
+                & (first.starts_ms - second.starts_ms)
+                    .abs()
+                    .simd_le(settings.join_window_ms as i32);
+            self.additions[0].set_lanes(start, &first, is_regular, !is_reversed);
+            self.additions[1].set_lanes(start, &second, is_regular, is_reversed);
+
+            let labels = u32x8::from_slice(simd, &self.labels[lanes.clone()]);
+            let is_bypassed = first.is_bypassed() | second.is_bypassed();
+            let is_undecided = labels.simd_eq(UNDECIDED) | first.is_client() | second.is_server();
+            let labels = Label::mark_split_lanes(labels, first.get_taps().simd_ne(second.get_taps()));
+            let labels = (is_shed | is_undecided).select(u32x8::splat(simd, Label::SHED.0), labels);
+            let labels = is_bypassed.select(u32x8::splat(simd, Label::BYPASSED.0), labels);
+            labels.store_slice(&mut self.labels[lanes.clone()]);
+
+            let boundary = BoundaryLanes::from_halves(&first, &second);
+            let expiries_ms = boundary.get_expiries_ms(simd, &settings);
+            expiries_ms
+                .cast_unsigned()
+                .store_slice(&mut self.expiry_offsets_ms[lanes]);
+            let states = &mut self.states.as_chunks_mut().0[start / LANE_COUNT];
+            store_transposed(PackedState::pack_lanes(&boundary), states, |state| &mut state.0);
+
+            masks.irregular |= (is_pair & !is_regular).to_bitmask() << start;
+            masks.undecided |= (is_regular & is_undecided & !(is_bypassed | is_shed)).to_bitmask() << start;
+            masks.live |= (is_regular & expiries_ms.simd_ge(lookahead_end_ms)).to_bitmask() << start;
+        }
+        masks
+    }
+
+    #[inline(never)]
+    fn classify_undecided<const IS_IPV6: bool>(&mut self, pairs: &[RecordPair], mask: u64, key_join: &mut KeyJoin) {
+        for index in iter_bits(mask) {
+            let pair = &pairs[index];
+            let halves = [pair.halves[0].decode_record(), pair.halves[1].decode_record()];
+            let head_end_ms = halves[0].start_ms.min(halves[1].start_ms) + key_join.settings.join_window_ms;
+            let get_volumes = || {
+                [
+                    compute_volume(&halves[0], head_end_ms),
+                    compute_volume(&halves[1], head_end_ms),
+                ]
+            };
+            self.labels[index] = label_pair::<false>(
+                pair.get_key::<IS_IPV6>(),
+                halves.each_ref(),
+                get_volumes,
+                key_join.labeller,
+            )
+            .0;
+        }
+    }
+
+    #[inline(never)]
+    fn store_flows<const IS_IPV6: bool>(&self, pairs: &[RecordPair], mask: u64, key_join: &mut KeyJoin) {
+        let base_ms = get_base_time_ms(key_join.slice_ms.start);
+        for index in iter_bits(mask) {
+            let pair = &pairs[index];
+            let expiry_ms = base_ms + u64::from(self.expiry_offsets_ms[index]);
+            let output = key_join
+                .select_run(pair.tile_index, expiry_ms)
+                .start_flow(pair.fingerprint, expiry_ms);
+            let name_digests = pair.halves.each_ref().map(|half| half.server_name.get_digest());
+            self.states[index].write_flow(
+                pair.get_key::<IS_IPV6>(),
+                Label(self.labels[index]),
+                name_digests,
+                output,
+            );
+        }
+    }
+}
