@@ -251,6 +251,15 @@ impl BatchQuality {
         }
     }
 
+    /// Undoes the calls of `check_record` for the current batch.
+    pub fn remove_impossible_records(&mut self) {
+        self.dated.retain(|_, quality| {
+            self.cumulative.impossible_records -= std::mem::take(&mut quality.impossible_records);
+            self.cumulative.impossible_bytes -= std::mem::take(&mut quality.impossible_bytes);
+            *quality != SourceQuality::default()
+        });
+    }
+
     /// Returns the counters of the batch that has `blocks`. The input has reached `watermark_ms`.
     pub fn finish_batch(&mut self, blocks: &[BlockInfo], watermark_ms: u64) -> Vec<DatedQuality> {
         // Input without a time belongs near its neighbours.

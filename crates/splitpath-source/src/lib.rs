@@ -14,7 +14,6 @@ mod ipfix_file;
 mod link_decoder;
 pub mod live;
 mod position_encoding;
-mod record_buffer;
 mod record_file;
 mod scan_output;
 mod shared_position;

@@ -6,66 +6,20 @@ use super::ledger::LedgerRound;
 use super::live_history::LiveHistory;
 use super::matcher::{MatchedPiece, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
+use super::repeats::RepeatedPieces;
 use super::resemblance::MatchSummary;
 use super::task::Task;
 use anyhow::Result;
 use bytes::Bytes;
-use hashbrown::HashMap;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{
-    AttributesKey, BatchBuilder, BlockInfo, CandidateFilter, LedgerStore, PieceFilter, PieceQuery, Record,
-    RecordDigest, RunStart, SequenceSet, SourceQuality, TimeFilter, decode_block,
+    BatchBuilder, CandidateFilter, LedgerStore, PieceFilter, PieceQuery, RecordBuffer, RecordDigest, RunStart,
+    SequenceSet, SourceQuality, TimeFilter,
 };
 use std::sync::Arc;
 
-/// The records of a batch, while they are out of its builder.
-struct TakenBlocks {
-    blocks: Vec<BlockInfo>,
-    payload: Vec<u8>,
-}
-
-impl TakenBlocks {
-    fn visit_pieces(&self, mut visit_piece: impl FnMut(&Record)) {
-        let mut payload = &self.payload[..];
-        for info in &self.blocks {
-            let block = payload
-                .split_off(..info.length as usize)
-                .expect("the payload has all blocks");
-            // A block does not say which of its records are the estimates.
-            let is_estimate = info.estimated_bytes > 0;
-            decode_block(block, |piece| visit_piece(&Record { is_estimate, ..*piece })).expect("a new block is valid");
-        }
-    }
-}
-
-/// The `record_tag` of each copy of some pieces. A block's decoder gives the pieces without them.
-#[derive(Default)]
-struct PieceTags(HashMap<RecordDigest, Vec<u16>>);
-
-impl PieceTags {
-    fn insert_pieces(&mut self, pieces: impl Iterator<Item = RecordDigest>) {
-        for piece in pieces {
-            self.0
-                .entry(RecordDigest { record_tag: 0, ..piece })
-                .or_default()
-                .push(piece.record_tag);
-        }
-    }
-
-    fn from_records(records: &[RecordDigest]) -> Self {
-        let mut tags = Self::default();
-        tags.insert_pieces(records.iter().flat_map(RecordDigest::list_pieces));
-        tags
-    }
-
-    /// Removes one copy of `piece`, and returns its tag.
-    fn take_tag(&mut self, piece: &Record) -> Option<u16> {
-        self.0.get_mut(&RecordDigest::from_record(piece))?.pop()
-    }
-}
-
-/// The pieces that are new, and the time in which they may repeat saved records.
-type Decision = (PieceTags, SequenceSet);
+/// The pieces that are saved, and the time in which others may repeat saved records.
+type Decision = (RepeatedPieces, SequenceSet);
 
 pub(crate) struct LiveCheck {
     store: Arc<dyn LedgerStore>,
@@ -79,7 +33,7 @@ pub(crate) struct LiveCheck {
     own_batch_count: u64,
     /// Includes the slices of all records that the input can repeat.
     compared_ms: SequenceSet,
-    pending_batch: Option<(TakenBlocks, Task<Decision>)>,
+    pending_batch: Option<(RecordBuffer, Task<Decision>)>,
 }
 
 impl LiveCheck {
@@ -154,23 +108,21 @@ impl LiveCheck {
             if slices_ms.is_disjoint(&self.compared_ms) {
                 return;
             }
-            let (records, taken) = take_records(builder);
-            self.pending_batch = Some((taken, self.start_comparison(records, slices_ms)));
+            let records = builder.take_records();
+            let task = self.start_comparison(records.list_digests(), slices_ms);
+            self.pending_batch = Some((records, task));
         }
-        let (taken, task) = self.pending_batch.as_mut().expect("the comparison has started");
-        let Some((mut new_pieces, doubtful_ms)) = task.poll_result() else {
+        let (records, task) = self.pending_batch.as_mut().expect("the comparison has started");
+        let Some((mut repeats, doubtful_ms)) = task.poll_result() else {
             return;
         };
+        let record_count = records.len();
         let mut saved_count = 0;
-        taken.visit_pieces(|piece| match new_pieces.take_tag(piece) {
-            Some(record_tag) => builder.push_piece(piece, AttributesKey::pack_record(piece), record_tag),
-            None => saved_count += 1,
-        });
+        while let Some(record) = records.pop_record() {
+            saved_count += usize::from(!repeats.push_unsaved_pieces(&record, builder));
+        }
         if saved_count > 0 {
-            tracing::info!(
-                "{saved_count} of {} received records are already saved",
-                saved_count + builder.record_count()
-            );
+            tracing::info!("{saved_count} of {record_count} received records are already saved");
         }
         for time_ms in doubtful_ms.ranges() {
             builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
@@ -197,24 +149,10 @@ impl LiveCheck {
                     "{error:#}; the intervals of {} records are marked as partial",
                     records.len()
                 );
-                (PieceTags::from_records(&records), shared_ms)
+                (RepeatedPieces::default(), shared_ms)
             })
         })
     }
-}
-
-/// Empties `builder`, and returns its records as they were before their cuts, and its blocks.
-fn take_records(builder: &mut BatchBuilder) -> (Vec<RecordDigest>, TakenBlocks) {
-    let mut records = builder.list_cut_records().to_vec();
-    let mut cut_pieces = PieceTags::from_records(&records);
-    let (blocks, payload) = builder.take_blocks();
-    let taken = TakenBlocks { blocks, payload };
-    taken.visit_pieces(|piece| {
-        if cut_pieces.take_tag(piece).is_none() {
-            records.push(RecordDigest::from_record(piece));
-        }
-    });
-    (records, taken)
 }
 
 /// `shared_ms` has the slices that `records` share with saved ones.
@@ -224,7 +162,7 @@ async fn compare_records(
     query: PieceQuery,
     mut round: LedgerRound,
 ) -> Result<Decision> {
-    let mut new_pieces = PieceTags::default();
+    let mut repeats = RepeatedPieces::default();
     let mut summary = MatchSummary::default();
     let mut matches = Vec::new();
     let mut new_count = 0;
@@ -235,12 +173,16 @@ async fn compare_records(
         next_query = query.continue_after(&saved);
         retained_from_ms = saved.retained_from_ms;
         let mut matcher = PieceMatcher::new(saved, round.ledger.get_all_withdrawn_ms());
+        let mut first_index = 0;
         for record in records {
             if matcher.key_hashes.contains(&record.key_hash) {
                 matcher.match_record(record, |_| false, &mut matches);
                 new_count += u64::from(matches.iter().any(MatchedPiece::is_new));
-                new_pieces.insert_pieces(matches.iter().filter(|piece| piece.is_new()).map(|piece| piece.digest));
+                for (_, index) in matches.iter().zip(first_index..).filter(|(piece, _)| !piece.is_new()) {
+                    repeats.insert_piece(index);
+                }
             }
+            first_index += record.list_pieces().count();
         }
         matcher.add_to_summary(&mut summary);
     }
@@ -254,5 +196,5 @@ async fn compare_records(
     if conflicts.cause.is_some() {
         tracing::warn!("received records may repeat saved ones, so their intervals are marked as partial");
     }
-    Ok((new_pieces, conflicts.intervals_ms))
+    Ok((repeats, conflicts.intervals_ms))
 }

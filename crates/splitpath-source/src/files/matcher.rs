@@ -202,7 +202,7 @@ impl PieceMatcher {
                 saved.resemblance = Some(RefusalCause::FurtherCopies);
             }
         }
-        if !has_equal_piece && matches.iter().any(MatchedPiece::is_new) || has_consumed_copy {
+        if !has_equal_piece && matches.iter().any(MatchedPiece::is_new) {
             self.note_resemblances(record, matches);
         }
     }
@@ -210,6 +210,7 @@ impl PieceMatcher {
     fn note_resemblances(&mut self, record: &RecordDigest, matches: &[MatchedPiece]) {
         let mut similar = Vec::new();
         let mut is_similar = true;
+        let has_decisive_piece = matches.iter().any(|piece| self.is_decisive(&piece.digest));
         for MatchedPiece { digest, .. } in matches.iter().filter(|piece| piece.is_new()) {
             let neighbours = self.find_neighbours(digest, HOT_DISTANCE_MS - 1, 2);
             for saved in &mut self.pieces[neighbours] {
@@ -222,10 +223,15 @@ impl PieceMatcher {
             }
             match self.find_similar_piece(digest) {
                 Some(found) => similar.push(found),
-                None => is_similar &= !self.is_decisive(digest),
+                None if has_decisive_piece => is_similar &= !self.is_decisive(digest),
+                None => is_similar &= digest.get_start_ms() < self.retained_from_ms,
             }
         }
-        if !is_similar {
+        // All records that span an interval have a piece with its times.
+        let has_own_time = |&(index, _): &(usize, _)| {
+            matches.len() == 1 || u64::from(self.pieces[index].digest.duration_ms) < INTERVAL_MS
+        };
+        if !is_similar || !similar.iter().any(has_own_time) {
             similar.clear();
         }
         if similar.is_empty() && matches.iter().all(MatchedPiece::is_new) {

@@ -2,7 +2,6 @@
 
 use super::file_times::{FileTimes, FileTimesBuilder};
 use crate::input::InputWindow;
-use crate::record_buffer::RecordBuffer;
 use crate::record_file::RecordFile;
 use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
@@ -11,7 +10,7 @@ use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects, InvalidRecord};
 use anyhow::Result;
 use splitpath_netflow::{Collector, Defect};
-use splitpath_record::{AttributesKey, BatchBuilder, Record, SequenceSet};
+use splitpath_record::{AttributesKey, BatchBuilder, Record, RecordBuffer, SequenceSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

@@ -9,7 +9,7 @@ use super::matcher::{MatchedPiece, PieceMatch, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
 use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
 use crate::tally::{RecordTally, digest_record, get_digest_limit};
-use splitpath_record::{AttributesKey, BatchBuilder, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
+use splitpath_record::{BatchBuilder, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -38,7 +38,7 @@ impl RepeatedPieces {
         }
     }
 
-    fn insert_piece(&mut self, index: usize) {
+    pub fn insert_piece(&mut self, index: usize) {
         self.words.resize(self.words.len().max(index / 64 + 1), 0);
         self.words[index / 64] |= 1 << (index % 64);
     }
@@ -63,13 +63,9 @@ impl RepeatedPieces {
         let mut index = self.next_index;
         record.cut_at_intervals(|_| self.next_index += 1);
         if (index..self.next_index).any(|index| self.contains_piece(index)) {
-            let record_tag = RecordDigest::from_record(&record).compute_tag();
-            record.cut_at_intervals(|piece| {
-                if !self.contains_piece(index) {
-                    builder.check_size(piece);
-                    builder.push_piece(piece, AttributesKey::pack_record(piece), record_tag);
-                }
+            builder.push_selected_pieces(&record, || {
                 index += 1;
+                !self.contains_piece(index - 1)
             });
         } else {
             builder.push(&record);
@@ -95,6 +91,8 @@ pub(super) struct RepeatCheck {
     prefix_indexes: Vec<usize>,
     /// The sorted digests of the entries past retention, with the entry's index, and whether a record has matched.
     digests: Vec<(u64, u32, bool)>,
+    /// Where any saved record may be lost.
+    doubtful_ms: SequenceSet,
     /// Set if the file has running totals: the streams whose totals its exporter state has not seen.
     pub unseen_epochs: Option<SequenceSet>,
     pub repeats: RepeatedPieces,
@@ -127,7 +125,8 @@ impl RepeatCheck {
                 .collect(),
             statuses,
             digests: Vec::new(),
-            unseen_epochs: None,
+            doubtful_ms: ledger.get_doubtful_ms(0),
+unseen_epochs: None,
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
@@ -181,18 +180,14 @@ impl RepeatCheck {
         };
         matcher.match_record(&record, is_listed, &mut self.pieces);
         let last = &self.pieces[self.pieces.len() - 1];
-        let is_certainly_new = last.is_new() && matcher.is_decisive(&last.digest) && self.unseen_epochs.is_none();
+        // A lost batch takes only the retained pieces of its records with it.
+        let is_certainly_new = last.is_new() && !self.doubtful_ms.contains(last.digest.get_start_ms()) && matcher.is_decisive(&last.digest) && self.unseen_epochs.is_none();
         for (piece, index) in self.pieces.iter().zip(first_index..) {
             let start_ms = piece.digest.get_start_ms();
-            // A lost batch takes only the retained pieces of its records with it.
-            let may_hide_piece = |status: &EntryStatus| {
-                status.may_hide_piece(start_ms, &record)
-                    && (!is_certainly_new || status.is_doubtful(last.digest.get_start_ms()))
-            };
             if !piece.is_new() {
                 self.repeats.insert_piece(index);
             } else if start_ms < retained_from_ms {
-                if self.statuses.iter().any(may_hide_piece) {
+                if self.statuses.iter().any(|status| status.may_hide_piece(start_ms, &record)) && !is_certainly_new {
                     self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
                 }
             } else if let Some(epochs) = &self.unseen_epochs {
@@ -318,10 +313,6 @@ impl RepeatCheck {
 }
 
 impl EntryStatus {
-    fn is_doubtful(&self, start_ms: u64) -> bool {
-        self.counted_ms.contains(start_ms) && !self.intact_ms.contains(start_ms)
-    }
-
     fn is_resumed(&self) -> bool {
         self.prefix_count.is_some() && self.entry.summary.kind == EntryKind::Interrupted
     }

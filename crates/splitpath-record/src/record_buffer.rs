@@ -1,13 +1,12 @@
 //! Owned copies of records, for those that a decoder emits before their destination can take them.
 
-use splitpath_netflow::RecordOutput;
-use splitpath_record::Record;
+use crate::{Record, RecordDigest};
 use std::collections::VecDeque;
 use std::ops::Range;
 
 /// A first-in, first-out queue of records.
 #[derive(Default)]
-pub(crate) struct RecordBuffer {
+pub struct RecordBuffer {
     /// Each record without its evidence, and the lengths of its three evidence fields.
     records: VecDeque<(Record<'static>, [usize; 3])>,
     /// The concatenated evidence. That of the first record starts at `text_offset`.
@@ -37,6 +36,17 @@ impl RecordBuffer {
             .iter()
             .map(|(record, _)| u128::from(record.byte_count))
             .sum()
+    }
+
+    pub fn clear(&mut self) {
+        self.records.clear();
+    }
+
+    pub fn list_digests(&self) -> Vec<RecordDigest> {
+        self.records
+            .iter()
+            .map(|(record, _)| RecordDigest::from_record(record))
+            .collect()
     }
 
     pub fn push_record(&mut self, record: &Record) {
@@ -78,11 +88,5 @@ impl RecordBuffer {
             content_type,
             ..scalars
         })
-    }
-}
-
-impl RecordOutput for RecordBuffer {
-    fn emit_record(&mut self, record: &Record) {
-        self.push_record(record);
     }
 }
