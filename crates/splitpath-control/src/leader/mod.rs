@@ -6,6 +6,7 @@ pub mod handlers;
 mod resignation;
 pub mod voters;
 
+use crate::recovery::restore;
 use crate::service::{ControlService, commit_command};
 use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
@@ -51,11 +52,25 @@ async fn lead_term(service: &ControlService, term: u64) {
 async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
     let legacy_log = service.applied.borrow().legacy_log.clone();
     if !legacy_log.is_empty() {
-        let state = service
+        let mut state = service
             .environment
             .run_blocking(WorkClass::Io, move || legacy_log.convert_state())
             .await?;
         tracing::info!("converting the control state of cluster version 1");
+        // A restore has made this node the only voter, and its commands were rejected because they preceded this state.
+        if service
+            .raft
+            .metrics()
+            .borrow_watched()
+            .membership_config
+            .voter_ids()
+            .count()
+            == 1
+        {
+            for command in restore::create_commands(service).await? {
+                command.apply_to(&mut state)??;
+            }
+        }
         return commit_command(service, Command::InstallState(state.encode_snapshot())).await;
     }
     bootstrap::initialize_state(service).await

@@ -66,7 +66,7 @@ pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {
 /// Returns the commands that must precede a forced quorum if this node's log comes from a backup.
 ///
 /// No node of the backup's release is left, and only the newest cluster version avoids reusing numbers.
-pub(super) async fn create_commands(service: &ControlService) -> Result<Vec<EncodedCommand>> {
+pub(crate) async fn create_commands(service: &ControlService) -> Result<Vec<EncodedCommand>> {
     if read_marker(service).await?.is_none() {
         return Ok(Vec::new());
     }

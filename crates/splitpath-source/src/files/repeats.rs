@@ -126,7 +126,7 @@ impl RepeatCheck {
             statuses,
             digests: Vec::new(),
             doubtful_ms: ledger.get_doubtful_ms(0),
-unseen_epochs: None,
+            unseen_epochs: None,
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
@@ -181,13 +181,21 @@ unseen_epochs: None,
         matcher.match_record(&record, is_listed, &mut self.pieces);
         let last = &self.pieces[self.pieces.len() - 1];
         // A lost batch takes only the retained pieces of its records with it.
-        let is_certainly_new = last.is_new() && !self.doubtful_ms.contains(last.digest.get_start_ms()) && matcher.is_decisive(&last.digest) && self.unseen_epochs.is_none();
+        let is_certainly_new = last.is_new()
+            && !self.doubtful_ms.contains(last.digest.get_start_ms())
+            && matcher.is_decisive(&last.digest)
+            && self.unseen_epochs.is_none();
         for (piece, index) in self.pieces.iter().zip(first_index..) {
             let start_ms = piece.digest.get_start_ms();
             if !piece.is_new() {
                 self.repeats.insert_piece(index);
             } else if start_ms < retained_from_ms {
-                if self.statuses.iter().any(|status| status.may_hide_piece(start_ms, &record)) && !is_certainly_new {
+                if self
+                    .statuses
+                    .iter()
+                    .any(|status| status.may_hide_piece(start_ms, &record))
+                    && !is_certainly_new
+                {
                     self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
                 }
             } else if let Some(epochs) = &self.unseen_epochs {

@@ -223,7 +223,11 @@ fn records_with_equal_pieces_count_once_by_any_route_and_across_withdrawals() {
 
 #[test]
 fn a_live_record_whose_retained_piece_was_lost_is_refused_as_a_file() {
-    let row = format!("{},{},gre,192.0.2.1,192.0.2.2,0,0,200\n", START_MS - 1000, START_MS + 1000);
+    let row = format!(
+        "{},{},gre,192.0.2.1,192.0.2.2,0,0,200\n",
+        START_MS - 1000,
+        START_MS + 1000
+    );
     let mut fixture = LiveFixture::new();
     let source = open_live_source(&mut fixture, &row, false);
     fixture.save_all(source);

@@ -304,24 +304,75 @@ fn kills_of_taps_during_the_conversion_lose_and_repeat_nothing() {
     }
 }
 
+fn restore_sample(release: &'static str) -> SampleSite {
+    let site = SampleSite::create(release);
+    let mut restore = build_command("restore --config");
+    expect_success(
+        restore
+            .arg(site.get_node_path(3, ".toml"))
+            .arg(get_sample_path(release, "backup.tar.gz")),
+    );
+    site.replace_addresses(3);
+    expect_success(&mut site.cluster.build_up_command(3));
+    site
+}
+
 #[test]
 fn backup_is_restored() {
     for release in RELEASES {
-        let site = SampleSite::create(release);
-        let mut restore = build_command("restore --config");
-        expect_success(
-            restore
-                .arg(site.get_node_path(3, ".toml"))
-                .arg(get_sample_path(release, "backup.tar.gz")),
-        );
-        site.replace_addresses(3);
-        expect_success(&mut site.cluster.build_up_command(3));
+        let site = restore_sample(release);
         site.check_output(
             "report --to 2027-01-04T02:00",
             &read_expected(release, "backup-report.json"),
         )
         .unwrap();
         expect_success(&mut site.cluster.build_command("versions verify"));
+    }
+}
+
+#[test]
+fn spool_that_is_kept_after_a_restore_repeats_no_record_without_a_mark() {
+    for release in RELEASES {
+        let site = restore_sample(release);
+        wait_until(|| {
+            let output = site
+                .cluster
+                .build_command("release-lost-data --confirm")
+                .output()
+                .unwrap();
+            output.status.success().then_some(()).ok_or(format!("{output:?}"))
+        });
+        for options in [
+            "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0",
+            "--name link01",
+            "--name link02",
+        ] {
+            expect_success(&mut site.build_tap_command(&format!("{options} --until {CLOSE_TIME}")));
+        }
+        let reports = wait_until(|| {
+            let status = site.cluster.fetch_status();
+            let reports: Vec<Value> = serde_json::from_str(&site.cluster.fetch_report()).unwrap();
+            (status["is_caught_up"] == true && reports.len() == 3)
+                .then_some(reports)
+                .ok_or(status.to_string())
+        });
+        for (saved, report) in read_expected(release, "backup-report.json")
+            .as_array()
+            .unwrap()
+            .iter()
+            .zip(&reports)
+        {
+            let row = &report["taps"][2];
+            let is_marked = row["source_quality"]["loss_marks"].as_u64() >= Some(12);
+            assert!(
+                row["bytes"] == saved["taps"][2]["bytes"] || is_marked,
+                "{release}: {row}"
+            );
+        }
+        assert!(
+            reports[2]["version"].as_u64() > Some(1_000_000),
+            "{release} reuses a version number"
+        );
     }
 }
 
