@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 from audit.analysis import Audit, find_resume_index, sum_batches
 from audit.probes import LATE_TAP, PROBE_TAPS
@@ -152,6 +152,16 @@ def check_bills(audit: Audit) -> Iterator[str]:
             yield f"{command.arguments} gave bill {output['number']}, which was not issued with that content"
 
 
+def check_publications(audit: Audit) -> Iterator[str]:
+    """A publication's number always names the same versions, also after a restore."""
+    digests_by_number: dict[int, list[str]] = {}
+    for command in audit.history.list_commands("versions", "feed"):
+        for number, entries in groupby(json.loads(command.output)["versions"], lambda entry: entry["publication"]):
+            digests = [entry["digest"] for entry in entries]
+            if digests_by_number.setdefault(number, digests) != digests:
+                yield f"publication {number} was read with the versions {digests_by_number[number]} and {digests}"
+
+
 def check_read_order(audit: Audit) -> Iterator[str]:
     """A response includes each version that any reader had received before the request."""
     for read in audit.history.reads:
@@ -283,6 +293,7 @@ CHECKS_BY_PROMISE: dict[int, list[Check]] = {
         check_read_order,
         check_correction_causes,
         check_bills,
+        check_publications,
     ],
     5: [check_shed_bytes, check_restored_labels],
 }

@@ -209,6 +209,7 @@ class Machine(Supervisor):
         for hour, next_hour in pairwise(HOURS):
             self.run_command("statement", "--from", hour, "--to", next_hour, "--format", "json")
         self.run_command("versions", "verify")
+        self.run_command("versions", "feed", "--format", "json")
         logging.info("%.1f s: finished", self.get_elapsed_s())
 
     def run_command(self, *arguments: str) -> None:

@@ -156,6 +156,7 @@ SCENARIOS = {
             *issue_bill(230, TOTALS_TAP),
             run_command(245, "backup backup.tar.gz", machine=0),
             *issue_bill(255, SAMPLED_TAP),
+            run_command(280, "versions feed --format json"),
             *repeat_on_gateways(285, "kill_processes node|tap-.*"),
             *repeat_on_gateways(286, "delete_data node|spool-.*"),
             Step(288, 0, "restore_backup backup.tar.gz"),

@@ -102,6 +102,7 @@ def record_history(directory: Path, cleanup: ExitStack) -> History:
     wait_until(lambda: read_latest_version() == 3)
     run_recorded("statement", *hour_options, "--format", "json")
     run_recorded("bills", "show", *bill_options)
+    run_recorded("versions", "feed", cluster_option, "--format=json")
     return load_history(directory.glob("*.jsonl"))
 
 
@@ -185,6 +186,11 @@ def edit_bill(history: History) -> None:
     command.output = command.output.replace("USD", "EUR")
 
 
+def reuse_publication_number(history: History) -> None:
+    command = history.list_commands("versions", "feed")[0]
+    history.commands.append(replace(command, output=command.output.replace(get_report(history)["digest"], "other")))
+
+
 def crash_node(history: History) -> None:
     history.failure_counts["node"] += 1
 
@@ -221,6 +227,7 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
     ],
     checks.check_reclassification: [remove_administrator_commands, remove_corrections, keep_old_rules],
     checks.check_bills: [reuse_bill_number, edit_bill],
+    checks.check_publications: [reuse_publication_number],
     checks.check_processes: [crash_node],
     checks.check_version_chain: [lose_second_version, reuse_lost_version_number],
     checks.check_labels: [keep_undeclared_old_label],
