@@ -9,6 +9,7 @@ use crate::{JoinError, check_version, decode_keys};
 use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
 use splitpath_limits::get_limits;
+use splitpath_record::ROW_GROUP_ENTRY_COUNT;
 
 /// The first byte of a page. A page of the previous version is a list of keys.
 const FORMAT_VERSION: u8 = KEY_LIST_VERSION + 1;
@@ -37,7 +38,9 @@ impl KeyFilter {
     fn locate_key(&self, key: KeyHash) -> (usize, u64) {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
         let mixed = (u64::from(key.partition) << 32 | u64::from(key.fingerprint)).wrapping_mul(GOLDEN_RATIO);
-        let index = (u128::from(mixed) * self.words.len() as u128) >> 64;
+        // The high word of the product, from multiplications of 32 bits that vector instructions have.
+        let word_count = u64::from(self.words.len() as u32);
+        let index = ((mixed >> 32) * word_count + ((u64::from(mixed as u32) * word_count) >> 32)) >> 32;
         let get_bit = |shift: u32| 1 << ((key.fingerprint >> shift) % u64::BITS);
         (index as usize, get_bit(0) | get_bit(6) | get_bit(12) | get_bit(18))
     }
@@ -51,22 +54,29 @@ impl KeyFilter {
     /// Replaces `output` with the indexes of the `keys` that pass.
     #[inline(never)]
     pub(crate) fn select_keys(&self, keys: &[KeyHash], output: &mut Vec<u16>) {
-        const MAX_CACHED_BYTES: usize = 256 << 10;
-        if size_of_val(&self.words[..]) > MAX_CACHED_BYTES {
-            keys.iter()
-                .for_each(|&key| prefetch_element(&self.words, self.locate_key(key).0));
-        }
         output.resize(keys.len(), 0);
         let count = dispatch!(Level::new(), _ => self.list_passing_keys(keys, output));
         output.truncate(count);
     }
 
+    /// In separate loops, the arithmetic vectorizes and the cache misses overlap.
     #[inline(always)]
     fn list_passing_keys(&self, keys: &[KeyHash], output: &mut [u16]) -> usize {
+        const MAX_CACHED_BYTES: usize = 256 << 10;
+        let word_indexes = &mut [0; ROW_GROUP_ENTRY_COUNT][..keys.len()];
+        let masks = &mut [0; ROW_GROUP_ENTRY_COUNT][..keys.len()];
+        for ((word_index, bits), &key) in word_indexes.iter_mut().zip(&mut *masks).zip(keys) {
+            (*word_index, *bits) = self.locate_key(key);
+        }
+        if size_of_val(&self.words[..]) > MAX_CACHED_BYTES {
+            word_indexes
+                .iter()
+                .for_each(|&index| prefetch_element(&self.words, index));
+        }
         let mut count = 0;
-        for (index, &key) in (0..).zip(keys) {
+        for (index, (&word_index, &bits)) in (0..).zip(word_indexes.iter().zip(&*masks)) {
             output[count] = index;
-            count += usize::from(self.contains(key));
+            count += usize::from(self.words[word_index] & bits == bits);
         }
         count
     }
