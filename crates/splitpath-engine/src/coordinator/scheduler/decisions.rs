@@ -25,7 +25,9 @@ const MAX_DEBOUNCE_FACTOR: u64 = 200;
 /// The open hour's late records are corrected this long before its end, so that its close finds only recent ones.
 const CLOSING_LEAD_MS: u64 = 180_000;
 /// A longer queue of late blocks starts a correction at once, which bounds the Raft state.
-const MAX_QUEUE_LENGTH: usize = 4096;
+///
+/// It has one entry per tap and slice, so 240 steadily late taps fill it in 17 minutes, and an hour gets three versions.
+const MAX_QUEUE_LENGTH: usize = 8192;
 
 /// What the decisions depend on, beside the control state.
 #[derive(Clone, Copy)]
