@@ -3,6 +3,7 @@
 //! Files come in any order and may repeat each other, so they fall into different sessions. The messages of all of
 //! them are therefore listed here, by their sequence numbers and export times.
 
+use crate::message::ExportMessage;
 use crate::sequence::{MessageSummary, SequenceGap, SequenceTracker};
 use crate::{Defect, DefectKind, Output};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,37 @@ impl FileGaps {
                 });
             }
         }
+    }
+
+    /// Returns the last of the consecutive messages that include `message` by both its number and its time. The number
+    /// 0 is in no range, because some writers begin every file with it.
+    pub fn find_range_end(&self, message: &ExportMessage) -> Option<MessageSummary> {
+        let contains_message = |MessageRange { domain, first, last }: &&MessageRange| {
+            *domain == message.domain
+                && message.sequence > 0
+                && message.sequence.wrapping_sub(first.sequence) <= last.sequence.wrapping_sub(first.sequence)
+                && (first.time.unix_ms..=last.time.unix_ms).contains(&message.time.unix_ms)
+        };
+        self.received_ranges
+            .iter()
+            .find(contains_message)
+            .map(|range| range.last)
+    }
+
+    pub fn contains_message(&self, domain: u32, message: MessageSummary) -> bool {
+        (self.received_ranges.iter())
+            .any(|range| range.domain == domain && range.first.precedes(message) && message.precedes(range.last))
+    }
+
+    pub fn contains_predecessor(&self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) -> bool {
+        (self.received_ranges.iter()).any(|range| {
+            range.domain == domain && range.last.precedes(message) && sequence.is_consecutive(range.last, message)
+        })
+    }
+
+    /// Takes the messages that `later`, which continues this list, has received.
+    pub fn copy_messages(&mut self, later: Self) {
+        self.received_ranges = later.received_ranges;
     }
 
     /// Returns whether all messages between `first` and `last` were received.

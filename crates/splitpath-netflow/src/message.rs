@@ -5,6 +5,8 @@ use bytes::Buf;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const IPFIX_VERSION: u16 = 10;
+/// A header's export time is truncated to seconds.
+pub(crate) const EXPORT_TIME_RESOLUTION_MS: u64 = 1000;
 pub(crate) const FIRST_DATA_SET_ID: u16 = 256;
 pub(crate) const MAX_SET_BYTES: usize = u16::MAX as usize;
 const IPFIX_HEADER_BYTES: usize = 16;

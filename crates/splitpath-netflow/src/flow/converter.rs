@@ -136,10 +136,18 @@ impl FlowConverter<'_, '_> {
             self.profile,
         );
         if columns.has_totals {
-            // A teardown can follow the last packet by an hour, and would then count as another flow.
+            let is_from_file = is_collected || self.destination.exporter.is_none();
+            let records = &columns.records;
             selection.retain_rows(|row| {
-                columns.counter_kinds[row.index() % CHUNK_ROW_COUNT] != CounterKind::Teardown
-                    || has_traffic(&columns.records, row.index())
+                let index = row.index();
+                has_traffic(records, index)
+                    || match columns.counter_kinds[index % CHUNK_ROW_COUNT] {
+                        // A teardown can follow the last packet by an hour, and would then count as another flow.
+                        CounterKind::Teardown => false,
+                        // An earlier file has had this total.
+                        CounterKind::Total if is_from_file => records.start_ms[index] < records.end_ms[index],
+                        _ => true,
+                    }
             });
         }
         if is_scaled {

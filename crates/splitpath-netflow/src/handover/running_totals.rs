@@ -1,12 +1,10 @@
 //! Keeps a running total from being counted whole if another tap may have counted its predecessor.
 
 use crate::counters::CounterLayout;
+use crate::message::EXPORT_TIME_RESOLUTION_MS;
 use crate::session_table::{SessionEntry, SessionKey};
 use crate::{Collector, Defect, DefectKind, Output};
 use splitpath_record::SourceQuality;
-
-/// A header's export time is truncated to seconds.
-const EXPORT_TIME_RESOLUTION_MS: u64 = 1000;
 
 /// Returns whether the session `key` may have counters that include those of earlier records.
 pub(super) fn has_totals(collector: &Collector, key: SessionKey) -> bool {

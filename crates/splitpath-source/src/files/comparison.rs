@@ -30,6 +30,9 @@ pub(super) struct FilePlan {
     pub continued_ids: Vec<u64>,
     /// Set if the file continues the exporter state of resent files: the end of its records.
     pub resent_until_ms: Option<u64>,
+    /// For such a file, the current state after it. The file can have new totals too, or a crash can have kept its
+    /// first reading from being committed.
+    pub next_current_state: Option<Box<Collector>>,
     /// See [`RecordTally::with_digests_from`](crate::tally::RecordTally::with_digests_from).
     pub digests_from_ms: u64,
     /// The number of batches of each stream, by epoch, with which the file was compared.
@@ -45,38 +48,65 @@ pub(super) async fn plan_file(
     round: &mut LedgerRound,
     cache: &mut PieceCache,
 ) -> Result<FilePlan> {
-    let scan_times = |round: &LedgerRound, is_resent| {
-        let mut reader = FileReader::open(path, options, round.exporter_states.get_state(is_resent), false)?;
-        reader.scan_times(&round.get_entry_times_ms()).map(Arc::new)
-    };
+    let entry_times_ms = round.get_entry_times_ms();
+    let scan_file = |state: &Collector| FileReader::open(path, options, state, false)?.scan_times(&entry_times_ms);
     if queue.is_empty() && !round.has_entries() {
         return Ok(FilePlan::default());
     } else if queue.is_empty() {
-        queue.push(scan_times(round, false)?);
+        queue.push(Arc::new(scan_file(&round.exporter_states.current)?));
     }
     let times = &queue[0];
     let ledger = round.ledger.clone();
     let has_exporter_state = !round.exporter_states.current.is_empty();
     // Running totals give no records under the exporter state that has counted them.
-    let searched_ms = match times.time_ms.is_empty() && has_exporter_state {
+    let file_ms = times
+        .time_ms
+        .union(&times.findings.repeated_ends_ms.clone().unwrap_or_default().into());
+    let searched_ms = match file_ms.is_empty() && has_exporter_state {
         true => (0..u64::MAX).into(),
-        false => times.time_ms.widen_ranges(MAX_TIME_UNIT_MS),
+        false => file_ms.widen_ranges(MAX_TIME_UNIT_MS),
     };
     let mut entries = round.find_entries(&searched_ms).await?;
     let mut matches = match_content(path, &entries)?;
     let mut plan = FilePlan::default();
-    if has_exporter_state && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger) {
-        round
-            .exporter_states
-            .prepare_resent_state(time_ms.get_bounds(), ledger.count_withdrawals());
+    let options_digest = options.compute_digest();
+    // A total that a state has counted is saved, unless the options have left it out, or it was withdrawn or lost.
+    let has_other_options = (entries.iter()).any(|entry| {
+        entry
+            .summary
+            .get_options_digest()
+            .is_some_and(|digest| digest != options_digest)
+    });
+    let has_changed_file =
+        (entries.iter()).any(|entry| entry.summary.kind != EntryKind::Live && !entry.summary.is_intact(&ledger));
+    let has_unsaved_totals = times.findings.repeated_ends_ms.is_some() && (has_other_options || has_changed_file);
+    let lacks_totals = times.has_running_totals
+        && !times
+            .time_ms
+            .is_disjoint(&(0..round.exporter_states.current.get_unknown_until_ms()).into());
+    if has_exporter_state
+        && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger)
+            .or((has_unsaved_totals || lacks_totals).then_some(file_ms))
+    {
+        let mut reader = FileReader::open(path, options, &round.exporter_states.current, false)?;
+        reader.scan_times(&SequenceSet::default())?;
+        reader
+            .records
+            .swap_collector(plan.next_current_state.insert(Box::default()));
+        let may_repeat_totals = times.has_running_totals && !has_other_options;
+        let resent_times = round.exporter_states.prepare_resent_state(
+            time_ms.get_bounds(),
+            may_repeat_totals,
+            ledger.count_withdrawals(),
+            scan_file,
+        )?;
+        queue = vec![Arc::new(resent_times)];
         plan.resent_until_ms = Some(time_ms.get_bounds().end);
-        queue = vec![scan_times(round, true)?];
         entries = round.find_entries(&queue[0].time_ms.union(&time_ms)).await?;
         matches.retain(|found| entries.iter().any(|entry| Arc::ptr_eq(entry, &found.entry)));
     }
     let times = &queue[0];
     let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
-    let options_digest = options.compute_digest();
     let (matches, other_matches): (Vec<_>, Vec<_>) = (matches.into_iter()).partition(|found| {
         found
             .entry
@@ -84,7 +114,15 @@ pub(super) async fn plan_file(
             .get_options_digest()
             .is_none_or(|digest| digest == options_digest)
     });
-    let prefixes = count_prefix_records(path, options, state, matches, &ledger, &mut plan)?;
+    let mut prefixes = count_prefix_records(path, options, state, matches, &ledger, &mut plan)?;
+    // An entry lacks the totals that its file has repeated, and its number of records depends on them.
+    plan.repeats.is_file_saved &= !(times.has_running_totals && has_changed_file);
+    if times.findings.repeated_ends_ms.is_some() {
+        prefixes.retain(|SentPrefix { record_count, entry }| {
+            entry.summary.kind != EntryKind::Interrupted
+                || entry.summary.record_count <= times.record_count.min(*record_count)
+        });
+    }
     if plan.repeats.is_file_saved {
         return Ok(plan);
     }
@@ -92,23 +130,35 @@ pub(super) async fn plan_file(
     let mut check = RepeatCheck::new(&ledger, &entries, &prefixes);
     check.repeats = std::mem::take(&mut plan.repeats);
     check.conflicts = std::mem::take(&mut plan.conflicts);
-    let is_resent = plan.resent_until_ms.is_some();
     let live_epochs = &round.live_history.epochs;
-    check.unseen_epochs = (times.has_running_totals).then(|| {
-        if is_resent {
-            (0..u64::MAX).into()
-        } else {
-            live_epochs.clone()
-        }
-    });
+    if times.has_running_totals {
+        check.unseen_epochs = Some(live_epochs.clone());
+        // No state has the totals of an interrupted file.
+        let is_abandoned = |entry: &&Arc<FileEntry>| {
+            entry.summary.kind == EntryKind::Interrupted
+                && prefixes.iter().all(|prefix| !Arc::ptr_eq(&prefix.entry, entry))
+        };
+        let ends_ms = entries
+            .iter()
+            .filter(is_abandoned)
+            .map(|entry| entry.summary.time_ms.get_bounds().end);
+        check.unknown_until_ms = ends_ms.fold(state.get_unknown_until_ms(), u64::max);
+        // The start of a total without its predecessor shows which saved bytes it includes.
+        check.repeats.min_start_ms = 0;
+    }
     let intact_prefixes = prefixes.iter().filter(|prefix| prefix.entry.summary.is_intact(&ledger));
     let saved_length = intact_prefixes
         .filter_map(|prefix| Some(prefix.entry.summary.content?[1].length))
         .max();
     // The last unit of a prefix can have further records.
-    let offset = saved_length.unwrap_or(0).saturating_sub(1);
+    let has_resent_totals = times.has_running_totals && plan.resent_until_ms.is_some();
+    let offset = saved_length
+        .filter(|_| !has_resent_totals)
+        .unwrap_or(0)
+        .saturating_sub(1);
     let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);
-    let has_unseen_totals = times.has_running_totals && (has_live_input || is_resent);
+    let has_unseen_totals =
+        times.has_running_totals && has_live_input || times.time_ms.get_bounds().start < check.unknown_until_ms;
     // If the last pieces of a saved record are withdrawn, the log does not show its end.
     let withdrawn_ms = ledger.get_all_withdrawn_ms();
     let has_withdrawn_time = !times.time_ms.is_disjoint(&withdrawn_ms);

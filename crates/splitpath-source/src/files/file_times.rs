@@ -4,6 +4,7 @@ use crate::scan_output::ScanOutput;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::tally::get_digest_limit;
 use hashbrown::HashMap;
+use splitpath_netflow::FileFindings;
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{
     CandidateFilter, MAX_RECORD_DURATION_MS, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, TimeFilter,
@@ -127,6 +128,7 @@ impl FileTimesBuilder {
             max_end_ms: groups.iter().fold(0, |end_ms, (_, group)| end_ms.max(group.max_end_ms)),
             record_count: groups.iter().map(|(_, group)| group.record_count).sum(),
             has_running_totals: false,
+            findings: FileFindings::default(),
             tail_from_ms: last_body_group.map_or(1, |((index, _), _)| (index + 1) << GROUP_SHIFT),
         }
     }
@@ -148,6 +150,7 @@ pub(super) struct FileTimes {
     pub max_end_ms: u64,
     pub record_count: u64,
     pub has_running_totals: bool,
+    pub findings: FileFindings,
     /// The records that end at or after this time are few enough to keep their digests. The next file overlaps them.
     pub tail_from_ms: u64,
 }

@@ -1,6 +1,7 @@
 //! A round: the time from locking the ledger to committing the files that were sent meanwhile.
 
 use super::entry::{EntryKind, FileEntry};
+use super::file_times::FileTimes;
 use super::legacy::list_legacy_files;
 use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
@@ -56,19 +57,43 @@ pub(super) struct ExporterStates {
 }
 
 impl ExporterStates {
-    /// Makes `resent` fit a file of `time_ms`. It keeps its history only if that file follows the last one.
-    pub fn prepare_resent_state(&mut self, time_ms: Range<u64>, withdrawal_count: usize) {
-        if self.resent.as_ref().is_none_or(|(end_ms, _)| !time_ms.contains(end_ms)) {
-            let mut collector = self.current.clone();
-            let mut output = CollectorOutput {
-                records: &mut |_: &Record| {},
-                defects: &mut Defects::default(),
-                source: &"",
-            };
-            collector.mark_history_incomplete(time_ms.start - 1, &mut output);
-            collector.inherit_marks(self.resent.take().map(|(_, previous)| previous), withdrawal_count);
-            self.resent = Some((0, collector));
-        }
+    /// Makes `resent` fit a file of `time_ms`, and returns what `scan_file` finds under that state. It keeps its history
+    /// if the file follows the last one, or if all running totals that the file repeats are from messages that it has had.
+    pub fn prepare_resent_state(
+        &mut self,
+        time_ms: Range<u64>,
+        may_repeat_totals: bool,
+        withdrawal_count: usize,
+        scan_file: impl Fn(&Collector) -> Result<FileTimes>,
+    ) -> Result<FileTimes> {
+        let continued = (self.resent.as_ref()).filter(|(end_ms, _)| may_repeat_totals || time_ms.contains(end_ms));
+        let continued_times = continued.map(|(_, state)| scan_file(state)).transpose()?;
+        let is_usable = |FileTimes { findings, .. }: &FileTimes| {
+            findings.repeated_ends_ms.is_none() || may_repeat_totals && findings.overtaken_count == 0
+        };
+        let times = match continued_times.filter(is_usable) {
+            Some(times) => times,
+            None => {
+                let mut collector = self.current.clone();
+                let mut output = CollectorOutput {
+                    records: &mut |_: &Record| {},
+                    defects: &mut Defects::default(),
+                    source: &"",
+                };
+                collector.mark_history_incomplete(time_ms.start - 1, &mut output);
+                collector.inherit_marks(self.resent.take().map(|(_, previous)| previous), withdrawal_count);
+                scan_file(&self.resent.insert((0, collector)).1)?
+            }
+        };
+        let unknown_until_ms = match times.findings.discontinuity_ms {
+            Some(export_ms) if export_ms == 0 || export_ms >= times.time_ms.get_bounds().start => export_ms,
+            // The file has no message headers, or their clock is behind that of the records.
+            _ => time_ms.end,
+        };
+        self.resent
+            .iter_mut()
+            .for_each(|(_, state)| state.extend_unknown_time(unknown_until_ms));
+        Ok(times)
     }
 
     pub fn get_state(&self, is_resent: bool) -> &Collector {

@@ -83,7 +83,9 @@ pub(super) struct FileReader {
 impl FileReader {
     pub fn open(path: &Path, options: &ReadOptions, exporter_state: &Collector, needs_digest: bool) -> Result<Self> {
         let mut records = RecordFile::new(InputWindow::open(path, needs_digest)?, &options.decode)?;
-        records.swap_collector(&mut exporter_state.clone());
+        let mut exporter_state = exporter_state.clone();
+        exporter_state.take_file_findings();
+        records.swap_collector(&mut exporter_state);
         Ok(Self {
             records,
             path: path.to_owned(),
@@ -190,6 +192,7 @@ impl FileReader {
         let mut state = Collector::default();
         self.records.swap_collector(&mut state);
         times.has_running_totals = state.has_running_totals();
+        times.findings = state.take_file_findings();
         self.records.swap_collector(&mut state);
         Ok(times)
     }

@@ -95,6 +95,8 @@ pub(super) struct RepeatCheck {
     doubtful_ms: SequenceSet,
     /// Set if the file has running totals: the streams whose totals its exporter state has not seen.
     pub unseen_epochs: Option<SequenceSet>,
+    /// Before this time, that state may lack the totals of any stream or file.
+    pub unknown_until_ms: u64,
     pub repeats: RepeatedPieces,
     pub conflicts: Conflicts,
     /// Of the current pass.
@@ -127,6 +129,7 @@ impl RepeatCheck {
             digests: Vec::new(),
             doubtful_ms: ledger.get_doubtful_ms(0),
             unseen_epochs: None,
+            unknown_until_ms: 0,
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
@@ -187,17 +190,18 @@ impl RepeatCheck {
             && self.unseen_epochs.is_none();
         for (piece, index) in self.pieces.iter().zip(first_index..) {
             let start_ms = piece.digest.get_start_ms();
+            let is_unknown = start_ms < self.unknown_until_ms;
+            let may_hide_piece = |status: &EntryStatus| {
+                is_unknown && status.counted_ms.contains(start_ms) || status.may_hide_piece(start_ms, &record)
+            };
             if !piece.is_new() {
                 self.repeats.insert_piece(index);
             } else if start_ms < retained_from_ms {
-                if self
-                    .statuses
-                    .iter()
-                    .any(|status| status.may_hide_piece(start_ms, &record))
-                    && !is_certainly_new
-                {
+                if self.statuses.iter().any(may_hide_piece) && !is_certainly_new {
                     self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
                 }
+            } else if is_unknown {
+                matcher.note_overlapping_pieces(&piece.digest, &(0..u64::MAX).into());
             } else if let Some(epochs) = &self.unseen_epochs {
                 matcher.note_overlapping_pieces(&piece.digest, epochs);
             }

@@ -462,6 +462,9 @@ impl FileSender {
                 digests: std::mem::take(&mut file.tally.digests),
             });
         }
+        if let Some(state) = file.plan.next_current_state.take() {
+            round.exporter_states.current.advance_to_copy(*state);
+        }
         let state = match (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
             (Some((end_ms, state)), Some(resent_until_ms)) => {
                 *end_ms = resent_until_ms;

@@ -6,3 +6,4 @@ mod fixture;
 mod late_records;
 mod marks;
 mod repeats;
+mod running_totals;

@@ -1,0 +1,93 @@
+//! What a collector knows about messages and running totals that files deliver again.
+
+use crate::interim::InterimTable;
+use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage};
+use crate::sequence::{MessageSummary, SequenceTracker};
+use crate::session_table::{SessionEntry, SessionKey};
+use crate::{Collector, Exporter, FileFindings};
+
+impl InterimTable {
+    /// Adds a decoded `message` to `counted_messages`. `overtaken_count` is that of the findings before it.
+    pub fn add_file_message(
+        &mut self,
+        domain: u32,
+        message: MessageSummary,
+        sequence: &SequenceTracker,
+        overtaken_count: u64,
+    ) {
+        if self.unknown_until_ms == 0 {
+            return;
+        }
+        let discontinuity_ms = self.file_findings.discontinuity_ms.get_or_insert(0);
+        if self.counted_messages.contains_message(domain, message) {
+            self.file_findings.overtaken_count = overtaken_count;
+            return;
+        }
+        if !self.counted_messages.contains_predecessor(domain, message, sequence) {
+            *discontinuity_ms = (message.time.unix_ms + EXPORT_TIME_RESOLUTION_MS).max(*discontinuity_ms);
+        }
+        self.counted_messages.add_message(domain, message, sequence);
+    }
+}
+
+impl Collector {
+    /// Adds the session that a file's `message` begins. If an earlier file had that message, the session gets the
+    /// templates and options of that file, so that both give the same records.
+    pub(crate) fn begin_file_session(&mut self, message: &ExportMessage) -> SessionKey {
+        let original = self.file_gaps.find_range_end(message).and_then(|last| {
+            let measure_distance = |(key, entry): (&SessionKey, &SessionEntry)| {
+                let newest = entry
+                    .session
+                    .sequence
+                    .get_newest()
+                    .filter(|newest| last.precedes(*newest))?;
+                Some((newest.sequence.wrapping_sub(last.sequence), *key))
+            };
+            let candidates = self.sessions.iter_candidates(Exporter::Local, message);
+            let (_, key) = candidates.filter_map(measure_distance).min()?;
+            Some((
+                self.sessions.entries[&key].session.clone(),
+                self.sessions.processes[&key.process_id].clone(),
+            ))
+        });
+        let key = self.sessions.begin_session(Exporter::Local, message, None);
+        if let Some((original_session, original_process)) = original {
+            let session = &mut self.sessions.open_entry(key).0.session;
+            session.templates = original_session.templates;
+            session.metadata = original_session.metadata;
+            session.has_wait_timed_out = original_session.has_wait_timed_out;
+            self.sessions.processes.insert(key.process_id, original_process);
+        }
+        key
+    }
+
+    /// Returns the findings since the previous call.
+    pub fn take_file_findings(&mut self) -> FileFindings {
+        std::mem::take(&mut self.interim_table.file_findings)
+    }
+
+    /// Returns the time up to which totals may have been saved or withdrawn without this collector.
+    pub fn get_unknown_until_ms(&self) -> u64 {
+        self.interim_table.unknown_until_ms
+    }
+
+    pub fn extend_unknown_time(&mut self, until_ms: u64) {
+        self.interim_table.unknown_until_ms = self.get_unknown_until_ms().max(until_ms);
+    }
+
+    /// Takes the sessions and totals of `later`, a copy that has decoded one more file, unless that file is older than
+    /// the earlier ones. The marks stay, because those of `later` were not reported.
+    pub fn advance_to_copy(&mut self, later: Self) {
+        let get_time_ms = |entry: &SessionEntry| entry.session.profile.last_received_ms;
+        let get_number = |entry: &SessionEntry| entry.session.sequence.get_newest().map(|newest| newest.sequence);
+        let latest_ms = self.sessions.entries.values().map(get_time_ms).max();
+        if later.sessions.entries.iter().any(|(key, entry)| {
+            Some(get_time_ms(entry)) >= latest_ms
+                && self.sessions.entries.get(key).and_then(get_number) != get_number(entry)
+        }) {
+            self.sessions = later.sessions;
+            self.interim_table = later.interim_table;
+            self.file_gaps.copy_messages(later.file_gaps);
+        }
+    }
+}
