@@ -1,6 +1,7 @@
 //! Decides when a run has recovered, and checks its result.
 
 use crate::cluster::SimulatedCluster;
+use crate::file_tap::SimulatedFiles;
 use crate::operator::RELEASE_EVENT;
 use crate::reference::compare_with_reference;
 use crate::scenario::Scenario;
@@ -12,6 +13,7 @@ use splitpath_report::HourReport;
 use splitpath_tap::TapConfig;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// Describes the first component that has not recovered or finished. Sets `finished_at_ms` once no input is left.
 pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster, finished_at_ms: &mut Option<u64>) -> Option<String> {
@@ -71,7 +73,7 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
 /// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
     let (reports, processing) = (get_last_reports(&world.history), &world.processing);
-    if world.statistics.contains_key(RELEASE_EVENT) || scenario.features.has_destructive_disaster() {
+    if has_lost_data(world, scenario) || scenario.features.has_destructive_disaster() {
         return list_violations_after_loss(world, scenario);
     }
     let hours = reports.chunk_by(|left, right| left.hour == right.hour);
@@ -105,6 +107,30 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     descriptions
 }
 
+fn has_lost_data(world: &World, scenario: &Scenario) -> bool {
+    world.statistics.contains_key(RELEASE_EVENT)
+        || (0..scenario.taps.len()).any(|tap_index| {
+            has_lost_exporter_state(world, scenario, tap_index) || has_skipped_export(world, scenario, tap_index)
+        })
+}
+
+/// Whether a tap has continued after a part of its export was refused, past retention or after a withdrawal. The next
+/// part then has a sequence gap, and its running totals include bytes of other times.
+fn has_skipped_export(world: &World, scenario: &Scenario, tap_index: usize) -> bool {
+    let has_refusal = |files: &SimulatedFiles| files.is_export && files.has_refusal.load(Ordering::Relaxed);
+    scenario.files[tap_index].as_ref().is_some_and(has_refusal)
+        && (world.processing.state.processing.get_joinable_from_ms() > 0 || scenario.resent_ms[tap_index].is_some())
+}
+
+/// Whether every copy was destroyed of the templates and running totals that the next file of a tap needs.
+fn has_lost_exporter_state(world: &World, scenario: &Scenario, tap_index: usize) -> bool {
+    scenario.files[tap_index].as_ref().is_some_and(|files| files.is_export)
+        && world
+            .processing
+            .lost_exporter_states
+            .contains(&scenario.taps[tap_index].name)
+}
+
 /// Returns the violations of the history, except for versions that only add a loss mark, which `compare_with_input`
 /// checks, and those in which a later file makes up for released batches.
 fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
@@ -116,7 +142,7 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
             let prefix = format!("{} is unexpected", name_version(report));
             violations.retain(|violation| !violation.description.starts_with(&prefix));
         }
-        if world.statistics.contains_key(RELEASE_EVENT) && adds_only_file_records(scenario, previous, report) {
+        if has_lost_data(world, scenario) && adds_only_file_records(world, scenario, previous, report) {
             let description = format!("{} is unexpected: late records", name_version(report));
             violations.retain(|violation| violation.description != description);
         }
@@ -124,8 +150,9 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     violations
 }
 
-/// Whether `report` has more bytes than `previous`, and all of them come from file taps whose loss `previous` marks.
-fn adds_only_file_records(scenario: &Scenario, previous: &HourReport, report: &HourReport) -> bool {
+/// Whether `report` differs from `previous` by records of file taps whose loss `previous` marks, and by no other bytes.
+fn adds_only_file_records(world: &World, scenario: &Scenario, previous: &HourReport, report: &HourReport) -> bool {
+    let mut has_file_records = false;
     let is_plausible = |(tap, files): (&TapConfig, &Option<_>)| {
         let [before, after] = [previous, report].map(|report| {
             report
@@ -138,9 +165,35 @@ fn adds_only_file_records(scenario: &Scenario, previous: &HourReport, report: &H
             .taps
             .iter()
             .any(|row| row.tap == tap.name && row.source_quality.has_loss());
-        before == after || before < after && has_loss && files.is_some() && !tap.is_live
+        let may_resend = has_loss && files.is_some() && !tap.is_live;
+        // A record of an adjacent hour can complete a flow of this one, which changes only the rows.
+        has_file_records |= may_resend
+            && (before < after || previous.rows != report.rows && adds_late_batch(world, &tap.name, previous, report));
+        before == after || before < after && may_resend
     };
-    previous.total_bytes < report.total_bytes && scenario.taps.iter().zip(&scenario.files).all(is_plausible)
+    scenario.taps.iter().zip(&scenario.files).all(is_plausible) && has_file_records
+}
+
+/// Whether `report` names a batch of `tap` that has late records, and that `previous` does not name.
+fn adds_late_batch(world: &World, tap: &str, previous: &HourReport, report: &HourReport) -> bool {
+    world.history.iter().any(|entry| {
+        let Event::BatchSent {
+            stream,
+            sequence,
+            batch,
+        } = &entry.event
+        else {
+            return false;
+        };
+        let names_batch = |report: &HourReport| {
+            let mut ranges = (report.batches.iter()).filter(|range| range.tap == tap && range.stream == stream.epoch);
+            ranges.any(|range| (range.start_sequence..range.end_sequence).contains(sequence))
+        };
+        world.processing.state.streams.taps[&stream.tap].name == tap
+            && batch.counters.values().any(|counters| counters.late_bytes > 0)
+            && names_batch(report)
+            && !names_batch(previous)
+    })
 }
 
 /// Flows that lose records can get any label, and a tap whose last batches are lost resumes before them.
@@ -205,27 +258,57 @@ fn is_proof_missing(world: &World, tap: &TapConfig, report: &HourReport) -> bool
     has_only_listening_gaps && (has_lost_holders || world.full_spool_taps.contains(&tap.name))
 }
 
+/// Sums the input of a tap in the hour at `hour_ms`, once for each withdrawal that covers it, up to `max_count` times.
+fn sum_withdrawable_bytes(
+    world: &World,
+    scenario: &Scenario,
+    tap_index: usize,
+    hour_ms: u64,
+    max_count: usize,
+) -> i128 {
+    let taps = &world.processing.state.streams.taps;
+    let requests = (world.processing.withdrawals.entries.iter())
+        .map(|withdrawal| &withdrawal.request)
+        .filter(|request| taps[&request.tap].name == scenario.taps[tap_index].name);
+    let multiply_bytes = |(start_ms, byte_count): (&u64, &i128)| {
+        let covering = requests.clone().filter(|request| request.time_ms.contains(start_ms));
+        byte_count * covering.take(max_count).count() as i128
+    };
+    let intervals = scenario.interval_bytes[tap_index].range(hour_ms..hour_ms + HOUR_MS);
+    intervals.map(multiply_bytes).sum()
+}
+
 /// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
 /// of that tap, and only if `is_loss_expected` or a proof is missing may it mark one.
 fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
     let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
     for (tap_index, config @ TapConfig { name: tap, .. }) in scenario.taps.iter().enumerate() {
         let input_bytes = &scenario.input_bytes[tap_index];
-        for (hour, &expected) in input_bytes
-            .iter()
-            .map(|(&start_ms, byte_count)| (format_time(start_ms), byte_count))
-        {
+        for (&start_ms, &expected) in input_bytes {
+            let hour = format_time(start_ms);
             let report = reports.iter().rfind(|report| report.hour == hour);
             let row = report.and_then(|report| report.taps.iter().find(|row| row.tap == *tap));
-            let mut actual = row.map_or(0, |row| row.bytes + row.withdrawn_bytes);
-            if scenario.files[tap_index].is_some() && !config.is_live {
-                // A later file sends withdrawn records again.
-                actual = actual.min(expected).max(row.map_or(0, |row| row.bytes));
+            let counted_bytes = row.map_or(0, |row| row.bytes);
+            let withdrawn_bytes = row.map_or(0, |row| row.withdrawn_bytes);
+            let sum_withdrawable = |max_count| sum_withdrawable_bytes(world, scenario, tap_index, start_ms, max_count);
+            // A later file sends withdrawn records again, and each withdrawal can then take them once more.
+            let is_file_tap = scenario.files[tap_index].is_some() && !config.is_live;
+            let max_withdrawn_bytes = sum_withdrawable(if is_file_tap { usize::MAX } else { 1 });
+            if withdrawn_bytes > max_withdrawn_bytes {
+                differences.push(format!(
+                    "{hour} has {withdrawn_bytes} withdrawn bytes of tap {tap}, expected at most {max_withdrawn_bytes}"
+                ));
+            }
+            let mut actual = counted_bytes + withdrawn_bytes.min(sum_withdrawable(1));
+            if is_file_tap {
+                actual = actual.min(expected).max(counted_bytes);
             }
             let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
             let may_mark_loss =
                 is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
-            if actual > expected || (actual < expected && loss.is_none()) {
+            // The command has failed with the cause. `compare_with_files` checks what sending all files again gives.
+            let is_refused = is_loss_expected && world.refusal_counts.get(&tap_index) > Some(&0);
+            if actual > expected || (actual < expected && loss.is_none() && !is_refused) {
                 differences.push(format!(
                     "{hour} has {actual} bytes of tap {tap}, but its input has {expected}"
                 ));
@@ -238,17 +321,30 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
 }
 
 /// After a tap has sent all its files again, each record counts once, whatever was withdrawn or lost before. Only past
-/// retention, or beside live input, may a file be refused.
+/// retention, beside live input or without the exporter state may a file be refused.
 pub(crate) fn compare_with_files(world: &mut World, scenario: &Scenario) -> Vec<String> {
     let mut differences = Vec::new();
     for (tap_index, refusal_count) in world.refusal_counts.clone() {
         let TapConfig { name, is_live, .. } = &scenario.taps[tap_index];
-        world.count_event(if refusal_count > 0 {
+        let outcome = if refusal_count > 0 {
             "refused files"
         } else {
             "resent files"
-        });
-        if refusal_count > 0 && !is_live && world.processing.state.processing.get_joinable_from_ms() == 0 {
+        };
+        world.count_event(outcome);
+        if scenario.files[tap_index].as_ref().is_some_and(|files| files.is_export) {
+            for earlier in ["WithdrawRecords", "Restore", "takeover", RELEASE_EVENT] {
+                if world.statistics.contains_key(earlier) {
+                    world.count_event(&format!("{outcome} with running totals after {earlier}"));
+                }
+            }
+            world.count_event(&format!("{outcome} with running totals"));
+        }
+        if refusal_count > 0
+            && !is_live
+            && !has_lost_exporter_state(world, scenario, tap_index)
+            && world.processing.state.processing.get_joinable_from_ms() == 0
+        {
             differences.push(format!(
                 "{refusal_count} files of tap {name} were refused within retention"
             ));

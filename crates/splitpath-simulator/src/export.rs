@@ -1,18 +1,29 @@
-//! The datagrams with which simulated routers export the records of a live tap.
+//! The messages with which simulated routers export the records of a tap, as datagrams or in files.
 
 use crate::input::{OwnedRecord, RecordGroup};
 use crate::random::choose_value;
 use fastrand::Rng;
 use splitpath_netflow::Exporter;
-use splitpath_netflow::testing::TestExporter;
+use splitpath_netflow::testing::{INSPECTED_MAPPING, TestExporter};
 use splitpath_record::tcp_flags::SYN;
 use splitpath_record::{Endpoint, Record};
+use splitpath_source::DecodeOptions;
 use std::collections::BTreeMap;
 
 /// After the last record, the routers repeat their templates for longer than any run takes.
 const IDLE_BURST_COUNT: usize = 120;
 const IDLE_INTERVAL_MS: u64 = 2000;
 const SAMPLING_INTERVAL: u64 = 2;
+/// In files, the templates and options are repeated after this many records.
+const FILE_TEMPLATE_INTERVAL: usize = 50;
+
+/// Returns the options with which a tap decodes these messages.
+pub(crate) fn create_decode_options() -> DecodeOptions {
+    let mut options = DecodeOptions::default();
+    let mapping = INSPECTED_MAPPING.parse().expect("the mapping is valid");
+    options.exporter.field_mappings.push(mapping);
+    options
+}
 
 pub(crate) struct Datagram {
     pub exporter: Exporter,
@@ -30,7 +41,7 @@ pub(crate) enum DatagramKind {
 }
 
 /// What a router's counters state.
-enum Counters {
+enum CounterEncoding {
     Deltas,
     /// It counts one of `SAMPLING_INTERVAL` packets.
     Sampled,
@@ -45,7 +56,7 @@ struct RunningTotal {
     packet_count: u64,
 }
 
-impl Counters {
+impl CounterEncoding {
     /// Returns what to export so that a tap decodes `record`, or `None` if these counters cannot express it.
     fn convert_record<'a>(&mut self, mut record: Record<'a>) -> Option<Record<'a>> {
         match self {
@@ -86,19 +97,19 @@ impl Counters {
     }
 }
 
-struct Router {
+struct SimulatedExporter {
     exporter: Exporter,
     encoder: TestExporter,
-    counters: Counters,
+    counters: CounterEncoding,
 }
 
-impl Router {
+impl SimulatedExporter {
     fn create_datagram(&mut self, encode: impl FnOnce(&mut TestExporter) -> Vec<u8>) -> Datagram {
         Datagram {
             exporter: self.exporter,
             content: encode(&mut self.encoder),
             kind: match self.counters {
-                Counters::Deltas => DatagramKind::Reordered,
+                CounterEncoding::Deltas => DatagramKind::Reordered,
                 _ => DatagramKind::Ordered,
             },
         }
@@ -116,18 +127,18 @@ pub(crate) struct Burst {
 /// Spreads `groups` over `duration_ms`. Each burst has the templates, and the first and the idle ones nothing else.
 pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_ms: u64) -> Vec<Burst> {
     let delta_router_count = random.usize(1..=3);
-    let mut counters = Vec::from_iter(std::iter::repeat_with(|| Counters::Deltas).take(delta_router_count));
+    let mut counters = Vec::from_iter(std::iter::repeat_with(|| CounterEncoding::Deltas).take(delta_router_count));
     if random.bool() {
-        counters.extend([Counters::Sampled, Counters::Totals(BTreeMap::new())]);
+        counters.extend([CounterEncoding::Sampled, CounterEncoding::Totals(BTreeMap::new())]);
     }
     let has_totals = counters.len() > delta_router_count;
     let create_router = |(counters, index)| {
         let mut encoder = TestExporter::new(choose_value(random, &[9, 10, 10]), 0);
-        encoder.has_totals = matches!(counters, Counters::Totals(_));
+        encoder.has_totals = matches!(counters, CounterEncoding::Totals(_));
         if !has_totals {
             encoder.sequence = choose_value(random, &[0, 1000, u32::MAX - 30]);
         }
-        Router {
+        SimulatedExporter {
             exporter: Exporter::Udp(([192, 0, 2, index], 4739).into()),
             encoder,
             counters,
@@ -158,7 +169,7 @@ pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_m
         let mut datagrams = Vec::new();
         for router in &mut routers {
             router.encoder.export_seconds = export_ms.div_ceil(1000) as u32;
-            if index == 0 && matches!(router.counters, Counters::Sampled) {
+            if index == 0 && matches!(router.counters, CounterEncoding::Sampled) {
                 datagrams.push(Datagram {
                     kind: DatagramKind::Announcement,
                     ..router.create_datagram(|encoder| encoder.encode_sampling_interval(SAMPLING_INTERVAL as u32))
@@ -193,4 +204,43 @@ pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_m
         });
     }
     bursts
+}
+
+/// Returns the IPFIX messages of each of `records`, from one observation domain for each kind of counter.
+pub(crate) fn encode_file_messages(records: &[Record]) -> Vec<Vec<u8>> {
+    let encodings = [
+        CounterEncoding::Sampled,
+        CounterEncoding::Totals(BTreeMap::new()),
+        CounterEncoding::Deltas,
+    ];
+    let create_domain = |(counters, domain)| {
+        let has_totals = matches!(counters, CounterEncoding::Totals(_));
+        (
+            counters,
+            TestExporter {
+                domain,
+                has_totals,
+                ..TestExporter::new(10, 0)
+            },
+        )
+    };
+    let mut domains = Vec::from_iter(encodings.into_iter().zip(1..).map(create_domain));
+    let mut export_ms = 0;
+    let encode_messages = |(index, record): (usize, &Record)| {
+        let mut messages = Vec::new();
+        export_ms = record.end_ms.max(export_ms);
+        for (counters, encoder) in &mut domains {
+            encoder.export_seconds = export_ms.div_ceil(1000) as u32;
+            if index.is_multiple_of(FILE_TEMPLATE_INTERVAL) || index + 1 == records.len() {
+                if matches!(counters, CounterEncoding::Sampled) {
+                    messages.extend(encoder.encode_sampling_interval(SAMPLING_INTERVAL as u32));
+                }
+                messages.extend(encoder.encode_record_templates());
+            }
+        }
+        let message = (domains.iter_mut())
+            .find_map(|(counters, encoder)| Some(encoder.encode_records(&[counters.convert_record(*record)?])));
+        [messages, message.expect("deltas can express any record")].concat()
+    };
+    records.iter().enumerate().map(encode_messages).collect()
 }

@@ -1,11 +1,14 @@
 //! A tap's records as real files that repeat each other, and the commands that send them.
 
+use crate::export::{create_decode_options, encode_file_messages};
 use crate::input::{OwnedRecord, RecordGroup};
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_record::Record;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind, TraceWriter};
 use splitpath_tap::{TapConfig, TapObserver, run_tap};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use tempfile::NamedTempFile;
 
 const PART_COUNT: usize = 3;
@@ -13,10 +16,14 @@ const PART_COUNT: usize = 3;
 pub(crate) struct SimulatedFiles {
     /// The files of each command. Every record is in a file that no other file overlaps in start.
     commands: Vec<Vec<NamedTempFile>>,
+    /// The files are parts of an IPFIX export with running totals and sampling. Otherwise they are binary traces.
+    pub is_export: bool,
+    /// A command of any run has been refused.
+    pub has_refusal: AtomicBool,
 }
 
 impl SimulatedFiles {
-    pub fn new(groups: &[RecordGroup]) -> Self {
+    pub fn new(groups: &[RecordGroup], is_export: bool) -> Self {
         let mut records = Vec::from_iter(
             groups
                 .iter()
@@ -30,17 +37,24 @@ impl SimulatedFiles {
                 records.partition_point(|record| record.start_ms < next.start_ms)
             })
         };
+        let messages = is_export.then(|| encode_file_messages(&records));
+        let write_file = |indexes: Range<usize>, may_reverse: bool| match &messages {
+            Some(messages) => write_content(&messages[indexes].concat()),
+            None if may_reverse => write_trace(records[indexes].iter().rev()),
+            None => write_trace(&records[indexes]),
+        };
         let mut commands = Vec::new();
         for part_index in 0..PART_COUNT {
             let [start, end] =
                 [part_index, part_index + 1].map(|index| find_boundary(records.len() * index / PART_COUNT));
-            commands.push(vec![write_trace(&records[find_boundary(start * 3 / 4)..end])]);
-            commands.push(vec![
-                write_trace(&records[start..end]),
-                write_trace(records[..end].iter().rev()),
-            ]);
+            commands.push(vec![write_file(find_boundary(start * 3 / 4)..end, false)]);
+            commands.push(vec![write_file(start..end, false), write_file(0..end, true)]);
         }
-        Self { commands }
+        Self {
+            commands,
+            is_export,
+            has_refusal: false.into(),
+        }
     }
 
     /// Runs all commands, and then sets the watermark `until_ms`. Returns the number of refusals.
@@ -55,6 +69,11 @@ impl SimulatedFiles {
         for files in self.commands.iter().chain([&Vec::new()]) {
             let options = FileOptions {
                 until_ms: files.is_empty().then_some(until_ms),
+                decode: if self.is_export {
+                    create_decode_options()
+                } else {
+                    <_>::default()
+                },
                 ..FileOptions::default()
             };
             let source = Box::new(SharedPositionSource::new(
@@ -76,6 +95,7 @@ impl SimulatedFiles {
             {
                 Err(error) if error.to_string().contains("the file is refused") => {
                     tracing::debug!("{error}");
+                    self.has_refusal.store(true, Ordering::Relaxed);
                     refusal_count += 1
                 }
                 result => drop(result?),
@@ -83,6 +103,11 @@ impl SimulatedFiles {
         }
         Ok(refusal_count)
     }
+}
+
+fn write_content(content: &[u8]) -> NamedTempFile {
+    let file = NamedTempFile::new().and_then(|file| std::fs::write(&file, content).map(|()| file));
+    file.expect("the temporary directory is writable")
 }
 
 fn write_trace<'a>(records: impl IntoIterator<Item = &'a Record<'a>>) -> NamedTempFile {

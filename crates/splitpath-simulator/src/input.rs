@@ -1,7 +1,7 @@
 //! The records of a tap, apart from the way in which they reach it.
 
 use fastrand::Rng;
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
+use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_record::{BatchBuilder, Endpoint, Record, Source, decode_block};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -113,12 +113,12 @@ pub(crate) fn generate_oversized_input(random: &mut Rng, end_ms: u64) -> Vec<Rec
         .collect()
 }
 
-/// Returns the bytes of `groups` by the start of their hour.
-pub(crate) fn sum_bytes_by_hour(groups: &[RecordGroup]) -> BTreeMap<u64, i128> {
+/// Returns the bytes of `groups` by the start of their period of `period_ms`.
+pub(crate) fn sum_bytes_by_period(groups: &[RecordGroup], period_ms: u64) -> BTreeMap<u64, i128> {
     let mut sums = BTreeMap::new();
     for record in groups.iter().flat_map(|group| &group.records) {
         record.0.cut_at_intervals(|piece| {
-            *sums.entry(align_down(piece.start_ms, HOUR_MS)).or_default() += i128::from(piece.byte_count);
+            *sums.entry(align_down(piece.start_ms, period_ms)).or_default() += i128::from(piece.byte_count);
         });
     }
     sums

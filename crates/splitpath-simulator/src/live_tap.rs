@@ -2,16 +2,15 @@
 //!
 //! A host's socket keeps every datagram until the spool has synced it, so the reports must still be exact.
 
-use crate::export::{Burst, DatagramKind};
+use crate::export::{Burst, DatagramKind, create_decode_options};
 use crate::machine::MachineIndex;
 use crate::world::SharedWorld;
 use anyhow::Result;
 use splitpath_control::ControlClient;
-use splitpath_netflow::testing::INSPECTED_MAPPING;
 use splitpath_record::time::DAY_MS;
 use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress, TapDiagnostics};
 use splitpath_source::live::{LiveOptions, SpoolSource, SpoolWriter};
-use splitpath_source::{DecodeOptions, SharedPositionSource, SourceKind};
+use splitpath_source::{SharedPositionSource, SourceKind};
 use splitpath_tap::{TapConfig, TapEvent, TapObserver, run_standby_tap, run_tap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -44,11 +43,6 @@ pub(crate) struct LiveTap {
 impl LiveTap {
     pub async fn run_process(self, client: ControlClient, config: TapConfig, observer: TapObserver) -> Result<()> {
         let (environment, is_standby) = (client.environment().clone(), self.input.standby_machine.is_some());
-        let mut decode = DecodeOptions::default();
-        decode
-            .exporter
-            .field_mappings
-            .push(INSPECTED_MAPPING.parse().expect("the mapping is valid"));
         let options = LiveOptions {
             tap_name: config.name.clone(),
             spool_directory: "/spool".into(),
@@ -57,7 +51,7 @@ impl LiveTap {
             template_timeout_ms: 10_000,
             until_ms: Some(self.world.lock().wall_start_ms + DAY_MS),
             is_standby,
-            decode,
+            decode: create_decode_options(),
         };
         let (spool, writer) =
             SpoolSource::open_unthreaded(options, environment.disk.clone(), environment.host.clone())?;

@@ -6,7 +6,7 @@ use splitpath_control::state::processing::{
 };
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{Digest, SequenceSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub(crate) struct ProcessingLog {
     pub unjoined_blocks: Vec<UnjoinedGroup>,
     /// Oldest first, with those that have left the control state.
     pub withdrawals: Withdrawals,
+    /// The names of the taps whose ledger has lost every copy of its templates and running totals.
+    pub lost_exporter_states: BTreeSet<String>,
 }
 
 pub(crate) struct UnjoinedGroup {
@@ -48,6 +50,7 @@ impl ProcessingLog {
     pub fn forget_states(&mut self) {
         *self = Self {
             rule_texts: std::mem::take(&mut self.rule_texts),
+            lost_exporter_states: std::mem::take(&mut self.lost_exporter_states),
             ..Self::default()
         };
     }
@@ -68,6 +71,12 @@ impl ProcessingLog {
             }
         }
         let previous = std::mem::replace(&mut self.state, state.clone());
+        for (previous_tap, tap) in previous.streams.taps.values().zip(state.streams.taps.values()) {
+            let [had_state, has_state] =
+                [previous_tap, tap].map(|tap| tap.ledger.value.content.exporter_state.is_some());
+            self.lost_exporter_states
+                .extend((had_state && !has_state).then(|| tap.name.clone()));
+        }
         let (rules, kept_from_ms) = (&state.processing.rules, self.get_floor_ms().saturating_sub(HOUR_MS));
         if let Some((_, first_digest)) = rules.schedule.range(..=kept_from_ms).next_back() {
             self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);

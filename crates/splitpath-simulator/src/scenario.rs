@@ -4,7 +4,7 @@ use crate::events::DisasterKind;
 use crate::events::Operation;
 use crate::export::encode_bursts;
 use crate::file_tap::SimulatedFiles;
-use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_hour};
+use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_period};
 use crate::live_tap::SimulatedLiveInput;
 use crate::machine::MachineIndex;
 use crate::random::choose_value;
@@ -15,6 +15,7 @@ use splitpath_engine::EngineConfig;
 use splitpath_generator::{GeneratorSource, LateSource, Lateness, Trace, TraceSettings};
 use splitpath_history::Expectation;
 use splitpath_limits::Limits;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{JoinSettings, Source};
 use splitpath_storage::StorageConfig;
 use splitpath_tap::{TapConfig, WatermarkOptions};
@@ -50,6 +51,8 @@ pub(crate) struct Scenario {
     pub files: Vec<Option<SimulatedFiles>>,
     /// By tap index and start of the hour.
     pub input_bytes: Vec<BTreeMap<u64, i128>>,
+    /// The same by the start of the interval.
+    pub interval_bytes: Vec<BTreeMap<u64, i128>>,
     /// The zone of each machine as a letter. Empty if the cluster has no zones.
     pub zone_letters: &'static str,
     pub limits: Limits,
@@ -210,6 +213,7 @@ impl Scenario {
             live_inputs: Vec::new(),
             files: Vec::new(),
             input_bytes: Vec::new(),
+            interval_bytes: Vec::new(),
             zone_letters,
             limits: Limits::DEFAULT.scale_down(divisor),
             operations: Vec::new(),
@@ -267,8 +271,11 @@ impl Scenario {
         }
         let has_other_order = self.lateness[tap_index].is_some() || self.features.is_single_failure;
         let has_files = self.trace.settings().seed.is_multiple_of(3) && (is_live || !has_other_order);
-        self.files.push(has_files.then(|| SimulatedFiles::new(&groups)));
-        self.input_bytes.push(sum_bytes_by_hour(&groups));
+        let is_export = self.trace.settings().seed.is_multiple_of(2);
+        self.files
+            .push(has_files.then(|| SimulatedFiles::new(&groups, is_export)));
+        self.input_bytes.push(sum_bytes_by_period(&groups, HOUR_MS));
+        self.interval_bytes.push(sum_bytes_by_period(&groups, INTERVAL_MS));
         let create_input = || SimulatedLiveInput {
             bursts: encode_bursts(random, &groups, send_duration_ms),
             duration_ms: send_duration_ms,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Each occurs in more than a twentieth of all seeds.
-const EXPECTED_EVENTS: [&str; 48] = [
+const EXPECTED_EVENTS: [&str; 49] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -37,6 +37,7 @@ const EXPECTED_EVENTS: [&str; 48] = [
     "Restore",
     "takeover",
     "resent files",
+    "resent files with running totals",
     "RemoveNode",
     "RetireTap",
     "FillRaftLog",
