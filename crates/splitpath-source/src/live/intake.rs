@@ -34,6 +34,8 @@ const OVERRUN_TIMEOUT_MS: u64 = 250;
 const MIN_OVERRUN_INTERVAL_MS: u64 = 300_000;
 /// `status` lists no further exporters.
 const MAX_LISTED_EXPORTER_COUNT: usize = 512;
+/// A `SpoolEntry::Message` of an IPv6 exporter has up to 32 bytes.
+const MAX_MESSAGE_ENTRY_BYTES: usize = 48;
 
 /// What the readers may read.
 pub(super) struct SyncedState {
@@ -258,13 +260,14 @@ impl Intake {
     pub fn append_messages<'a>(&self, received_ms: u64, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
         let buffer = &mut *self.buffer.lock();
         let mut previous_exporter = None;
-        let mut encoded_entry = Vec::new();
+        let mut entry_buffer = [0; MAX_MESSAGE_ENTRY_BYTES];
+        let mut encoded_entry: &[u8] = &[];
         for (exporter, message) in messages {
             if previous_exporter.replace(exporter) != Some(exporter) {
-                encoded_entry = SpoolEntry::Message { exporter, received_ms }.encode();
+                encoded_entry = postcard::to_slice(&SpoolEntry::Message { exporter, received_ms }, &mut entry_buffer).expect("the entry fits");
                 buffer.record_arrival(exporter, received_ms);
             }
-            buffer.append_frame(self.run_id, &encoded_entry, message);
+            buffer.append_frame(self.run_id, encoded_entry, message);
         }
         self.commit_frames(buffer);
     }

@@ -114,6 +114,15 @@ impl Receiver {
         })
     }
 
+    /// Like `wait_for_input` for a non-blocking input that had data at its last read, and is not polled.
+    pub fn continue_input(&self, input: impl AsFd) -> Result<Readiness> {
+        self.intake.wait_for_buffer_space();
+        match self.intake.is_stopping() {
+            true => self.wait_for_input(input),
+            false => Ok(Readiness::Readable),
+        }
+    }
+
     /// Records that all input before `drained_ms` is appended. Then pauses for as long as a kernel buffer of
     /// `buffer_bytes` allows, so that one wake-up serves many messages.
     pub fn pause_after_drain(&self, drained_ms: u64, buffer_bytes: usize) {
