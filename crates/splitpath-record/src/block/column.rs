@@ -82,7 +82,8 @@ impl ColumnBuffer {
         let (packer, mut packed) = (BitPacker4x::new(), [0; MAX_CHUNK_BYTES]);
         for first_index in (0..value_count).step_by(CHUNK_VALUE_COUNT) {
             let chunk = &self.0[first_index..first_index + CHUNK_VALUE_COUNT];
-            let width = packer.num_bits(chunk).max(min_width);
+            let any_bits = chunk.iter().fold(0, |bits, value| bits | value);
+            let width = ((u32::BITS - any_bits.leading_zeros()) as u8).max(min_width);
             packer.compress(chunk, &mut packed, width);
             output.push(width);
             output.extend_from_slice(&packed[..compute_chunk_length(value_count - first_index, width)]);
