@@ -136,9 +136,7 @@ impl CounterLayout {
 #[inline(always)]
 fn read_counts(chunk: &RowChunk, target: Target, counts: &mut [u64]) -> u64 {
     chunk.read_or_zero(target, counts, u64::from_field);
-    counts[..chunk.get_padded_row_count()]
-        .iter()
-        .fold(0, |bits, count| bits | count)
+    chunk.merge_bits(|index| counts[..CHUNK_ROW_COUNT][index])
 }
 
 /// Returns the bitwise OR of the counts that may apply.

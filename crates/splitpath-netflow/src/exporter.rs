@@ -13,6 +13,7 @@ pub enum Exporter {
 }
 
 impl Exporter {
+    #[inline(always)]
     pub fn get_address(self) -> Option<IpAddr> {
         match self {
             Self::Local => None,

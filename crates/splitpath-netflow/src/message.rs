@@ -43,6 +43,7 @@ pub(crate) struct ExportMessage<'a> {
 }
 
 impl<'a> ExportMessage<'a> {
+    #[inline(always)]
     pub fn parse(message: &'a [u8]) -> Result<Self> {
         let mut body = message;
         let (version, length_or_count) = (body.try_get_u16()?, usize::from(body.try_get_u16()?));

@@ -238,6 +238,7 @@ impl Metadata {
     }
 
     /// Returns whether the sampling of a record can depend on its interface.
+    #[inline]
     pub fn has_interface_rates(&self, process: &ProcessMetadata) -> bool {
         let previous_table = self.previous_sampling.as_ref().map(|previous| &previous.table);
         [&self.sampling, &process.sampling]
@@ -255,8 +256,11 @@ impl Metadata {
         }
     }
 
+    #[inline]
     pub fn find_announced_rate(&self, query: SamplingQuery, process: &ProcessMetadata) -> Option<Sampling> {
-        self.select_table(process).infer_rate(query)
+        Some(self.select_table(process))
+            .filter(|table| !table.0.is_empty())?
+            .infer_rate(query)
     }
 
     /// Like `find_announced_rate`, but if several rates may apply, returns one that is not exact.
@@ -267,6 +271,7 @@ impl Metadata {
     }
 
     /// Returns whether a flow record without an announced rate may be sampled at one that has not come.
+    #[inline]
     pub fn may_be_sampled(
         &self,
         query: SamplingQuery,
@@ -280,7 +285,7 @@ impl Metadata {
         self.is_sampling_announced
             || was_sampled
             || query.sampler.is_some_and(|sampler| sampler > 0)
-            || process.sampling.iter_possible_rates(query).next().is_some()
+            || !process.sampling.0.is_empty() && process.sampling.iter_possible_rates(query).next().is_some()
     }
 
     pub fn remove_template(&mut self, template_id: u16) {

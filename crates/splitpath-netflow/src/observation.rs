@@ -1,7 +1,7 @@
 //! Where a router saw the packets of a record.
 
 use crate::element::Target;
-use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, GROUP_ROW_COUNT, RowChunk};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Address;
 
@@ -127,19 +127,22 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     {
         return false;
     }
-    let paths = &mut paths[..chunk.get_padded_row_count()];
     let mut indexes = [[0; CHUNK_ROW_COUNT]; 2];
     let index_flags = [
         HAS_INDEX * u64::from(chunk.read_values(IngressInterface, &mut indexes[0], u32::from_field)),
         HAS_INDEX * u64::from(chunk.read_values(EgressInterface, &mut indexes[1], u32::from_field)),
     ];
     let metered_sides = chunk.read_codes(MeteringPoint, u8::MAX);
-    for (row, path) in paths.iter_mut().enumerate() {
-        for side in 0..2 {
-            let is_metered = metered_sides[row] == side as u8;
-            path.0[side] = u64::from(indexes[side][row]) | index_flags[side] | (IS_METERED * u64::from(is_metered));
-        }
-    }
+    chunk.fill_groups(paths, |group, lane| {
+        let row = group * GROUP_ROW_COUNT + lane;
+        let pack_side = |side: usize| {
+            u64::from(indexes[side][row])
+                | index_flags[side]
+                | (IS_METERED * u64::from(metered_sides[row] == side as u8))
+        };
+        RouterPath([pack_side(0), pack_side(1)])
+    });
+    let paths = &mut paths[..chunk.get_padded_row_count()];
     let mut vlans = [0; CHUNK_ROW_COUNT];
     for (side, target) in [IngressVlan, EgressVlan].into_iter().enumerate() {
         if chunk.read_values(target, &mut vlans, u16::from_field) {

@@ -59,6 +59,7 @@ impl FlowConverter<'_, '_> {
     ///
     /// An invalid row of another collector is an error. One of an exporter is reported as a defect.
     pub fn convert_chunk(&mut self, reader: &mut SetReader, scales: &[Scale]) -> Result<()> {
+        dispatch!(Level::new(), simd => reader.transpose_fields(simd));
         BUFFERS.with_borrow_mut(
             |buffers| dispatch!(Level::new(), _ => self.convert_into(reader, scales, &mut buffers.0, &mut buffers.1)),
         )

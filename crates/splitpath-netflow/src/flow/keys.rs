@@ -5,7 +5,7 @@ use crate::counters::{CounterKind, is_from_fortigate};
 use crate::element::Target;
 use crate::message::is_padding;
 use crate::values::{CHUNK_ROW_COUNT, ColumnValue, FieldValue, RowChunk, Values};
-use splitpath_record::{Address, protocol};
+use splitpath_record::protocol;
 
 const ADDRESS_TARGETS: [Target; 2] = [Target::SourceAddress, Target::DestinationAddress];
 const PORT_TARGETS: [Target; 2] = [Target::SourcePort, Target::DestinationPort];
@@ -19,7 +19,7 @@ pub(super) fn read_keys(chunk: &RowChunk, columns: &mut FlowColumns) {
         u8::from_field(field)
     });
     for side in 0..2 {
-        is_complete &= chunk.read_values(ADDRESS_TARGETS[side], &mut records.addresses[side], Address::from_field);
+        is_complete &= chunk.read_addresses(ADDRESS_TARGETS[side], &mut records.addresses[side]);
         chunk.read_or_zero(PORT_TARGETS[side], &mut records.ports[side], |field| {
             is_too_large |= field.to_integer() > u16::MAX.into();
             u16::from_field(field)

@@ -103,6 +103,7 @@ impl FlowSet<'_> {
     }
 
     /// Returns the scale of each row before the first one that has to wait.
+    #[inline(never)]
     fn find_row_scales(
         &self,
         chunk: &RowChunk,
@@ -130,6 +131,7 @@ impl FlowSet<'_> {
     }
 
     /// Returns `None` if the row `values` has to wait for its sampling rate.
+    #[inline(always)]
     fn find_scale(
         &self,
         values: Values,

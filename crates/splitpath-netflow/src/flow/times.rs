@@ -3,7 +3,7 @@
 use super::columns::{FlowColumns, Rejections};
 use crate::element::Target;
 use crate::message::ExportTime;
-use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, GROUP_ROW_COUNT, RowChunk};
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS};
 
 const START_TARGETS: [Target; 4] = [
@@ -47,16 +47,13 @@ pub(super) fn read_times(chunk: &RowChunk, export: ExportTime, boot_ms: Option<u
         derive_ends(chunk, has_starts.then_some(stated_starts), export, ends_ms);
     }
     if has_starts {
-        starts_ms[..row_count].copy_from_slice(&stated_starts[..row_count]);
+        chunk.fill_groups(starts_ms, |group, lane| stated_starts[group * GROUP_ROW_COUNT + lane]);
     } else {
         chunk.read_or_zero(Target::DurationMilliseconds, starts_ms, u64::from_field);
         (0..row_count).for_each(|index| starts_ms[index] = ends_ms[index].saturating_sub(starts_ms[index]));
     }
     columns.has_starts = chunk.read_values(Target::StartUptime, stated_starts, u64::from_field) || has_starts;
-    let valid_count: usize = (0..row_count)
-        .map(|index| usize::from(are_times_valid(starts_ms[index], ends_ms[index])))
-        .sum();
-    if valid_count < row_count {
+    if chunk.merge_bits(|index| u64::from(!are_times_valid(starts_ms[index], ends_ms[index])).wrapping_neg()) != 0 {
         repair_times(&mut starts_ms[..chunk.row_count()], ends_ms, &mut columns.rejections);
     }
 }

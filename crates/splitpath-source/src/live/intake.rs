@@ -264,7 +264,8 @@ impl Intake {
         let mut encoded_entry: &[u8] = &[];
         for (exporter, message) in messages {
             if previous_exporter.replace(exporter) != Some(exporter) {
-                encoded_entry = postcard::to_slice(&SpoolEntry::Message { exporter, received_ms }, &mut entry_buffer).expect("the entry fits");
+                encoded_entry = postcard::to_slice(&SpoolEntry::Message { exporter, received_ms }, &mut entry_buffer)
+                    .expect("the entry fits");
                 buffer.record_arrival(exporter, received_ms);
             }
             buffer.append_frame(self.run_id, encoded_entry, message);
