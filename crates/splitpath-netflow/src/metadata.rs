@@ -240,11 +240,12 @@ impl Metadata {
     /// Returns whether the sampling of a record can depend on its interface.
     #[inline]
     pub fn has_interface_rates(&self, process: &ProcessMetadata) -> bool {
-        let previous_table = self.previous_sampling.as_ref().map(|previous| &previous.table);
-        [&self.sampling, &process.sampling]
-            .into_iter()
-            .chain(previous_table)
-            .any(SamplingTable::has_interface_rates)
+        self.sampling.has_interface_rates()
+            || process.sampling.has_interface_rates()
+            || self
+                .previous_sampling
+                .as_ref()
+                .is_some_and(|previous| previous.table.has_interface_rates())
     }
 
     /// A domain that announces its own sampling never takes the rate of another, such as another line card's.

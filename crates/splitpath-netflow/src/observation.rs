@@ -1,9 +1,11 @@
 //! Where a router saw the packets of a record.
 
 use crate::element::Target;
-use crate::values::{CHUNK_ROW_COUNT, ColumnValue, GROUP_ROW_COUNT, RowChunk};
+use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
+use bytemuck::must_cast;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Address;
+use wide::i32x4;
 
 /// The two high bits of element 89 (forwardingStatus, RFC 7270 section 4.12).
 const DROPPED_STATUS: u8 = 2;
@@ -40,6 +42,11 @@ pub struct Observation {
 /// An [`Observation`] without its exporter, packed for look-ups: one word for the ingress side and one for the egress side.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RouterPath([u64; 2]);
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "read_paths joins the halves of a word in memory"
+);
 
 #[inline(always)]
 fn pack_index(index: u32) -> u64 {
@@ -128,20 +135,34 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
         return false;
     }
     let mut indexes = [[0; CHUNK_ROW_COUNT]; 2];
-    let index_flags = [
-        HAS_INDEX * u64::from(chunk.read_values(IngressInterface, &mut indexes[0], u32::from_field)),
-        HAS_INDEX * u64::from(chunk.read_values(EgressInterface, &mut indexes[1], u32::from_field)),
+    let has_indexes = [
+        chunk.read_values(IngressInterface, &mut indexes[0], u32::from_field),
+        chunk.read_values(EgressInterface, &mut indexes[1], u32::from_field),
     ];
-    let metered_sides = chunk.read_codes(MeteringPoint, u8::MAX);
-    chunk.fill_groups(paths, |group, lane| {
-        let row = group * GROUP_ROW_COUNT + lane;
-        let pack_side = |side: usize| {
-            u64::from(indexes[side][row])
-                | index_flags[side]
-                | (IS_METERED * u64::from(metered_sides[row] == side as u8))
-        };
-        RouterPath([pack_side(0), pack_side(1)])
+    let mut metered_sides = [u32::MAX; CHUNK_ROW_COUNT];
+    chunk.read_values(MeteringPoint, &mut metered_sides, |field| {
+        field.to_integer().min(2) as u32
     });
+    for (index, paths) in paths[..chunk.get_padded_row_count()]
+        .as_chunks_mut()
+        .0
+        .iter_mut()
+        .enumerate()
+    {
+        let load_lanes = |column: &[u32; CHUNK_ROW_COUNT]| must_cast::<[u32; 4], i32x4>(column.as_chunks().0[index]);
+        let pack_flags = |side: usize| {
+            let is_metered = load_lanes(&metered_sides).simd_eq(i32x4::splat(side as i32));
+            is_metered & i32x4::splat((IS_METERED >> 32) as i32)
+                | i32x4::splat((HAS_INDEX >> 32) as i32 * i32::from(has_indexes[side]))
+        };
+        let rows = i32x4::transpose([
+            load_lanes(&indexes[0]),
+            pack_flags(0),
+            load_lanes(&indexes[1]),
+            pack_flags(1),
+        ]);
+        *paths = rows.map(|words| RouterPath(must_cast(words)));
+    }
     let paths = &mut paths[..chunk.get_padded_row_count()];
     let mut vlans = [0; CHUNK_ROW_COUNT];
     for (side, target) in [IngressVlan, EgressVlan].into_iter().enumerate() {

@@ -46,7 +46,7 @@ pub(super) fn restore_session_state(
     is_process_continued: bool,
 ) -> bool {
     let process = collector.sessions.processes.entry(key.process_id).or_default();
-    let session = &mut collector.sessions.entries.entry(key).or_default().session;
+    let session = &mut collector.sessions.entries[&key].session;
     let Ok(saved) = postcard::from_bytes::<SessionState>(encoded) else {
         return key.version == 5
             || collector.settings.options.get_sampling_interval().is_some()
@@ -83,7 +83,7 @@ pub(super) fn complete_session_state(
         return;
     };
     let process = collector.sessions.processes.entry(key.process_id).or_default();
-    let session = &mut collector.sessions.entries.entry(key).or_default().session;
+    let session = &mut collector.sessions.entries[&key].session;
     for (id, definition) in saved.templates {
         session.templates.entry(id).or_insert_with(|| definition.into());
     }
