@@ -52,7 +52,8 @@ impl Collector {
         });
         let key = self.sessions.begin_session(Exporter::Local, message, None);
         if let Some((original_session, original_process)) = original {
-            let session = &mut self.sessions.open_entry(key).0.session;
+            let index = self.sessions.open_entry(key);
+            let session = &mut self.sessions.entries[index].session;
             session.templates = original_session.templates;
             session.metadata = original_session.metadata;
             session.has_wait_timed_out = original_session.has_wait_timed_out;

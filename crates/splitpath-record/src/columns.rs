@@ -12,13 +12,6 @@ pub struct TextSpan {
     pub length: u32,
 }
 
-impl TextSpan {
-    #[inline(always)]
-    pub(crate) fn to_bits(self) -> u64 {
-        u64::from(self.offset) | u64::from(self.length) << 32
-    }
-}
-
 /// The fields of [`Record`], one array for each.
 #[derive(Clone)]
 pub struct RecordColumns {

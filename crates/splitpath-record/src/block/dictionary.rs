@@ -26,6 +26,16 @@ impl Slot {
     }
 }
 
+/// glibc's AVX-512 `memcmp` takes about 100 ns on the dangling pointer of an empty slice.
+#[inline(always)]
+pub(super) fn is_same_text(left: &[u8], right: &[u8]) -> bool {
+    if right.is_empty() {
+        left.is_empty()
+    } else {
+        left == right
+    }
+}
+
 impl Dictionary {
     /// Returns the index of the first 255 bytes of `value`, and adds them if they are new.
     #[inline]
@@ -33,14 +43,7 @@ impl Dictionary {
         let value = &value[..value.len().min(u8::MAX.into())];
         let Self { hasher, slots, encoded } = self;
         let index = slots.len() as u32;
-        // glibc's AVX-512 `memcmp` takes about 100 ns on the dangling pointer of an empty slice.
-        let is_match = |slot: &Slot| {
-            if value.is_empty() {
-                slot.get_value(encoded).is_empty()
-            } else {
-                slot.get_value(encoded) == value
-            }
-        };
+        let is_match = |slot: &Slot| is_same_text(slot.get_value(encoded), value);
         match slots.entry(hasher.hash_one(value), is_match, |slot| {
             hasher.hash_one(slot.get_value(encoded))
         }) {

@@ -1,0 +1,70 @@
+//! The keys of attributes that do not fit in one word.
+
+use super::dictionary::is_same_text;
+use super::{Attributes, AttributesKey};
+use crate::Record;
+use hashbrown::{DefaultHashBuilder, HashTable};
+use std::hash::{BuildHasher, Hasher};
+
+/// A table with this many keys is emptied.
+const MAX_KEY_COUNT: usize = 4096;
+
+struct LongKey {
+    key: AttributesKey,
+    hash: u64,
+    scalars: [u8; 3],
+    /// `app_protocol` and `content_type`.
+    texts: [Box<[u8]>; 2],
+}
+
+/// One look-up here replaces three in the dictionaries of a block.
+#[derive(Default)]
+pub(crate) struct LongKeyTable {
+    hasher: DefaultHashBuilder,
+    keys: HashTable<LongKey>,
+}
+
+impl LongKeyTable {
+    #[inline(always)]
+    pub fn find_key(&mut self, record: &Record) -> AttributesKey {
+        self.intern_attributes(
+            Attributes::pack_scalars(record),
+            record.app_protocol,
+            record.content_type,
+        )
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn intern_attributes(&mut self, scalars: [u8; 3], app_protocol: &[u8], content_type: &[u8]) -> AttributesKey {
+        let texts = [app_protocol, content_type].map(|text| &text[..text.len().min(u8::MAX.into())]);
+        let mut hasher = self.hasher.build_hasher();
+        texts.into_iter().for_each(|text| hasher.write(text));
+        hasher.write_u32(u32::from_le_bytes([scalars[0], scalars[1], scalars[2], 0]));
+        let hash = hasher.finish();
+        let is_match = |known: &LongKey| {
+            known.scalars == scalars
+                && is_same_text(&known.texts[0], texts[0])
+                && is_same_text(&known.texts[1], texts[1])
+        };
+        if let Some(known) = self.keys.find(hash, is_match) {
+            return known.key;
+        }
+        if self.keys.len() == MAX_KEY_COUNT {
+            self.keys.clear();
+        }
+        let key = AttributesKey::create_unique();
+        let texts = texts.map(Box::from);
+        self.keys.insert_unique(
+            hash,
+            LongKey {
+                key,
+                hash,
+                scalars,
+                texts,
+            },
+            |known| known.hash,
+        );
+        key
+    }
+}
