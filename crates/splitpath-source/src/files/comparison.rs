@@ -71,11 +71,9 @@ pub(super) async fn plan_file(
     let mut plan = FilePlan::default();
     let options_digest = options.compute_digest();
     // A total that a state has counted is saved, unless the options have left it out, or it was withdrawn or lost.
-    let has_other_options = (entries.iter()).any(|entry| {
-        entry
-            .summary
-            .get_options_digest()
-            .is_some_and(|digest| digest != options_digest)
+    let has_other_options = entries.iter().any(|entry| {
+        matches!(entry.summary.kind, EntryKind::Complete | EntryKind::Interrupted)
+            && (entry.summary.get_options_digest()).is_some_and(|digest| digest != options_digest)
     });
     let has_changed_file =
         (entries.iter()).any(|entry| entry.summary.kind != EntryKind::Live && !entry.summary.is_intact(&ledger));
