@@ -192,10 +192,9 @@ impl SampleSite {
                 .unwrap()
                 .retain(|key, _| !["digest", "published_at", "batches"].contains(&key.as_str()));
         }
-        // The gap before link03's next start lasts from the recording until now. So the sample's age decides how many
-        // intervals it marks, and which hour counts it.
+        // The gap before link03's next start lasts from the recording until now, so it marks the rest of the hour.
         let quality = hours[2]["taps"][2]["source_quality"].as_object_mut().unwrap();
-        let [min_gap_count, min_mark_count] = ["listening_gaps", "loss_marks"].map(|key| quality.remove(key)?.as_u64());
+        quality.retain(|key, _| !["listening_gaps", "loss_marks"].contains(&key.as_str()));
         for options in [
             "--name link03 --spool-dir spool --field direction=61 --listen-udp 127.0.0.1:0",
             "--name link01 input/link01-unsent.csv",
@@ -213,8 +212,20 @@ impl SampleSite {
         self.check_output("report --hour 2027-01-04T02:00", &Value::from(vec![hours[2].clone()]))
             .unwrap();
         let reports: Value = serde_json::from_str(&self.cluster.fetch_report()).unwrap();
-        assert!(reports[2]["taps"][2]["source_quality"]["loss_marks"].as_u64() >= min_mark_count);
-        assert!(self.cluster.fetch_status()["taps"][2]["source_quality"]["listening_gaps"].as_u64() >= min_gap_count);
+        let hour_quality = &reports[2]["taps"][2]["source_quality"];
+        let tap_quality = &self.cluster.fetch_status()["taps"][2]["source_quality"];
+        // That gap is counted in the hour of its end. 0.1.0 dated its sequence gap only by the hour, which is 12 marks.
+        let expected = if self.release == RELEASES[0] {
+            [17, 0, 1]
+        } else {
+            [6, 1, 2]
+        };
+        let actual = [
+            &hour_quality["loss_marks"],
+            &hour_quality["listening_gaps"],
+            &tap_quality["listening_gaps"],
+        ];
+        assert_eq!(actual.map(Value::as_u64), expected.map(Some), "{}", self.release);
 
         expect_success(
             &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
