@@ -136,8 +136,16 @@ On a2a6178, 9,987 of the seeds 0 to 9,999 passed.
 |---|---|---|
 | 2162 | an hour lost all its bytes without a mark | fixed, see [data-loss.md](data-loss.md) |
 | 2971, 3043, 8337 | an unexpected version 2 after a release | a later file had supplied the released records. The check now accepts exactly that |
-| 4374, 6413, 7032, 8020, 8893 | the reports are not final within 180 s | **open.** All five pass in a diagnostic build with 900 s, so they are slow and not stuck. 4374 and 6413 call through relay nodes, which add 30 ms per hop; that this is the cause is a guess |
-| 7164 | the report took 19 s after a single failure, against 15 s | **open**, not examined |
-| 5500 | a version 2 with equal byte counts, after two releases | **open** |
-| 7476 | a standby takes over inside an oversized datagram of the first burst, and 2% of the hour is missing without a mark | **open.** Guess: a reordered datagram with a lower number than any saved one counts as saved |
-| 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | **open.** Its commands were refused past retention, with the cause, and the check does not allow for that |
+| 4374, 6413, 7032, 8020, 8893 | the reports are not final within 180 s | fixed. We guessed at the relay's 30 ms per hop, but steps took multiples of 6.3 s, the reservation timeout. A relay batch is answered when its slowest call is, that call waited for cache space, and only requests that follow the batch's other responses would free it. Such a call now gets an empty page after 200 ms. The five then took 59 to 101 s in all |
+| 7164 | the report took 19 s after a single failure, against 15 s | fixed. A new node replayed 115 tiny steps twice, at one relayed round trip of 90 ms each. A replay now fetches up to 16 small steps at once: 6.7 s |
+| 5500 | a version 2 with equal byte counts, after two releases | the check was wrong: resent records of the next hour had completed flows of this one. It now requires such a version to name a new late batch of a file tap with a marked loss |
+| 7476 | 2% of an hour is missing without a mark after a takeover | fixed, see [standby.md](standby.md#the-rest-of-a-split-message) |
+| 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | its commands were refused past retention, with the cause. After a loss, the check now accepts a refusal in place of a mark |
+
+## Files with running totals
+
+The simulator's files were binary traces, whose records do not depend on a decoder's state. With overlapping parts of an IPFIX
+export instead, even seeds without a fault failed. [running-totals-in-files.md](running-totals-in-files.md) has the faults.
+
+Those seeds also did not repeat: the stored exporter state listed its totals in the order of a randomly seeded hash map, and a
+blob's digest decides its holders. Tables of up to 4,096 entries are now stored sorted.

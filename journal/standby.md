@@ -81,6 +81,31 @@ once per interval.
 On btrfs, a store to the mapped staging file raised SIGBUS although its blocks were written before. `chattr +C` does not hold
 after a snapshot, and ZFS lacks it. The file is now mapped only on ext4, XFS and tmpfs, and written elsewhere.
 
+## The rest of a split message
+
+One simulator seed in 10,000 lost 2% of an hour without a mark. We guessed at reordering, and were wrong: the missing bytes
+were exactly half of 16 records. The standby had missed the sampling rate, and applied the saved state only at its first *new*
+message. The rest of a partly saved message, and the messages that the active tap had missed, came before that.
+
+- Every followed message now gets the templates and options that the standby lacks. Its own ones win, because the saved state
+  can be from a later message. While it is still a standby it has no anchor, so it takes only templates, which also lets it follow
+  running totals from its first message.
+- The position has the byte sum of the rest. Any other difference of state, such as an unknown earlier total, is then a reported
+  loss. Comparing only the number of records had been the root fault.
+
+A property test that takes over after every batch found two more in 3,000 seeds. An IPFIX template message has the number of the
+next message, so a standby that lacked only the last saved totals took its table as current, and counted them twice. And a spool
+that took over a second time released data that had waited for a template since before its first takeover.
+
+Left as it is: a standby that missed any message loses one total of every older flow, with a mark, because nothing says which
+flows the message had. Application names stay out of the position, since one router's table is about 30 KB.
+
+## Text on standard input
+
+Text has no sequence numbers, so a crash lost up to 20 ms unmarked. Marking every crash would block a bill after
+`zcat FILE | splitpath tap --stdin` was simply run again. The stream is now a session of the position, with the digest of its last
+record. The existing wait for proof applies: that record in the next run's input disproves the gap.
+
 ## Found afterwards
 
 - A router that meters both interfaces of a pair sends each packet twice, and a tap counts the copy that it saw first. A new

@@ -1,0 +1,36 @@
+# Running totals in files that are sent again
+
+## Problem
+
+A file's records are compared with the log, which assumes that the same bytes give the same records. Running totals and sampled
+counters depend on the decoder's state. The ledger keeps two states: `current`, and `resent` for files whose totals `current` has
+already counted. The simulator and a property test showed these faults:
+
+| input | result |
+|---|---|
+| A file repeats the last messages of the previous one | Its numbers went back, so it began a session without the sampling rate. After 35 minutes of export its records had other bytes, and counted twice |
+| The same, with totals | Each repeated total became a record of 0 bytes. Those caused a refusal, or moved the watermark past the next file |
+| A merged file after a withdrawal | `current` had counted its totals, so the command succeeded without sending them |
+| A withdrawn file without the one before it | Its first totals counted whole, as estimates, inside the file's time |
+| A crash between a file's last batch and its commit | The rerun read the file with `resent`, so `current` never had it, and the next totals included its bytes |
+| An interrupted file, and then the next one | The same, for the part that was saved |
+
+## Options
+
+- **Subtract the flow's saved bytes from the total** (not built). It needs no second state, but fails past retention, and for a hot key
+  whose flows overlap.
+- **Keep an empty record for each repeated total**, so that record indexes do not depend on the state. Built and dropped: its start is
+  its end, which is wrong for the watermark, and the file's ledger entry then claimed records that it did not have.
+- **Decide by times whether a file continues `resent`.** Built and dropped. A repeated total shows only its end, so consecutive files
+  looked unrelated, and with enough slack for that, a skipped file went unnoticed and counted twice. 7 of 1,500 seeds failed.
+- **Refuse any resent piece that overlaps a saved one of its key**, as before. Hot keys are refused without need.
+- **Kept: decide by sequence numbers.** `resent` lists the messages that it has had. A repeated total in such a message is saved, and
+  gives no record. One in any other message starts `resent` anew, as does the first repeat after a withdrawal. Unknown bytes can only
+  precede the last message that lacked its predecessor, so only the pieces before that time are checked for overlap. A resent file is
+  also decoded with `current`, unless it is older than the files of that state.
+
+## Limits
+
+A resent file is decoded two or three more times. A flow that lasts for days needs all its files again, or a withdrawal of that
+time. If a file is saved but not committed, and the command is never repeated, the next file has a sequence gap, which marks the
+bytes that count twice.
