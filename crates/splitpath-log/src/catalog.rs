@@ -62,7 +62,6 @@ impl Segment {
                 .filter(|sequences| !summary.held.is_disjoint(sequences))
             {
                 summary.held = summary.held.difference(sequences);
-                summary.late = summary.late.difference(sequences);
                 is_changed = true;
             }
         };
@@ -94,7 +93,6 @@ impl Segment {
 #[derive(Default)]
 pub(crate) struct StreamState {
     pub held: SequenceSet,
-    late: SequenceSet,
     pub saved_prefix: SavedPrefix,
     /// The batch count of the longest saved prefix on disk, and the newest segment that has it.
     pub stored_prefix: Option<(u64, SegmentId)>,
@@ -120,7 +118,7 @@ impl SegmentCatalog {
     pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
         let describe_stream = |state: &StreamState| StreamInventory {
             held: state.held.clone(),
-            late: state.late.clone(),
+            late: SequenceSet::default(),
             saved_count: state.saved_prefix.batch_count,
             saved_watermark_ms: state.saved_prefix.watermark_ms,
             saved_totals: state.saved_prefix.totals.clone(),
@@ -208,19 +206,12 @@ impl SegmentCatalog {
         index.add_frame(entry, bounds);
         match entry {
             LogEntry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
-            &LogEntry::Batch {
-                stream,
-                sequence,
-                ref header,
-            } => {
+            &LogEntry::Batch { stream, sequence, .. } => {
                 let state = self.streams.entry(stream).or_default();
                 if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
                     self.changes.send_replace(());
                 }
                 state.held.insert_range(sequence..sequence + 1);
-                if header.blocks.iter().any(|info| info.is_late) {
-                    state.late.insert_range(sequence..sequence + 1);
-                }
             }
         }
     }
@@ -230,7 +221,6 @@ impl SegmentCatalog {
         let mut previously_held = BTreeMap::new();
         for (stream, state) in &mut self.streams {
             previously_held.insert(*stream, std::mem::take(&mut state.held));
-            state.late = SequenceSet::default();
         }
         for (stream, summary) in self
             .segments
@@ -244,11 +234,6 @@ impl SegmentCatalog {
                 .ranges()
                 .iter()
                 .for_each(|range| state.held.insert_range(range.clone()));
-            summary
-                .late
-                .ranges()
-                .iter()
-                .for_each(|range| state.late.insert_range(range.clone()));
         }
         for (stream, state) in &mut self.streams {
             let lost = previously_held

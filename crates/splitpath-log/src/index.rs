@@ -42,7 +42,8 @@ pub(crate) type SectionKey = (StreamId, IndexSection);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamSummary {
     pub held: SequenceSet,
-    pub late: SequenceSet,
+    /// Unused. It is part of the stored format.
+    late: SequenceSet,
     /// Includes the blocks of batches that have expired.
     pub block_count: u64,
     /// The start times of the earliest and the latest slice with a block.
@@ -115,9 +116,6 @@ impl SegmentIndex {
         for info in &header.blocks {
             let (first_ms, last_ms) = summary.slice_bounds_ms.unwrap_or((u64::MAX, 0));
             summary.slice_bounds_ms = Some((first_ms.min(info.slice_start_ms), last_ms.max(info.slice_start_ms)));
-            if info.is_late {
-                summary.late.insert_range(sequence..sequence + 1);
-            }
         }
 
         let indexed = self.indexed.entry(stream).or_default();

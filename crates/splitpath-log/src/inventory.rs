@@ -8,7 +8,7 @@ use splitpath_record::{SequenceSet, SourceQuality, StreamTotals};
 pub struct StreamInventory {
     /// The batches synced on this node. Those from `saved_count` on may not be saved.
     pub held: SequenceSet,
-    /// The held batches that have late blocks.
+    /// Unused and empty. Nodes of cluster version 2 expect the field.
     pub late: SequenceSet,
     /// Batches `0..saved_count` are saved.
     pub saved_count: u64,

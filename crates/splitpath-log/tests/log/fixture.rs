@@ -126,10 +126,6 @@ pub async fn check_content(log: &Log, time_ms: Range<u64>) {
         let mut expected_blocks = Vec::new();
         let mut expected_quality = Vec::new();
         for (sequence, Batch { header, mut payload }) in batches {
-            assert_eq!(
-                inventory.late.contains(sequence),
-                header.blocks.iter().any(|info| info.is_late)
-            );
             expected_quality.extend(header.quality.iter().map(|dated| (sequence, dated.clone())));
             expected_blocks.extend(
                 header
