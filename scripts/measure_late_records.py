@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--speed", type=int, default=1)
     parser.add_argument("--compute-threads", type=int, default=2, help="of each node")
-    parser.add_argument("--duration-s", type=int, default=5940, help="of the trace, in event time")
+    parser.add_argument("--duration-s", type=int, default=6420, help="of the trace, in event time")
     parser.add_argument("--window-s", type=int, default=3600)
     parser.add_argument("--engine", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--tap-option", action="append", default=[])
