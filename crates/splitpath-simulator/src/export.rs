@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 const IDLE_BURST_COUNT: usize = 120;
 const IDLE_INTERVAL_MS: u64 = 2000;
 const SAMPLING_INTERVAL: u64 = 2;
-/// In files, the templates and options are repeated after this many records.
-const FILE_TEMPLATE_INTERVAL: usize = 50;
+/// In files, each domain repeats its templates and options this often. A quiet one would otherwise count as silent.
+const TEMPLATE_INTERVAL_MS: u64 = 300_000;
 
 /// Returns the options with which a tap decodes these messages.
 pub(crate) fn create_decode_options() -> DecodeOptions {
@@ -226,12 +226,13 @@ pub(crate) fn encode_file_messages(records: &[Record]) -> Vec<Vec<u8>> {
     };
     let mut domains = Vec::from_iter(encodings.into_iter().zip(1..).map(create_domain));
     let mut export_ms = 0;
-    let encode_messages = |(index, record): (usize, &Record)| {
+    let encode_messages = |record: &Record| {
         let mut messages = Vec::new();
+        let is_refresh_due = record.end_ms / TEMPLATE_INTERVAL_MS > export_ms / TEMPLATE_INTERVAL_MS;
         export_ms = record.end_ms.max(export_ms);
         for (counters, encoder) in &mut domains {
             encoder.export_seconds = export_ms.div_ceil(1000) as u32;
-            if index.is_multiple_of(FILE_TEMPLATE_INTERVAL) || index + 1 == records.len() {
+            if is_refresh_due {
                 if matches!(counters, CounterEncoding::Sampled) {
                     messages.extend(encoder.encode_sampling_interval(SAMPLING_INTERVAL as u32));
                 }
@@ -242,5 +243,5 @@ pub(crate) fn encode_file_messages(records: &[Record]) -> Vec<Vec<u8>> {
             .find_map(|(counters, encoder)| Some(encoder.encode_records(&[counters.convert_record(*record)?])));
         [messages, message.expect("deltas can express any record")].concat()
     };
-    records.iter().enumerate().map(encode_messages).collect()
+    records.iter().map(encode_messages).collect()
 }

@@ -449,11 +449,15 @@ fn list_announced_payloads(world: &World) -> Vec<Bytes> {
         let index = world.history.iter().position(|entry| entry.event == saved_event);
         index.is_some_and(|index| has_announced_prefix(&world.history[index..], stream))
     };
-    let batches = world
-        .batches
+    let (announced, others): (Vec<_>, Vec<_>) = (world.batches.iter())
+        .partition(|((stream, sequence), batch)| !batch.payload.is_empty() && is_announced(*stream, *sequence));
+    // A file that is sent again can repeat a payload, and corrupting it would then hit the new batch too.
+    let is_unique = |payload: &Bytes| others.iter().all(|(_, other)| other.payload != *payload);
+    announced
         .iter()
-        .filter(|((stream, sequence), batch)| !batch.payload.is_empty() && is_announced(*stream, *sequence));
-    batches.map(|(_, batch)| batch.payload.clone()).collect()
+        .map(|(_, batch)| batch.payload.clone())
+        .filter(is_unique)
+        .collect()
 }
 
 /// Corrupts the first occurrence of `content` in each file.
