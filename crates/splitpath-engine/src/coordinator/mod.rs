@@ -2,6 +2,7 @@
 
 pub(crate) mod benchmark;
 mod capacity;
+mod clock_offsets;
 mod corrections;
 mod inventories;
 mod late_arrival;
@@ -27,6 +28,7 @@ use crate::services::Services;
 use crate::status::GetStatus;
 use futures::future::{join, join5};
 use inventories::Inventories;
+use splitpath_join::ClockOffset;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
 use tokio::sync::{Mutex, watch};
@@ -37,6 +39,7 @@ struct Coordinator {
     /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a
     /// long one.
     publication_lock: Mutex<()>,
+    owner_clock_offsets: parking_lot::Mutex<Vec<ClockOffset>>,
 }
 
 /// Registers the coordinator's handlers, and returns the task that runs it whenever this node is the leader.
@@ -45,7 +48,9 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         services,
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
+        owner_clock_offsets: Default::default(),
     });
+    clock_offsets::register_handler(coordinator.services.clone(), router);
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
@@ -88,7 +93,7 @@ impl Coordinator {
             self.run_scheduler(),
             self.drive_corrections(),
             self.publish_losses(),
-            self.track_tap_loads(),
+            join(self.track_tap_loads(), self.track_clock_offsets()),
         )
         .await;
     }

@@ -35,7 +35,7 @@ impl Coordinator {
     fn compute_status(&self) -> EngineStatus {
         let (state, saved) = self.get_saved_input();
         let (live, inventories) = (&state.processing.live, self.inventories.borrow());
-        let offsets = self.services.clock_samples.lock().estimate_offsets();
+        let offsets = self.get_clock_offsets();
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapProgress {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],

@@ -98,14 +98,27 @@ fn status_counts_the_time_since_the_last_short_run_of_a_tap() {
 
 #[test]
 fn status_warns_of_a_clock_offset() {
+    check_clock_offset_warning(2);
+}
+
+#[test]
+fn leader_without_partitions_warns_of_a_clock_offset() {
+    check_clock_offset_warning(splitpath_runtime::get_limits().large_cluster_member_count);
+}
+
+fn check_clock_offset_warning(node_count: usize) {
     let trace = TestTrace::generate("--taps 2 --rate 50 --duration 2m --split-share 0.5 --clock-skew 12s");
-    let cluster = TestCluster::start(2, &trace.taps, &trace.get_rules_path());
+    let cluster = TestCluster::start(node_count, &trace.taps, &trace.get_rules_path());
     trace
         .taps
         .iter()
         .for_each(|tap| cluster.start_tap(&trace, tap, "").wait_for_success());
     cluster.wait_for_truth(&trace);
-    let status = cluster.fetch_status();
+    let status = wait_until(|| {
+        let status = cluster.fetch_status();
+        let has_estimate = status["taps"][0]["clock_offset_ms"].is_i64();
+        has_estimate.then_some(status).ok_or("status has no clock offset".to_owned())
+    });
     let [first_ms, second_ms] = [0, 1].map(|index| status["taps"][index]["clock_offset_ms"].as_i64().unwrap());
     assert!(first_ms.abs_diff(second_ms).abs_diff(12_000) < 100, "{status}");
     assert!(status["alarms"].to_string().contains("the clock of tap"), "{status}");
