@@ -69,6 +69,11 @@ def print_usage(hosts: list[Json], start_s: float, end_s: float) -> None:
         rows["host stolen %"].append(100 * ticks[STEAL_INDEX] / sum(ticks))
         free_mib = [sample["free_disk_mib"] for sample in samples]
         rows["host disk growth MiB"].append(free_mib[0] - min(free_mib))
+        for direction in ("received", "sent"):
+            field = f"{direction}_bytes"
+            rates = [(new[field] - old[field]) / (new["time"] - old["time"]) / 1e6 for old, new in pairwise(samples)]
+            rows[f"host {direction} MB/s"].append(mean(rates))
+            rows[f"host {direction} MB/s, busiest sample"].append(max(rates))
         for kind in ("processes", "threads"):
             for name in {name for sample in samples for name in sample[kind]}:
                 series = [sample[kind][name] for sample in samples if name in sample[kind]]

@@ -18,6 +18,12 @@ SYNCED_BYTES = 64 << 10
 Json = dict[str, Any]
 
 
+def count_network_bytes(counter: str) -> int:
+    """Returns `counter` of the busiest interface, so that a tunnel's bytes count once."""
+    paths = Path("/sys/class/net").glob(f"*/statistics/{counter}")
+    return max((int(path.read_text()) for path in paths if path.parts[-3] != "lo"), default=0)
+
+
 class HostProbes:
     """Runs on background threads until the process ends."""
 
@@ -69,6 +75,8 @@ class HostProbes:
                 "time": round(time.time(), 1),
                 "cpu_ticks": list(map(int, Path("/proc/stat").read_text().split()[1:9])),
                 "free_disk_mib": disk.f_bavail * disk.f_frsize >> 20,
+                "received_bytes": count_network_bytes("rx_bytes"),
+                "sent_bytes": count_network_bytes("tx_bytes"),
                 "processes": processes,
                 "threads": threads,
             }
