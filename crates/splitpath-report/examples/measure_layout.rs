@@ -21,7 +21,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut counts = std::env::args().skip(1);
     let tap_count = counts.next().map_or(Ok(24), |count| count.parse())?;
     let application_count = counts.next().map_or(Ok(400), |count| count.parse())?;
-    let content = create_dense_hour(START_MS, tap_count, application_count);
+    let mut content = create_dense_hour(START_MS, tap_count, application_count);
+    // The coordinator builds a version from decoded sums.
+    content.totals = Totals::decode(&content.totals.encode())?;
     println!("cells: {}", content.totals.iter_traffic().count());
     let encoded = measure_step("encode", || content.totals.encode());
     let mut decoded = measure_step("decode", || Totals::decode(&encoded))?;

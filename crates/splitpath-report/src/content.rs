@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
 use splitpath_record::{Digest, Direction, SourceQuality, StreamId, TapCounters, TapId};
 
-use crate::{Counters, FlowOutcome, Interval, Totals};
+use crate::{ClassName, Counters, FlowOutcome, Interval, Totals};
 
 /// The batches of one stream that a version covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,15 +105,13 @@ impl HourContent {
             .keys()
             .map(|key| (*key, Counters::default()))
             .collect();
-        for (key, class, counters) in self.totals.iter_traffic() {
-            if counters.is_negative() {
-                return Err(CheckError::NegativeCell {
-                    label: class.label.clone(),
-                    interval: key.interval,
-                    counters,
-                });
-            }
-            *row_sums.entry((key.interval, key.tap)).or_default() += counters;
+        let create_error = |(interval, class, counters): (_, &ClassName, _)| CheckError::NegativeCell {
+            label: class.label.clone(),
+            interval,
+            counters,
+        };
+        for ((interval, tap, _), sum) in self.totals.sum_runs().map_err(create_error)? {
+            *row_sums.entry((interval, tap)).or_default() += sum;
         }
         for ((interval, tap), rows) in row_sums {
             if interval.hour_start_ms() != self.hour_start_ms {

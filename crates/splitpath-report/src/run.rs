@@ -71,7 +71,9 @@ impl CellRun {
         if self.is_summed() {
             return Cow::Borrowed(&self.encoded);
         }
-        iter_cells(&self.encoded).for_each(|(class, counters)| adder.add_cell(class, counters));
+        for (class, counters) in iter_cells(&self.encoded[..]) {
+            adder.add_cell(class, counters);
+        }
         let mut summed = Vec::new();
         adder.drain_cells(|class, counters| push_cell(&mut summed, class, counters));
         Cow::Owned(summed)
@@ -133,24 +135,35 @@ impl RunAdder {
 }
 
 /// Decodes `encoded`, which has been validated.
-#[inline(always)]
 pub(crate) fn iter_cells(encoded: impl AsRef<[u8]>) -> impl Iterator<Item = (ClassId, Counters)> {
-    let mut offset = 0;
-    std::iter::from_fn(
-        #[inline(always)]
-        move || {
-            let mut remaining = Some(&encoded.as_ref()[offset..]).filter(|remaining| !remaining.is_empty())?;
-            let cell = take_cell(&mut remaining).expect("the run was validated");
-            offset = encoded.as_ref().len() - remaining.len();
-            Some(cell)
-        },
-    )
+    CellIterator { encoded, offset: 0 }
+}
+
+/// Unlike `std::iter::from_fn`, it is inlined, so that a cell stays in registers.
+struct CellIterator<T> {
+    encoded: T,
+    offset: usize,
+}
+
+impl<T: AsRef<[u8]>> Iterator for CellIterator<T> {
+    type Item = (ClassId, Counters);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let encoded = self.encoded.as_ref();
+        let mut remaining = Some(&encoded[self.offset..]).filter(|remaining| !remaining.is_empty())?;
+        let cell = take_cell(&mut remaining).expect("the run was validated");
+        self.offset = encoded.len() - remaining.len();
+        Some(cell)
+    }
 }
 
 /// Appends the cells of `encoded` to `output`, with `class_ids[i]` in place of class `i`.
 pub(crate) fn renumber_cells(encoded: &[u8], class_ids: &[ClassId], output: &mut Vec<u8>) {
     output.reserve(encoded.len());
-    iter_cells(encoded).for_each(|(class, counters)| push_cell(output, class_ids[class.index()], counters));
+    for (class, counters) in iter_cells(encoded) {
+        push_cell(output, class_ids[class.index()], counters);
+    }
 }
 
 #[inline(always)]
@@ -164,19 +177,57 @@ pub(crate) fn push_cell(output: &mut Vec<u8>, class: ClassId, Counters { bytes, 
 /// Consumes one cell of `input`. Returns `None` if it is malformed.
 #[inline(always)]
 pub(crate) fn take_cell(input: &mut &[u8]) -> Option<(ClassId, Counters)> {
-    let to_signed = |value: u128| (value >> 1).cast_signed() ^ -(value & 1).cast_signed();
-    let class = ClassId::from_index(u32::try_from(take_varint(input)?).ok()? as usize);
-    let bytes = take_varint(input)?;
-    let packets = take_varint(input)?;
-    let flows = take_varint(input)?;
-    Some((
-        class,
-        Counters {
+    if let Some(window) = input.first_chunk()
+        && let Some(([class, bytes, packets, flows], length)) = decode_short_cell(window)
+    {
+        *input = &input[length..];
+        let to_signed = |value: u64| i128::from((value >> 1).cast_signed() ^ -(value & 1).cast_signed());
+        let counters = Counters {
             bytes: to_signed(bytes),
             packets: to_signed(packets),
             flows: to_signed(flows),
-        },
-    ))
+        };
+        return Some((ClassId::from_index(u32::try_from(class).ok()? as usize), counters));
+    }
+    let (cell, remaining) = split_long_cell(input)?;
+    *input = remaining;
+    Some(cell)
+}
+
+/// Returns the four varints at the start of `window` and their length, if that is at most 16 and none exceeds 8 bytes.
+///
+/// It finds all four ends at once, so that decoding one varint does not wait for the previous one.
+#[inline(always)]
+fn decode_short_cell(window: &[u8; 24]) -> Option<([u64; 4], usize)> {
+    /// A product with this has the highest bit of each byte of the other factor in its highest byte.
+    const GATHERING_FACTOR: u64 = 0x0002_0408_1020_4081;
+
+    let load_word = |offset: usize| u64::from_le_bytes(*window[offset % 16..].first_chunk().expect("8 bytes remain"));
+    let find_ends = |offset| (!load_word(offset) & CONTINUATION_BITS).wrapping_mul(GATHERING_FACTOR) >> 56;
+    let mut end_bits = find_ends(0) | find_ends(8) << 8;
+    let mut values = [0; 4];
+    let mut offset = 0;
+    for value in &mut values {
+        let end = end_bits.trailing_zeros() as usize + 1;
+        let excess_bits = 8 * 8usize.checked_sub(end - offset)?;
+        *value = compact_varint(load_word(offset) & u64::MAX >> excess_bits);
+        end_bits &= end_bits - 1;
+        offset = end;
+    }
+    Some((values, offset))
+}
+
+/// Removes the continuation bits of a varint whose other bytes are zero.
+#[inline(always)]
+fn compact_varint(mut word: u64) -> u64 {
+    word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4
+}
+
+#[cold]
+fn split_long_cell(input: &[u8]) -> Option<((ClassId, Counters), &[u8])> {
+    postcard::take_from_bytes(input).ok()
 }
 
 /// The lengths of counters are unpredictable, so a varint of up to 8 bytes takes no branch per byte.
@@ -194,22 +245,6 @@ fn push_varint(output: &mut Vec<u8>, value: u128) {
     let end = output.len() + last_byte_index as usize + 1;
     output.extend_from_slice(&(word | CONTINUATION_BITS & ((1 << (8 * last_byte_index)) - 1)).to_le_bytes());
     output.truncate(end);
-}
-
-#[inline(always)]
-fn take_varint(input: &mut &[u8]) -> Option<u128> {
-    let mut word = input.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
-    let end_bits = !word & CONTINUATION_BITS;
-    if end_bits == 0 {
-        let value;
-        (value, *input) = postcard::take_from_bytes(input).ok()?;
-        return Some(value);
-    }
-    *input = &input[end_bits.trailing_zeros() as usize / 8 + 1..];
-    word &= end_bits ^ (end_bits - 1);
-    word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-    word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-    Some((word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4).into())
 }
 
 #[cfg(test)]

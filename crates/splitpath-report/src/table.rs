@@ -46,9 +46,22 @@ impl PackedTable {
         let mut cell_count = 0;
         let mut adder = RunAdder::default();
         let mut is_used = vec![false; sorted_names.len()];
+        let keeps_classes = ranks.iter().map(|rank| rank.index()).eq(0..ranks.len());
         for run_addends in addends.chunk_by(|left, right| left.0 == right.0) {
+            if keeps_classes
+                && let &[(key, encoded)] = run_addends
+                && let Some(classes) = list_canonical_classes(encoded)
+            {
+                classes.iter().for_each(|class| is_used[class.index()] = true);
+                cell_count += classes.len();
+                cells.extend_from_slice(encoded);
+                runs.push((key, encoded.len()));
+                continue;
+            }
             for &(_, encoded) in run_addends {
-                iter_cells(encoded).for_each(|(class, counters)| adder.add_cell(ranks[class.index()], counters));
+                for (class, counters) in iter_cells(encoded) {
+                    adder.add_cell(ranks[class.index()], counters);
+                }
             }
             let offset = cells.len();
             adder.drain_cells(|class, counters| {
@@ -160,4 +173,16 @@ impl PackedTable {
         result.ok_or_else(|| DecodeError::Malformed("a cell is truncated or has an unknown class".to_owned()))?;
         Ok(self.classes)
     }
+}
+
+/// Returns the class of each cell if `encoded` has cells, they ascend by class, and none is zero.
+fn list_canonical_classes(encoded: &[u8]) -> Option<Vec<ClassId>> {
+    let mut classes = Vec::new();
+    for (class, counters) in iter_cells(encoded) {
+        if classes.last() >= Some(&class) || counters.is_zero() {
+            return None;
+        }
+        classes.push(class);
+    }
+    Some(classes).filter(|classes| !classes.is_empty())
 }

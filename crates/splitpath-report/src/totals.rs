@@ -14,6 +14,7 @@ use crate::run::{CellRun, RunAdder, iter_cells};
 use crate::table::{PackedTable, RunKey};
 
 type Runs = FxHashMap<RunKey, CellRun>;
+type RunSums = Vec<(RunKey, Counters)>;
 
 /// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
 ///
@@ -132,6 +133,22 @@ impl Totals {
             }
         }
         taps
+    }
+
+    /// Returns the sum of the traffic cells of each run. Fails with the first cell that has a negative counter.
+    pub(crate) fn sum_runs(&self) -> Result<RunSums, (Interval, &ClassName, Counters)> {
+        let mut adder = RunAdder::default();
+        let sum_run = |(&key, run): (&RunKey, &CellRun)| {
+            let mut sum = Counters::default();
+            for (class, counters) in iter_cells(&*run.sum_cells(&mut adder)) {
+                if counters.is_negative() {
+                    return Err((key.0, &self.classes[class.index()], counters));
+                }
+                sum += counters;
+            }
+            Ok((key, sum))
+        };
+        self.runs.iter().map(sum_run).collect()
     }
 
     /// The non-zero traffic cells, in unspecified order.

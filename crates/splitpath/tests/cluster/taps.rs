@@ -117,7 +117,9 @@ fn check_clock_offset_warning(node_count: usize) {
     let status = wait_until(|| {
         let status = cluster.fetch_status();
         let has_estimate = status["taps"][0]["clock_offset_ms"].is_i64();
-        has_estimate.then_some(status).ok_or("status has no clock offset".to_owned())
+        has_estimate
+            .then_some(status)
+            .ok_or("status has no clock offset".to_owned())
     });
     let [first_ms, second_ms] = [0, 1].map(|index| status["taps"][index]["clock_offset_ms"].as_i64().unwrap());
     assert!(first_ms.abs_diff(second_ms).abs_diff(12_000) < 100, "{status}");
