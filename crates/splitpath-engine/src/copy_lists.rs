@@ -34,12 +34,11 @@ pub(crate) fn divide_by_holder<'a>(
 }
 
 /// Gives `sequences` to `preferred_holder`, except those that only other nodes have reported.
-pub(crate) fn assign_batches(
-    copies: &CopyList,
+pub(crate) fn assign_batches<'a>(
+    copies: impl Iterator<Item = (NodeId, &'a SequenceSet)> + Clone,
     sequences: SequenceSet,
     preferred_holder: NodeId,
 ) -> BTreeMap<NodeId, SequenceSet> {
-    let copies = copies.iter().map(|(node, held)| (*node, held));
     let preferred_copy = copies.clone().find(|(node, _)| *node == preferred_holder);
     let held = preferred_copy.map_or_else(SequenceSet::default, |(_, held)| sequences.intersection(held));
     let missing = sequences.difference(&held);
@@ -48,6 +47,7 @@ pub(crate) fn assign_batches(
         let part = parts.entry(holder.unwrap_or(preferred_holder)).or_default();
         *part = part.union(&added);
     }
+    parts.retain(|_, part| !part.is_empty());
     parts
 }
 
@@ -93,12 +93,12 @@ mod tests {
 
     #[test]
     fn preferred_holder_gets_its_batches_and_the_unreported_ones() {
-        let copies = vec![(1, SequenceSet::from_iter([0..3, 5..8])), (2, (0..7).into())];
+        let copies = [(1, &SequenceSet::from_iter([0..3, 5..8])), (2, &(0..7).into())];
         let expected = [(1, SequenceSet::from_iter([1..3, 5..9])), (2, (3..5).into())];
-        assert_eq!(assign_batches(&copies, (1..9).into(), 1), expected.into());
+        assert_eq!(assign_batches(copies.into_iter(), (1..9).into(), 1), expected.into());
         assert_eq!(
-            assign_batches(&Vec::new(), (1..9).into(), 1),
-            [(1, (1..9).into())].into()
+            assign_batches(copies.into_iter(), (3..5).into(), 1),
+            [(2, (3..5).into())].into()
         );
     }
 

@@ -101,7 +101,11 @@ impl Services {
             }
             pages
         };
-        let parts = assign_batches(&copies, sequences, preferred_holder);
+        let parts = assign_batches(
+            copies.iter().map(|(node, held)| (*node, held)),
+            sequences,
+            preferred_holder,
+        );
         join_all(parts.into_iter().map(fetch_part))
             .await
             .into_iter()

@@ -4,7 +4,7 @@ use super::changed_input::ChangedInput;
 use super::stages::{count_patched_keys, get_max_key_count};
 use crate::coordinator::Coordinator;
 use crate::coordinator::inventories::Inventories;
-use crate::copy_lists::divide_by_holder;
+use crate::copy_lists::assign_batches;
 use crate::corrector::{CorrectionStep, StageLog, StepDivider};
 use crate::protocol::ListKeys;
 use anyhow::Result;
@@ -241,10 +241,14 @@ fn split_first_copy(
 
 /// Gives each batch of `read` a node that has it. Otherwise every owner would have to search for one.
 fn divide_read(read: StreamRead, inventories: &Inventories) -> Vec<StreamRead> {
-    let parts = divide_by_holder(inventories.list_copies(read.stream), read.sequences.clone());
+    let parts = assign_batches(
+        inventories.list_copies(read.stream),
+        read.sequences.clone(),
+        read.holder,
+    );
     let reads = parts.into_iter().map(|(holder, sequences)| StreamRead {
         sequences,
-        holder: holder.unwrap_or(read.holder),
+        holder,
         ..read
     });
     reads.collect()
