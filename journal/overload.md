@@ -83,5 +83,4 @@ hash the same chunk. They now ask the same holder again while it answers probes.
 Nodes that connect together now have a longer timeout, registrations share a command, each command takes the lock separately, and the
 timeout of sums grows with their group. The first two have tests at 128 members. **None has run at 1,000 nodes.**
 
-Left: a holder that is short of CPU can report its disk as stalled, which caused 5,950 hedges in that run. A blob whose two holders both fail is
-still sought on every member.
+A holder that was short of CPU also reported its disk as stalled, which caused 5,950 hedges in that run. `large-corrections.md` has the fix.

@@ -22,7 +22,7 @@ N√N requests, and at 240 nodes the leader receives an estimated 14 MB.
 
 **Ended intervals are stored once.** Stored sums are a list of addends. Intervals that have ended become an addend of their
 own once they reach 1 MiB, and later sums refer to its blobs. A late join that changes them is a cell in the last addend. The
-leader keeps only that one in memory, and reads the whole hour only to publish it.
+leader keeps only that one in memory, and reads the whole hour only to publish it. A correction also rewrites only the last addend.
 
 ## Measurements
 
@@ -48,6 +48,5 @@ the ended intervals were not timed alone: they matter at sizes that one machine 
 
 ## What remains
 
-- A correction rewrites the open hour as one addend, and the leader then reads it again. Next: append the difference.
 - A version is built and copied in one piece after the close. For a full hour of 240 taps that is an estimated 200 MB, and
   seconds. Next: build and copy the sections of ended intervals before the close.
