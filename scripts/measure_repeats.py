@@ -23,6 +23,8 @@ HEADER = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n"
 INTERVAL_MS = 300_000
 YEAR_FILE_COUNT = 365 * 288
 IDLE_TIMEOUT_MS = 15_000
+# The size of a write decides that of the pages which cache it, and thus the cost of reading it.
+WRITE_BYTES = 4 << 20
 YEAR_START_MS = 1_735_689_600_000
 
 
@@ -80,7 +82,7 @@ def rotate_rows(path: Path, file_count: int, late_share: float) -> list[Path]:
     generator = random.Random(1)
     paths = [path.with_name(f"{index}.csv") for index in range(file_count)]
     with path.open() as rows, ExitStack() as stack:
-        files = [stack.enter_context(path.open("w")) for path in paths]
+        files = [stack.enter_context(path.open("w", buffering=WRITE_BYTES)) for path in paths]
         header = next(rows)
         for file in files:
             file.write(header)
@@ -118,7 +120,7 @@ def measure_cpu(arguments: argparse.Namespace) -> None:
         with whole_path.open("wb") as whole_file:
             for path in paths:
                 with path.open("rb") as file:
-                    shutil.copyfileobj(file, whole_file)
+                    shutil.copyfileobj(file, whole_file, WRITE_BYTES)
                     file.seek(0)
                     print(f"{path.name}: {sum(1 for _ in file) - 1} records")
         for _ in range(5):

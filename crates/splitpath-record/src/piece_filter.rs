@@ -1,9 +1,11 @@
 //! Selects the saved pieces that new input can repeat.
 
+use crate::record_digest::{combine_endpoints, hash_address};
 use crate::time::{INTERVAL_MS, SLICE_MS};
-use crate::{BlockError, BlockReader, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, hash_directed_key, mix_words};
+use crate::{BlockError, BlockReader, MAX_TIME_UNIT_MS, RecordDigest, RowGroup, SequenceSet, mix_words};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::hint::select_unpredictable;
 
 /// Bounds the size of a request.
 const MAX_RANGE_COUNT: usize = 1024;
@@ -34,14 +36,15 @@ fn locate_bits(hash: u64, word_count: usize) -> (usize, u64) {
 }
 
 impl CandidateFilter {
-    /// Returns the number of candidates up to which a filter passes at most about 2% of the other keys: 2,097,152.
+    /// Returns the number of candidates up to which a filter is selective: 2,097,152.
     pub fn get_capacity() -> usize {
         splitpath_limits::get_limits().target_page_bytes / 4
     }
 
     pub fn new<'a>(candidates: impl Iterator<Item = &'a RecordDigest> + Clone) -> Self {
         let candidate_count = candidates.clone().count();
-        let mut words = vec![0_u64; candidate_count.min(Self::get_capacity() / 4)];
+        // A large filter accepts more false matches, so that it misses the CPU cache less often.
+        let mut words = vec![0_u64; candidate_count.min(Self::get_capacity() / 32).max(candidate_count / 4)];
         let mut slices_ms = SequenceSet::default();
         let mut second_count = 0;
         let mut minute_count = 0;
@@ -141,40 +144,84 @@ impl PieceFilter {
 
     /// Appends the selected pieces of the block of `reader` to `pieces`.
     pub(crate) fn select_pieces(&self, reader: &BlockReader, pieces: &mut Vec<RecordDigest>) -> Result<(), BlockError> {
-        let TimeFilter { slices_ms, ends_ms } = &self.times;
-        let has_slice = slices_ms.contains(reader.slice_start_ms());
-        let bounds_ms = ends_ms.get_bounds();
-        reader.for_each_entry(
-            #[inline(always)]
-            |entry| {
-                entry.for_each_record(
-                    #[inline(always)]
-                    |record| {
-                        let end_ms = reader.slice_start_ms() + u64::from(record.start_offset_ms + record.duration_ms);
-                        let side = usize::from(record.side & 1);
-                        let piece = RecordDigest {
-                            key_hash: hash_directed_key(
-                                entry.protocol,
-                                &entry.endpoints[side],
-                                &entry.endpoints[side ^ 1],
-                            ),
-                            end_ms,
-                            duration_ms: record.duration_ms,
-                            byte_count: record.byte_count,
-                            record_tag: 0,
-                            direction: reader.attributes()[record.attributes_index as usize].direction,
-                        };
-                        let has_time = has_slice
-                            && (bounds_ms.contains(&end_ms) && ends_ms.contains(end_ms)
-                                || end_ms.is_multiple_of(MAX_TIME_UNIT_MS));
-                        if (has_time || self.candidates.selects_piece(&piece))
-                            && (self.min_key_hash..=self.max_key_hash).contains(&piece.key_hash)
-                        {
-                            pieces.push(piece);
-                        }
-                    },
-                )
-            },
-        )
+        let has_slice = self.times.slices_ms.contains(reader.slice_start_ms());
+        let bounds_ms = self.times.ends_ms.get_bounds();
+        let mut key_hashes = Vec::new();
+        let mut slot_indexes = Vec::new();
+        reader.for_each_row_group(|partial| {
+            // Nearly all pieces fail the first test, so separate loops keep several of its cache misses in flight.
+            let group = partial.get_columns();
+            let get_end_ms = |group: &RowGroup, index: usize| {
+                let [offset_ms, duration_ms] =
+                    [&group.start_offsets_ms, &group.durations_ms].map(|slots| slots[index % 2].get_value(index / 2));
+                reader.slice_start_ms() + u64::from(offset_ms + duration_ms)
+            };
+            key_hashes.clear();
+            key_hashes.extend((0..group.entry_count).map(|index| hash_slot_keys(group, index)));
+            let key_hashes = key_hashes.as_flattened();
+            slot_indexes.resize(key_hashes.len(), 0);
+            let mut passed_count = 0;
+            for (index, &key_hash) in key_hashes.iter().enumerate() {
+                let may_have_time = has_slice && {
+                    let end_ms = get_end_ms(group, index);
+                    bounds_ms.contains(&end_ms) | end_ms.is_multiple_of(MAX_TIME_UNIT_MS)
+                };
+                slot_indexes[passed_count] = index;
+                passed_count += usize::from(may_have_time | self.candidates.contains_hash(key_hash));
+            }
+            if passed_count == 0 {
+                return Some(());
+            }
+            let group = partial.decode_counters()?;
+            for &index in &slot_indexes[..passed_count] {
+                let record = group.get_record(index / 2, index % 2);
+                let piece = RecordDigest {
+                    key_hash: key_hashes[index],
+                    end_ms: get_end_ms(group, index),
+                    duration_ms: record.duration_ms,
+                    byte_count: record.byte_count,
+                    record_tag: 0,
+                    direction: reader.attributes()[record.attributes_index as usize].direction,
+                };
+                let [first_index, second_index] = group
+                    .record_indexes
+                    .each_ref()
+                    .map(|indexes| indexes.get_value(index / 2));
+                let has_time = has_slice
+                    && (piece.end_ms.is_multiple_of(MAX_TIME_UNIT_MS) || self.times.ends_ms.contains(piece.end_ms));
+                if (index % 2 == 0 || first_index != second_index)
+                    && (has_time || self.candidates.selects_piece(&piece))
+                    && (self.min_key_hash..=self.max_key_hash).contains(&piece.key_hash)
+                {
+                    pieces.push(piece);
+                }
+            }
+            Some(())
+        })
     }
+}
+
+/// Returns the hash of the directed key of each slot of an entry.
+#[inline(always)]
+fn hash_slot_keys(group: &RowGroup, index: usize) -> [u64; 2] {
+    let hash_endpoint = |side: usize| {
+        let get_word = |word_index: usize| {
+            u128::from(group.address_words[side][word_index].get_value(index).swap_bytes()) << (32 * word_index)
+        };
+        let port = (group.ports.get_value(index) >> (16 * side)) as u16;
+        (
+            hash_address(get_word(0) | get_word(1) | get_word(2) | get_word(3)),
+            port,
+        )
+    };
+    let protocol = group.protocols.get_value(index) as u8;
+    let first = hash_endpoint(0);
+    let second = hash_endpoint(1);
+    let forward_hash = combine_endpoints(protocol, first, second);
+    let reverse_hash = combine_endpoints(protocol, second, first);
+    let sides = group.sides.get_value(index);
+    [
+        select_unpredictable(sides & 1 == 0, forward_hash, reverse_hash),
+        select_unpredictable(sides & 2 == 0, forward_hash, reverse_hash),
+    ]
 }

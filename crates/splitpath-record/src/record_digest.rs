@@ -79,12 +79,22 @@ impl RecordDigest {
 /// Ledgers store digests that include this hash, so its definition is part of their format.
 #[inline(always)]
 pub fn hash_directed_key(protocol: u8, source: &Endpoint, destination: &Endpoint) -> u64 {
-    let source_bits = u128::from_le_bytes(source.address.0);
-    let source_hash = mix_words(source_bits as u64, (source_bits >> 64) as u64);
-    let destination_bits = u128::from_le_bytes(destination.address.0);
-    let destination_hash = mix_words(destination_bits as u64, (destination_bits >> 64) as u64);
-    let ports = u64::from(source.port) << 24 | u64::from(destination.port) << 8 | u64::from(protocol);
-    mix_words(source_hash ^ ports, destination_hash)
+    let [source, destination] =
+        [source, destination].map(|endpoint| (hash_address(u128::from_le_bytes(endpoint.address.0)), endpoint.port));
+    combine_endpoints(protocol, source, destination)
+}
+
+/// `bits` has the bytes of an address in little-endian order.
+#[inline(always)]
+pub(crate) fn hash_address(bits: u128) -> u64 {
+    mix_words(bits as u64, (bits >> 64) as u64)
+}
+
+/// Takes the hash of each endpoint's address, and its port.
+#[inline(always)]
+pub(crate) fn combine_endpoints(protocol: u8, source: (u64, u16), destination: (u64, u16)) -> u64 {
+    let ports = u64::from(source.1) << 24 | u64::from(destination.1) << 8 | u64::from(protocol);
+    mix_words(source.0 ^ ports, destination.0)
 }
 
 /// A folded multiplication. XXH3 needs the record in memory, and the faster hash crates promise no stable output.

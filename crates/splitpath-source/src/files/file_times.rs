@@ -3,12 +3,14 @@
 use crate::scan_output::ScanOutput;
 use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::tally::get_digest_limit;
+use fearless_simd::{Level, dispatch};
 use hashbrown::HashMap;
 use splitpath_netflow::FileFindings;
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{
     CandidateFilter, MAX_RECORD_DURATION_MS, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, TimeFilter,
 };
+use std::ops::Range;
 
 /// Records are grouped by their end, in steps of about one second.
 const GROUP_SHIFT: u32 = 10;
@@ -41,6 +43,14 @@ impl EndGroup {
         }
     }
 
+    #[inline(always)]
+    fn from_times(times_ms: &[Range<u64>]) -> Self {
+        (times_ms.iter()).fold(Self::EMPTY, |group, time_ms| {
+            group.merge_with(Self::from_record(time_ms.start, time_ms.end))
+        })
+    }
+
+    #[inline(always)]
     fn merge_with(self, other: Self) -> Self {
         Self {
             min_start_ms: self.min_start_ms.min(other.min_start_ms),
@@ -65,20 +75,16 @@ pub(super) struct FileTimesBuilder {
 impl FileTimesBuilder {
     /// Takes the records of `output`, which are those before `end_offset`.
     pub fn add_unit(&mut self, end_offset: u64, output: &mut ScanOutput) {
-        let mut others = EndGroup::EMPTY;
-        for run in output
-            .times_ms
-            .chunk_by(|left, right| left.end >> GROUP_SHIFT == right.end >> GROUP_SHIFT)
-        {
-            let records = run
-                .iter()
-                .map(|time_ms| EndGroup::from_record(time_ms.start, time_ms.end));
-            let group = records.fold(EndGroup::EMPTY, EndGroup::merge_with);
-            self.has_seconds =
-                self.has_seconds || run.iter().any(|time_ms| !time_ms.end.is_multiple_of(MAX_TIME_UNIT_MS));
-            self.add_group(group, false);
-            others = others.merge_with(group);
+        let mut others = dispatch!(Level::new(), _ => EndGroup::from_times(&output.times_ms));
+        if others.min_end_ms >> GROUP_SHIFT == others.max_end_ms >> GROUP_SHIFT {
+            self.add_group(others, false);
+        } else {
+            for run in (output.times_ms).chunk_by(|left, right| left.end >> GROUP_SHIFT == right.end >> GROUP_SHIFT) {
+                self.add_group(EndGroup::from_times(run), false);
+            }
         }
+        self.has_seconds =
+            self.has_seconds || (output.times_ms.iter()).any(|time_ms| !time_ms.end.is_multiple_of(MAX_TIME_UNIT_MS));
         output.times_ms.clear();
         for record in output.candidates.drain(..) {
             self.add_group(EndGroup::from_record(record.get_start_ms(), record.end_ms), true);
