@@ -1,19 +1,24 @@
-//! Sizes batches by the speed of the network (journal/save-cost.md).
+//! Sizes batches by the speed of the network and the disks (journal/save-cost.md).
 //!
-//! Each batch costs two syncs and many wake-ups, whatever its size, so larger ones save CPU. Their price is the transfer
-//! time, which adds to the save latency.
+//! Each batch costs two syncs and many wake-ups, whatever its size, so larger ones save CPU. Their price is the time to
+//! transfer and write them, which adds to the save latency.
 
 use std::time::Duration;
 
 /// A sixth of the target for the save latency.
 const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(8);
+/// Keeps batches small on a disk that writes less than about 200 MB/s.
+const TARGET_WRITE_DURATION: Duration = Duration::from_millis(16);
 pub(crate) const MAX_BATCH_SCALE: u32 = 4;
 
-/// Returns the next multiple of the batch interval and record limit, after a batch of `scale` took `transfer_duration`.
-pub(crate) fn adapt_batch_scale(scale: u32, max_scale: u32, transfer_duration: Duration) -> u32 {
-    let next_scale = if transfer_duration > TARGET_TRANSFER_DURATION {
+/// Returns the next multiple of the batch interval and record limit, from the durations of a batch of `scale`.
+pub(crate) fn adapt_batch_scale(scale: u32, max_scale: u32, transfer: Duration, write: Duration) -> u32 {
+    let meets_targets = |next_scale| {
+        transfer * next_scale <= TARGET_TRANSFER_DURATION * scale && write * next_scale <= TARGET_WRITE_DURATION * scale
+    };
+    let next_scale = if !meets_targets(scale) {
         scale - 1
-    } else if transfer_duration * (scale + 1) <= TARGET_TRANSFER_DURATION * scale {
+    } else if meets_targets(scale + 1) {
         scale + 1
     } else {
         scale
@@ -32,7 +37,7 @@ mod tests {
             for mut scale in 1..=MAX_BATCH_SCALE {
                 for batch_count in 1..10 {
                     let transfer_duration = Duration::from_micros(interval_transfer_us) * scale;
-                    scale = adapt_batch_scale(scale, MAX_BATCH_SCALE, transfer_duration);
+                    scale = adapt_batch_scale(scale, MAX_BATCH_SCALE, transfer_duration, Duration::ZERO);
                     assert!(
                         batch_count < 3 || scale == expected_scale,
                         "{interval_transfer_us}: {scale}"
@@ -40,6 +45,7 @@ mod tests {
                 }
             }
         }
-        assert_eq!(adapt_batch_scale(1, 1, Duration::ZERO), 1);
+        assert_eq!(adapt_batch_scale(1, 1, Duration::ZERO, Duration::ZERO), 1);
+        assert_eq!(adapt_batch_scale(4, 4, Duration::ZERO, Duration::from_millis(17)), 3);
     }
 }

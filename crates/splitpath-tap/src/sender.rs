@@ -199,7 +199,12 @@ impl Sender {
                 sync_us = timing.disk.sync.as_micros() as u64,
                 "saved a batch"
             );
-            window.batch_scale = adapt_batch_scale(window.batch_scale, self.max_batch_scale, timing.transfer);
+            window.batch_scale = adapt_batch_scale(
+                window.batch_scale,
+                self.max_batch_scale,
+                timing.transfer,
+                timing.disk.write,
+            );
             summary.add_batch(header, record_count, latency);
             (self.observer)(TapEvent::BatchSaved {
                 stream,

@@ -22,7 +22,7 @@ pub struct SenderArguments {
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
     /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU [default: 250,
-    /// and up to 1000 while the network transfers a batch within 8 ms]
+    /// and up to 1000 while the network and the nodes' disks are fast]
     #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
     batch_interval_ms: Option<u64>,
