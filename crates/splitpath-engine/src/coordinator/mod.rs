@@ -11,6 +11,7 @@ mod open_sums;
 mod overload;
 mod planner;
 mod polling;
+mod prefetch_pace;
 mod publisher;
 mod reads;
 mod reduction;

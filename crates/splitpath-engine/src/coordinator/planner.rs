@@ -213,6 +213,8 @@ impl Coordinator {
             self.fetch_live_input(select_batches(stream, sequences.into()), bucketed_from_ms)
         });
         for (stream, index, mut late_slices_ms) in join_all(inputs).await {
+            let chunk_bytes = self.services.config.chunk_bytes;
+            planner.steps.reads.pace.add_index(stream, &index, chunk_bytes);
             catalog.add_new_batches(stream, saved.batch_counts[&stream], index);
             if let Some(oldest) = late_slices_ms.ranges().iter().nth_back(MAX_LATE_RANGE_COUNT) {
                 late_slices_ms.insert_range(late_slices_ms.get_bounds().start..oldest.end);

@@ -3,6 +3,7 @@
 //! Without a prefetch, a whole slice would be hashed and sent between its last watermark and the report.
 
 use super::inventories::Inventories;
+use super::prefetch_pace::PrefetchPace;
 use crate::EngineConfig;
 use crate::catalog::{SliceCatalog, StreamInput};
 use crate::closing::is_closing_slice;
@@ -30,6 +31,7 @@ pub(super) struct PlanContext<'a> {
 pub(super) struct ReadPlanner {
     /// The bytes that each holder serves for the next step so far.
     loads: BTreeMap<NodeId, u64>,
+    pub pace: PrefetchPace,
 }
 
 impl ReadPlanner {
@@ -42,8 +44,11 @@ impl ReadPlanner {
         let mut min_bytes = context.config.chunk_bytes;
         if is_closing_slice(state, slice_ms) {
             min_bytes = min_bytes.min(MIN_CLOSING_BYTES_PER_OWNER * state.membership.assignment.len() as u64);
+        } else {
+            let limit_input = |input| self.pace.limit_input(slice_ms, input, context.now);
+            unread = unread.into_iter().map(limit_input).collect();
         }
-        unread.retain(|(_, _, size_bytes)| *size_bytes >= min_bytes);
+        unread.retain(|(_, sequences, size_bytes)| *size_bytes >= min_bytes && !sequences.is_empty());
         if unread.is_empty() {
             return None;
         }
@@ -56,6 +61,7 @@ impl ReadPlanner {
         let (mut reads, unread) = subtract_prefetch(context.state.processing.live.prefetch.as_deref(), end_ms, inputs);
         reads.extend(self.assign_holders(context, unread));
         self.loads.clear();
+        self.pace.record_step(end_ms, context.now);
         reads
     }
 
