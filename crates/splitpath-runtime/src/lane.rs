@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::runtime::Handle;
 
 /// Each lane has its own connection, so that large transfers do not delay heartbeats or saving.
@@ -16,17 +17,41 @@ pub enum Lane {
     Bulk,
 }
 
-/// The runtime that runs the connections and handlers of each lane.
+/// The runtimes that run the connections and handlers of each lane.
 #[derive(Clone, Default)]
-pub struct LaneRuntimes(Arc<BTreeMap<Lane, Handle>>);
+pub struct LaneRuntimes {
+    runtimes: Arc<BTreeMap<Lane, Handle>>,
+    /// If there are any, they take turns at the connections of [`Lane::Bulk`].
+    transfer_runtimes: Arc<[Handle]>,
+    connection_count: Arc<AtomicUsize>,
+}
 
 impl LaneRuntimes {
     pub fn new(runtimes: BTreeMap<Lane, Handle>) -> Self {
-        Self(Arc::new(runtimes))
+        Self {
+            runtimes: runtimes.into(),
+            ..Self::default()
+        }
     }
 
-    /// Returns the caller's runtime if `lane` has none, as in a tap or the simulator.
+    pub fn with_transfer_runtimes(self, runtimes: Vec<Handle>) -> Self {
+        Self {
+            transfer_runtimes: runtimes.into(),
+            ..self
+        }
+    }
+
+    /// Returns the runtime of the handlers of `lane`, or the caller's if it has none, as in a tap or the simulator.
     pub fn get_runtime(&self, lane: Lane) -> Handle {
-        self.0.get(&lane).cloned().unwrap_or_else(Handle::current)
+        self.runtimes.get(&lane).cloned().unwrap_or_else(Handle::current)
+    }
+
+    /// Returns the runtime that should encrypt, send and receive for a new connection of `lane`.
+    pub fn choose_connection_runtime(&self, lane: Lane) -> Handle {
+        if lane != Lane::Bulk || self.transfer_runtimes.is_empty() {
+            return self.get_runtime(lane);
+        }
+        let index = self.connection_count.fetch_add(1, Ordering::Relaxed);
+        self.transfer_runtimes[index % self.transfer_runtimes.len()].clone()
     }
 }

@@ -53,6 +53,11 @@ impl Router {
         Self { lane_runtimes, ..self }
     }
 
+    /// See [`LaneRuntimes::choose_connection_runtime`].
+    pub fn choose_connection_runtime(&self, lane: Lane) -> Handle {
+        self.lane_runtimes.choose_connection_runtime(lane)
+    }
+
     pub fn get_lane_runtime(&self, lane: Lane) -> Handle {
         self.lane_runtimes.get_runtime(lane)
     }

@@ -51,7 +51,7 @@ impl TcpNetwork {
     fn get_connection(&self, address: &str, lane: Lane) -> Connection {
         let open_connection = || {
             let router = self.local_node.as_ref().map(|(_, router)| router);
-            let runtime = router.map_or_else(Handle::current, |router| router.get_lane_runtime(lane));
+            let runtime = router.map_or_else(Handle::current, |router| router.choose_connection_runtime(lane));
             let permits = matches!(lane, Lane::Control | Lane::Bulk).then(|| self.connect_permits.clone());
             Connection::open(address.to_owned(), lane, self.credential.clone(), &runtime, permits)
         };

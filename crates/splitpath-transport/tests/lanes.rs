@@ -27,7 +27,7 @@ async fn get_thread_name<R: Rpc>(_: Request<R>) -> anyhow::Result<String> {
 async fn raft_and_saves_are_answered_while_the_main_thread_is_blocked() {
     let main_runtime = start_event_loop("node-main").unwrap();
     let lane_runtimes = main_runtime
-        .spawn(async { start_lane_threads().unwrap() })
+        .spawn(async { start_lane_threads(8).unwrap() })
         .await
         .unwrap();
     let router = Router::default().with_lane_runtimes(lane_runtimes);

@@ -13,6 +13,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 /// Those threads are named after their event loop, with this suffix.
 pub(super) const IO_THREAD_SUFFIX: &str = "-io";
+const TRANSFER_THREAD_NAMES: [&str; 4] = ["transfer-1", "transfer-2", "transfer-3", "transfer-4"];
+const CORES_PER_TRANSFER_THREAD: usize = 2;
 /// A poll counts as recent for one to two times this duration.
 const POLL_WINDOW: Duration = Duration::from_secs(60);
 /// A longer poll is logged with the location that spawned its task.
@@ -99,15 +101,19 @@ pub fn start_event_loop(name: &'static str) -> io::Result<Handle> {
     Ok(handle)
 }
 
-/// Starts a thread for Raft and one for saving. The other lanes use the caller's runtime.
-pub fn start_lane_threads() -> io::Result<LaneRuntimes> {
+/// Starts a thread for Raft, one for saving, and some for bulk transfers if one would not keep `core_count` cores busy.
+/// The handlers of the other lanes use the caller's runtime.
+pub fn start_lane_threads(core_count: usize) -> io::Result<LaneRuntimes> {
     let runtimes = [
         (Lane::Consensus, start_event_loop("consensus")?),
         (Lane::Save, start_event_loop("save")?),
         (Lane::Control, Handle::current()),
         (Lane::Bulk, Handle::current()),
     ];
-    Ok(LaneRuntimes::new(runtimes.into()))
+    let transfer_thread_count = Some(core_count / CORES_PER_TRANSFER_THREAD).filter(|&count| count > 1);
+    let names = TRANSFER_THREAD_NAMES.into_iter().take(transfer_thread_count.unwrap_or_default());
+    let transfer_runtimes = names.map(start_event_loop).collect::<io::Result<_>>()?;
+    Ok(LaneRuntimes::new(runtimes.into()).with_transfer_runtimes(transfer_runtimes))
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use splitpath_deployment::signals::wait_for_termination;
 use splitpath_deployment::usage::{GetResourceUsage, measure_usage};
 use splitpath_http::{AccessPolicy, HttpState, build_router, serve_http};
 use splitpath_node::{Node, NodeConfig};
+use splitpath_runtime::Host;
 use splitpath_runtime::os::{OsHost, create_environment, start_event_loop, start_lane_threads};
 use splitpath_runtime::{Peer, Request, Router};
 use splitpath_transport::{TcpNetwork, TlsAcceptor, bind_listener, create_https_acceptor, serve_requests};
@@ -61,7 +62,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
     load_revocations(&config.directory, &credential)?;
     let directory = config.directory.clone();
-    let router = Router::with_audit_sink(create_audit_sink(&directory)).with_lane_runtimes(start_lane_threads()?);
+    let host = Arc::new(file.compute_threads.map_or_else(OsHost::default, |count| OsHost::with_core_count(count.get())));
+    let lane_runtimes = start_lane_threads(host.get_compute_thread_count())?;
+    let router = Router::with_audit_sink(create_audit_sink(&directory)).with_lane_runtimes(lane_runtimes);
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
     register_expiry_handler(credential.clone(), &router);
     register_revocation_handler(credential.clone(), &router);
@@ -71,9 +74,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     ));
     let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
-    if let Some(thread_count) = file.compute_threads {
-        environment.host = Arc::new(OsHost::with_core_count(thread_count.get()));
-    }
+    environment.host = host;
     accept_runtime.spawn(serve_requests(listener, credential.clone(), router.clone()));
     let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
     let node = Arc::new(Node::start(environment, config, &router).await?);
