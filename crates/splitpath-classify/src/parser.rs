@@ -67,9 +67,10 @@ impl VolumeCondition {
     #[inline]
     pub fn is_satisfied(&self, server_volume: u128, total_volume: u128) -> bool {
         let scale = |volume: u128, factor: u32| volume * u128::from(factor);
-        total_volume >= u128::from(self.min_bytes.max(1))
-            && (scale(total_volume, self.min_download_ppm)..=scale(total_volume, self.max_download_ppm))
-                .contains(&scale(server_volume, PARTS_PER_MILLION))
+        let download = scale(server_volume, PARTS_PER_MILLION);
+        (total_volume >= u128::from(self.min_bytes.max(1)))
+            & (download >= scale(total_volume, self.min_download_ppm))
+            & (download <= scale(total_volume, self.max_download_ppm))
     }
 }
 

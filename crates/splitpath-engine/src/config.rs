@@ -26,7 +26,7 @@ pub struct EngineConfig {
     pub checkpoint_bytes: u64,
     /// The wall time after which the next step ends with a checkpoint.
     pub checkpoint_interval_ms: u64,
-    /// The input of one stream that a holder hashes at once. A single batch may exceed it.
+    /// The input of one stream that a holder hashes at once. A single batch may exceed it, and the end of a read by half.
     pub chunk_bytes: u64,
     /// The memory in which a holder keeps hashed chunks until every owner has fetched its share.
     pub scatter_cache_bytes: u64,

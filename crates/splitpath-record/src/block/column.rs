@@ -2,7 +2,7 @@
 //!
 //! A chunk is a width byte, then `BitPacker4x` data. A chunk with fewer values omits the zero bytes at its end.
 
-use super::lanes::LANE_COUNT;
+use super::lanes::{LANE_COUNT, create_indexes, keep_selected};
 use bitpacking::{BitPacker, BitPacker4x};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
@@ -52,6 +52,13 @@ impl ColumnBuffer {
     #[inline(always)]
     pub fn load_lanes<S: Simd>(&self, simd: S, first_index: usize) -> u32x8<S> {
         u32x8::from_slice(simd, &self.0[first_index % COLUMN_CAPACITY..][..LANE_COUNT])
+    }
+
+    /// Like `load_lanes`, with 0 for the values from index `value_count` on.
+    #[inline(always)]
+    pub fn load_below<S: Simd>(&self, simd: S, first_index: usize, value_count: usize) -> u32x8<S> {
+        let is_value = create_indexes(simd, first_index).cast_signed().simd_lt(value_count as i32);
+        keep_selected(is_value, self.load_lanes(simd, first_index))
     }
 
     #[inline(always)]
