@@ -18,7 +18,7 @@ use std::ops::Range;
 
 pub(crate) const MAX_TILE_ENTRY_COUNT: usize = 8192;
 /// The new flows of a band of this size are still in the cache when they are copied into their runs.
-const MAX_BAND_ENTRY_COUNT: usize = 1 << 17;
+const MAX_BAND_ENTRY_COUNT: usize = 1 << 16;
 /// The number of split flows per slice and link from which clock offsets are estimated.
 const CLOCK_SAMPLES_PER_LINK: usize = 256;
 

@@ -57,7 +57,9 @@ impl ColumnBuffer {
     /// Like `load_lanes`, with 0 for the values from index `value_count` on.
     #[inline(always)]
     pub fn load_below<S: Simd>(&self, simd: S, first_index: usize, value_count: usize) -> u32x8<S> {
-        let is_value = create_indexes(simd, first_index).cast_signed().simd_lt(value_count as i32);
+        let is_value = create_indexes(simd, first_index)
+            .cast_signed()
+            .simd_lt(value_count as i32);
         keep_selected(is_value, self.load_lanes(simd, first_index))
     }
 

@@ -111,7 +111,9 @@ pub fn start_lane_threads(core_count: usize) -> io::Result<LaneRuntimes> {
         (Lane::Bulk, Handle::current()),
     ];
     let transfer_thread_count = Some(core_count / CORES_PER_TRANSFER_THREAD).filter(|&count| count > 1);
-    let names = TRANSFER_THREAD_NAMES.into_iter().take(transfer_thread_count.unwrap_or_default());
+    let names = TRANSFER_THREAD_NAMES
+        .into_iter()
+        .take(transfer_thread_count.unwrap_or_default());
     let transfer_runtimes = names.map(start_event_loop).collect::<io::Result<_>>()?;
     Ok(LaneRuntimes::new(runtimes.into()).with_transfer_runtimes(transfer_runtimes))
 }

@@ -62,7 +62,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
     load_revocations(&config.directory, &credential)?;
     let directory = config.directory.clone();
-    let host = Arc::new(file.compute_threads.map_or_else(OsHost::default, |count| OsHost::with_core_count(count.get())));
+    let host = Arc::new(
+        file.compute_threads
+            .map_or_else(OsHost::default, |count| OsHost::with_core_count(count.get())),
+    );
     let lane_runtimes = start_lane_threads(host.get_compute_thread_count())?;
     let router = Router::with_audit_sink(create_audit_sink(&directory)).with_lane_runtimes(lane_runtimes);
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
