@@ -111,7 +111,9 @@ pub(super) struct Columns {
 
 impl Columns {
     pub fn allocate() -> Box<Self> {
-        let zeros = ColumnBuffer::ZEROS;
+        // This makes the program write every page. A masked vector load from a page that was never touched takes
+        // hundreds of cycles, each time.
+        let zeros = std::hint::black_box(ColumnBuffer::ZEROS);
         Box::new(Self {
             prefixes: zeros,
             time_differences: zeros,
