@@ -9,7 +9,8 @@ use std::time::Duration;
 const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(8);
 /// Keeps batches small on a disk that writes less than about 200 MB/s.
 const TARGET_WRITE_DURATION: Duration = Duration::from_millis(16);
-pub(crate) const MAX_BATCH_SCALE: u32 = 4;
+/// 4 saves another 2.5% of all CPU time, but adds about 2 ms to each save.
+pub(crate) const MAX_BATCH_SCALE: u32 = 2;
 
 /// Returns the next multiple of the batch interval and record limit, from the durations of a batch of `scale`.
 pub(crate) fn adapt_batch_scale(scale: u32, max_scale: u32, transfer: Duration, write: Duration) -> u32 {
@@ -34,10 +35,10 @@ mod tests {
     fn scale_converges_to_the_largest_within_the_target() {
         for (interval_transfer_us, expected_scale) in [(0, 4), (2000, 4), (2100, 3), (4000, 2), (7000, 1), (90_000, 1)]
         {
-            for mut scale in 1..=MAX_BATCH_SCALE {
+            for mut scale in 1..=4 {
                 for batch_count in 1..10 {
                     let transfer_duration = Duration::from_micros(interval_transfer_us) * scale;
-                    scale = adapt_batch_scale(scale, MAX_BATCH_SCALE, transfer_duration, Duration::ZERO);
+                    scale = adapt_batch_scale(scale, 4, transfer_duration, Duration::ZERO);
                     assert!(
                         batch_count < 3 || scale == expected_scale,
                         "{interval_transfer_us}: {scale}"
@@ -45,7 +46,7 @@ mod tests {
                 }
             }
         }
-        assert_eq!(adapt_batch_scale(1, 1, Duration::ZERO, Duration::ZERO), 1);
+        assert_eq!(adapt_batch_scale(2, 2, Duration::ZERO, Duration::ZERO), 2);
         assert_eq!(adapt_batch_scale(4, 4, Duration::ZERO, Duration::from_millis(17)), 3);
     }
 }

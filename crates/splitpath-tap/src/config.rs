@@ -56,6 +56,13 @@ impl TapConfig {
         }
     }
 
+    /// Fixes the batch interval. A longer one also raises `max_batch_records`, by up to four times.
+    pub fn fix_batch_interval(&mut self, interval: Duration) {
+        self.max_batch_records *= (interval.div_duration_f64(self.batch_interval) as usize).clamp(1, 4);
+        self.batch_interval = interval;
+        self.is_batch_interval_fixed = true;
+    }
+
     pub(crate) fn get_max_batch_scale(&self) -> u32 {
         let has_interval = self.is_live || self.records_per_second.is_some();
         if has_interval && !self.is_batch_interval_fixed {

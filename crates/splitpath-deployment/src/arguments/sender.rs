@@ -22,7 +22,7 @@ pub struct SenderArguments {
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
     /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU [default: 250,
-    /// and up to 1000 while the network and the nodes' disks are fast]
+    /// or 500 while the network and the nodes' disks are fast]
     #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
     batch_interval_ms: Option<u64>,
@@ -64,16 +64,15 @@ impl SaveReport {
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        let defaults = TapConfig::new(&self.name);
-        Ok(TapConfig {
+        let mut config = TapConfig {
             home_node,
-            batch_interval: self
-                .batch_interval_ms
-                .map_or(defaults.batch_interval, Duration::from_millis),
-            is_batch_interval_fixed: self.batch_interval_ms.is_some(),
             max_extra_delay_ms: self.max_extra_delay_ms,
-            ..defaults
-        })
+            ..TapConfig::new(&self.name)
+        };
+        if let Some(interval_ms) = self.batch_interval_ms {
+            config.fix_batch_interval(Duration::from_millis(interval_ms));
+        }
+        Ok(config)
     }
 
     /// Returns the options that give another tap process the same cluster, name and settings.
