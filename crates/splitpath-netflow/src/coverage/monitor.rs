@@ -115,7 +115,8 @@ impl CoverageMonitor {
     }
 
     /// Removes the traffic and the marks of `withdrawn_ms`, so that those marks are not retracted, and can be made again.
-    pub(crate) fn remove_withdrawn_intervals(&mut self, withdrawn_ms: &SequenceSet) {
+    /// `live` is the monitor of the link's live input.
+    pub(crate) fn remove_withdrawn_intervals(&mut self, withdrawn_ms: &SequenceSet, live: &Self) {
         let to_intervals = |time_ms: &Range<u64>| time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS);
         let withdrawn: SequenceSet = withdrawn_ms.ranges().iter().map(to_intervals).collect();
         for domain in self.domains.values_mut() {
@@ -126,6 +127,30 @@ impl CoverageMonitor {
             let rename_marks = domain.interfaces.values_mut().map(|identity| &mut identity.marks);
             for marks in rename_marks.chain([&mut domain.silence_marks]) {
                 marks.intervals = marks.intervals.difference(&withdrawn);
+            }
+        }
+        self.inherit_silences(live, &withdrawn);
+    }
+
+    /// If a silence of `live` has marked one of the `withdrawn` intervals, takes over the history that led to it. The files
+    /// that replace those intervals are then marked unless they have the silent domain.
+    fn inherit_silences(&mut self, live: &Self, withdrawn: &SequenceSet) {
+        let find_first_mark =
+            |domain: &DomainCoverage| domain.silence_marks.intervals.intersection(withdrawn).iter().next();
+        let Some(first_interval) = live.domains.values().filter_map(find_first_mark).min() else {
+            return;
+        };
+        for (key, inherited) in &live.domains {
+            // Files do not state their exporter.
+            let domain = self.domains.entry(ExportDomain { exporter: None, ..*key }).or_default();
+            let end = find_first_mark(inherited).map_or(first_interval, |interval| interval + UNEXPORTED_COUNT);
+            domain.carried_intervals = domain
+                .carried_intervals
+                .union(&inherited.carried_intervals.clone().take_before(end));
+            domain.received_intervals = domain.received_intervals.union(&inherited.received_intervals);
+            // The live tap's own marks of earlier intervals remain.
+            if domain.silence_marks.intervals.is_empty() {
+                domain.silence_marks.finalize_before(first_interval);
             }
         }
     }

@@ -56,11 +56,7 @@ pub(super) struct FileEntry {
 impl FileSummary {
     /// Returns the part of `time_ms` in which the entry may still have records after the withdrawals of `ledger`.
     pub fn get_counted_ms(&self, ledger: &Ledger) -> SequenceSet {
-        let withdrawn_ms = ledger.get_withdrawn_ms(self.withdrawal_count);
-        match self.kind {
-            EntryKind::Live => self.time_ms.difference(&withdrawn_ms.difference(&ledger.refilled_ms)),
-            _ => self.time_ms.difference(&withdrawn_ms),
-        }
+        self.time_ms.difference(&ledger.get_withdrawn_ms(self.withdrawal_count))
     }
 
     /// Returns whether all records of the entry certainly still count.

@@ -6,8 +6,9 @@ use super::legacy::list_legacy_files;
 use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
 use crate::defects::{CollectorOutput, Defects};
+use crate::live::decode_coverage_monitor;
 use crate::position_encoding::{decode_position, encode_position};
-use crate::shared_position::split_position;
+use crate::shared_position::{SourceKind, decode_shared_position, split_position};
 use crate::tally::get_digest_limit;
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -140,6 +141,10 @@ pub(super) struct LedgerRound {
 
 impl LedgerRound {
     fn new(store: Arc<dyn LedgerStore>, version: u64, ledger: Arc<Ledger>, watermark_ms: u64) -> Result<Self> {
+        let mut live_history = LiveHistory::from_run_start(&store.get_run_start(), watermark_ms)?;
+        if !live_history.entries.is_empty() {
+            live_history.merge_entries(&ledger);
+        }
         Ok(Self {
             version,
             pages: PageStore::new(store.clone()),
@@ -147,7 +152,7 @@ impl LedgerRound {
                 .into_iter()
                 .map(Arc::new)
                 .collect(),
-            live_history: LiveHistory::from_run_start(&store.get_run_start(), watermark_ms)?,
+            live_history,
             read_file_count: 0,
             exporter_states: ExporterStates::default(),
             ledger,
@@ -191,7 +196,11 @@ impl LedgerRound {
                 let ends_ms = ledger.content.pages.iter().map(|page| page.time_ms.get_bounds().end);
                 round.exporter_states.current = Collector::without_history(ends_ms.fold(watermark_ms, u64::max));
             }
-            round.exporter_states.current.apply_withdrawals(&ledger);
+            let live_position = decode_shared_position(&store.get_run_start().position)
+                .unwrap_or_default()
+                .remove(&SourceKind::Spool);
+            let live_monitor = decode_coverage_monitor(&live_position.unwrap_or_default())?;
+            round.exporter_states.current.apply_withdrawals(&ledger, &live_monitor);
             if let Some((_, resent)) = &mut round.exporter_states.resent {
                 resent.discard_stale_marks(ledger.count_withdrawals());
             }

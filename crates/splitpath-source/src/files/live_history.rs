@@ -74,12 +74,19 @@ impl LiveHistory {
             self.marks
                 .add_withdrawal(&status.ledger.get_withdrawn_ms(entry.summary.withdrawal_count));
         }
+        self.merge_entries(&status.ledger);
+        self.ledger_version = Some(status.ledger_version);
+    }
+
+    /// Leaves one entry, with the time in which live input may count after the withdrawals of `ledger`.
+    pub fn merge_entries(&mut self, ledger: &Ledger) {
+        // Only the cluster knows which batches have followed a withdrawal that their writer had not read yet.
+        let refilled = FileEntry::from_time(EntryKind::Live, &ledger.refilled_ms, ledger);
         self.entries = vec![FileEntry::merge_entries(
             EntryKind::Live,
-            self.entries.iter(),
-            &status.ledger,
+            self.entries.iter().chain([&refilled]),
+            ledger,
         )];
-        self.ledger_version = Some(status.ledger_version);
     }
 
     /// Adds the stream of `start`.

@@ -32,7 +32,7 @@ pub use directory_source::DirectorySource;
 pub use intake::IntakeHandle;
 pub use intake_threads::LiveInputs;
 pub use receiver::is_exporter_allowed;
-pub(crate) use spool_position::take_open_losses;
+pub(crate) use spool_position::{decode_coverage_monitor, take_open_losses};
 pub use spool_source::SpoolSource;
 pub use spool_writer::SpoolWriter;
 

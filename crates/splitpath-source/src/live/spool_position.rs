@@ -180,3 +180,7 @@ pub(crate) fn take_open_losses(encoded: &mut Bytes) -> Result<Defects> {
     }
     Ok(defects)
 }
+
+pub(crate) fn decode_coverage_monitor(encoded: &[u8]) -> Result<CoverageMonitor> {
+    Ok(SpoolPosition::decode(encoded)?.coverage_monitor)
+}

@@ -1,8 +1,9 @@
 //! Files that repeat records which a live tap has saved, and live input that repeats saved records.
 
 use crate::fixture::*;
+use splitpath_netflow::testing::TestExporter;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{BatchBuilder, Source, SourceProgress, SourceQuality};
+use splitpath_record::{BatchBuilder, Record, Source, SourceProgress, SourceQuality};
 use splitpath_runtime::{Limits, set_thread_limits};
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::collections::BTreeSet;
@@ -22,8 +23,12 @@ fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_piped: bo
 }
 
 fn send_rows(fixture: &mut LiveFixture, rows: &str) -> anyhow::Result<()> {
-    let path = fixture.directory.path().join("backfill.csv");
-    std::fs::write(&path, format!("{CSV_HEADER}{rows}"))?;
+    send_content(fixture, format!("{CSV_HEADER}{rows}").as_bytes())
+}
+
+fn send_content(fixture: &mut LiveFixture, content: &[u8]) -> anyhow::Result<()> {
+    let path = fixture.directory.path().join("backfill");
+    std::fs::write(&path, content)?;
     let files = FileSource::open([path], FileOptions::default())?;
     let mut source = fixture.resume_source(SharedPositionSource::new(SourceKind::Files, files));
     fixture.save_until(&mut source, |_| false);
@@ -235,4 +240,62 @@ fn a_live_record_whose_retained_piece_was_lost_is_refused_as_a_file() {
     fixture.ledger.expire_records(START_MS);
     receive_rows(&mut fixture, 0..1, false);
     assert!(format!("{:#}", send_rows(&mut fixture, &row).unwrap_err()).contains("left retention"));
+}
+
+#[test]
+fn live_records_that_the_cluster_finds_after_a_withdrawal_refuse_a_file_past_retention() {
+    let mut fixture = LiveFixture::new();
+    receive_rows(&mut fixture, 0..100, false);
+    fixture.ledger.expire_records(START_MS + INTERVAL_MS);
+    fixture.ledger.withdraw_records(START_MS..START_MS + INTERVAL_MS);
+    // The next run reads the withdrawal before a plan has shown that the last batch had followed it.
+    receive_rows(&mut fixture, 0..0, false);
+    fixture
+        .ledger
+        .access_ledger(|ledger| ledger.add_late_live_records(&(START_MS..START_MS + 30_000).into()));
+    assert!(format!("{:#}", send_file(&mut fixture, 0..100).unwrap_err()).contains("left retention"));
+}
+
+/// Returns an export with a record of domain 1 in each of 60 minutes, and of domain 2 in the first `second_count`.
+fn encode_two_domains(first_minute: u32, second_count: u32) -> Vec<u8> {
+    let messages = (first_minute..60).flat_map(|minute| [(1, minute), (2, minute)]);
+    let encode_message = |(domain, minute): (u32, u32)| {
+        let start_ms = START_MS + u64::from(minute) * 60_000;
+        let mut router = TestExporter {
+            domain,
+            sequence: minute,
+            ..TestExporter::new(10, start_ms + 1000)
+        };
+        let record = Record {
+            start_ms,
+            end_ms: start_ms,
+            ..create_record((1000 + domain).into())
+        };
+        [router.encode_record_templates(), router.encode_records(&[record])].concat()
+    };
+    messages
+        .filter(|&(domain, minute)| domain == 1 || minute < second_count)
+        .flat_map(encode_message)
+        .collect()
+}
+
+#[test]
+fn a_file_that_replaces_live_input_is_marked_unless_it_has_the_silent_domain() {
+    for (first_minute, second_count, is_marked) in [(40, 20, true), (15, 20, true), (5, 60, false)] {
+        let mut fixture = LiveFixture::new();
+        let stream = fixture.open_stream(encode_two_domains(0, 20));
+        let source = fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream));
+        fixture.save_all(source);
+        assert!(std::mem::take(&mut fixture.quality).loss_marks > 0);
+        fixture
+            .ledger
+            .withdraw_records(START_MS + u64::from(first_minute) * 60_000..START_MS + 12 * INTERVAL_MS);
+        send_content(&mut fixture, &encode_two_domains(first_minute, second_count)).unwrap();
+        assert_eq!(
+            fixture.quality.loss_marks > 0,
+            is_marked,
+            "from minute {first_minute}: {:?}",
+            fixture.quality
+        );
+    }
 }
