@@ -31,6 +31,14 @@ impl InterimTable {
 }
 
 impl Collector {
+    /// Returns whether a file's `message` was received before, and would leave a gap in the ended session at `index`.
+    pub(crate) fn skips_received_messages(&self, index: usize, message: &ExportMessage) -> bool {
+        let entry = &self.sessions.entries[index];
+        entry.transport.is_none()
+            && entry.session.sequence.measure_distance(message) > Some(0)
+            && self.file_gaps.find_range_end(message).is_some()
+    }
+
     /// Adds the session that a file's `message` begins. If an earlier file had that message, the session gets the
     /// templates and options of that file, so that both give the same records.
     pub(crate) fn begin_file_session(&mut self, message: &ExportMessage) -> SessionKey {
