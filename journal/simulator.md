@@ -140,7 +140,7 @@ On a2a6178, 9,987 of the seeds 0 to 9,999 passed.
 | 7164 | the report took 19 s after a single failure, against 15 s | fixed. A new node replayed 115 tiny steps twice, at one relayed round trip of 90 ms each. A replay now fetches up to 16 small steps at once: 6.7 s |
 | 5500 | a version 2 with equal byte counts, after two releases | the check was wrong: resent records of the next hour had completed flows of this one. It now requires such a version to name a new late batch of a file tap with a marked loss |
 | 7476 | 2% of an hour is missing without a mark after a takeover | fixed, see [standby.md](standby.md#the-rest-of-a-split-message) |
-| 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | its commands were refused past retention, with the cause. After a loss, the check now accepts a refusal in place of a mark |
+| 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | its commands were refused past retention, with the cause. After a loss, the check now allows for exactly the records that no command could send |
 
 ## Files with running totals
 

@@ -73,7 +73,7 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
 /// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
     let (reports, processing) = (get_last_reports(&world.history), &world.processing);
-    if has_lost_data(world, scenario) || scenario.features.has_destructive_disaster() {
+    if world.statistics.contains_key(RELEASE_EVENT) || scenario.features.has_destructive_disaster() {
         return list_violations_after_loss(world, scenario);
     }
     let hours = reports.chunk_by(|left, right| left.hour == right.hour);
@@ -87,7 +87,10 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     {
         violations.retain(|violation| !violation.is_row_difference());
     }
-    if scenario.features.has_withdrawals || scenario.features.has_oversized_input {
+    if scenario.features.has_withdrawals
+        || scenario.features.has_oversized_input
+        || has_incomplete_export(world, scenario)
+    {
         violations.retain(|violation| violation.promise != Promise::Joining);
     }
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
@@ -107,11 +110,10 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     descriptions
 }
 
-fn has_lost_data(world: &World, scenario: &Scenario) -> bool {
-    world.statistics.contains_key(RELEASE_EVENT)
-        || (0..scenario.taps.len()).any(|tap_index| {
-            has_lost_exporter_state(world, scenario, tap_index) || has_skipped_export(world, scenario, tap_index)
-        })
+fn has_incomplete_export(world: &World, scenario: &Scenario) -> bool {
+    (0..scenario.taps.len()).any(|tap_index| {
+        has_lost_exporter_state(world, scenario, tap_index) || has_skipped_export(world, scenario, tap_index)
+    })
 }
 
 /// Whether a tap has continued after a part of its export was refused, past retention or after a withdrawal. The next
@@ -142,7 +144,9 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
             let prefix = format!("{} is unexpected", name_version(report));
             violations.retain(|violation| !violation.description.starts_with(&prefix));
         }
-        if has_lost_data(world, scenario) && adds_only_file_records(world, scenario, previous, report) {
+        if (world.statistics.contains_key(RELEASE_EVENT) || has_incomplete_export(world, scenario))
+            && adds_only_file_records(world, scenario, previous, report)
+        {
             let description = format!("{} is unexpected: late records", name_version(report));
             violations.retain(|violation| violation.description != description);
         }
@@ -284,6 +288,10 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
     let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
     for (tap_index, config @ TapConfig { name: tap, .. }) in scenario.taps.iter().enumerate() {
         let input_bytes = &scenario.input_bytes[tap_index];
+        let is_loss_expected = is_loss_expected
+            || has_lost_exporter_state(world, scenario, tap_index)
+            || has_skipped_export(world, scenario, tap_index);
+        let sent_files = scenario.files[tap_index].as_ref().filter(|_| !config.is_live);
         for (&start_ms, &expected) in input_bytes {
             let hour = format_time(start_ms);
             let report = reports.iter().rfind(|report| report.hour == hour);
@@ -292,7 +300,7 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             let withdrawn_bytes = row.map_or(0, |row| row.withdrawn_bytes);
             let sum_withdrawable = |max_count| sum_withdrawable_bytes(world, scenario, tap_index, start_ms, max_count);
             // A later file sends withdrawn records again, and each withdrawal can then take them once more.
-            let is_file_tap = scenario.files[tap_index].is_some() && !config.is_live;
+            let is_file_tap = sent_files.is_some();
             let max_withdrawn_bytes = sum_withdrawable(if is_file_tap { usize::MAX } else { 1 });
             if withdrawn_bytes > max_withdrawn_bytes {
                 differences.push(format!(
@@ -306,9 +314,10 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
             let may_mark_loss =
                 is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
-            // The command has failed with the cause. `compare_with_files` checks what sending all files again gives.
-            let is_refused = is_loss_expected && world.refusal_counts.get(&tap_index) > Some(&0);
-            if actual > expected || (actual < expected && loss.is_none() && !is_refused) {
+            // Their commands have failed with the cause. `compare_with_files` checks what sending all files again gives.
+            let refused_bytes = (sent_files.filter(|_| is_loss_expected))
+                .map_or(0, |files| files.sum_unsent_bytes(start_ms..start_ms + HOUR_MS));
+            if actual > expected || (actual + refused_bytes < expected && loss.is_none()) {
                 differences.push(format!(
                     "{hour} has {actual} bytes of tap {tap}, but its input has {expected}"
                 ));

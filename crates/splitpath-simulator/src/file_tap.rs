@@ -3,6 +3,7 @@
 use crate::export::{create_decode_options, encode_file_messages};
 use crate::input::{OwnedRecord, RecordGroup};
 use anyhow::Result;
+use parking_lot::Mutex;
 use splitpath_control::ControlClient;
 use splitpath_record::Record;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind, TraceWriter};
@@ -14,8 +15,10 @@ use tempfile::NamedTempFile;
 const PART_COUNT: usize = 3;
 
 pub(crate) struct SimulatedFiles {
-    /// The files of each command. Every record is in a file that no other file overlaps in start.
-    commands: Vec<Vec<NamedTempFile>>,
+    /// The record indexes and the files of each command. Every record is in a file that no other file overlaps in start.
+    commands: Vec<(Range<usize>, Vec<NamedTempFile>)>,
+    /// The record index, start and bytes of each piece that no successful command has had.
+    unsent_pieces: Mutex<Vec<(usize, u64, u64)>>,
     /// The files are parts of an IPFIX export with running totals and sampling. Otherwise they are binary traces.
     pub is_export: bool,
     /// A command of any run has been refused.
@@ -47,14 +50,26 @@ impl SimulatedFiles {
         for part_index in 0..PART_COUNT {
             let [start, end] =
                 [part_index, part_index + 1].map(|index| find_boundary(records.len() * index / PART_COUNT));
-            commands.push(vec![write_file(find_boundary(start * 3 / 4)..end, false)]);
-            commands.push(vec![write_file(start..end, false), write_file(0..end, true)]);
+            let overlapping = find_boundary(start * 3 / 4)..end;
+            commands.push((overlapping.clone(), vec![write_file(overlapping, false)]));
+            commands.push((0..end, vec![write_file(start..end, false), write_file(0..end, true)]));
+        }
+        let mut pieces = Vec::new();
+        for (index, record) in records.iter().enumerate() {
+            record.cut_at_intervals(|piece| pieces.push((index, piece.start_ms, piece.byte_count)));
         }
         Self {
             commands,
+            unsent_pieces: pieces.into(),
             is_export,
             has_refusal: false.into(),
         }
+    }
+
+    pub fn sum_unsent_bytes(&self, time_ms: Range<u64>) -> i128 {
+        let pieces = self.unsent_pieces.lock();
+        let selected = pieces.iter().filter(|(_, start_ms, _)| time_ms.contains(start_ms));
+        selected.map(|&(.., byte_count)| i128::from(byte_count)).sum()
     }
 
     /// Runs all commands, and then sets the watermark `until_ms`. Returns the number of refusals.
@@ -66,7 +81,7 @@ impl SimulatedFiles {
         observer: TapObserver,
     ) -> Result<u64> {
         let mut refusal_count = 0;
-        for files in self.commands.iter().chain([&Vec::new()]) {
+        for (indexes, files) in self.commands.iter().chain([&(0..0, Vec::new())]) {
             let options = FileOptions {
                 until_ms: files.is_empty().then_some(until_ms),
                 decode: if self.is_export {
@@ -98,7 +113,10 @@ impl SimulatedFiles {
                     self.has_refusal.store(true, Ordering::Relaxed);
                     refusal_count += 1
                 }
-                result => drop(result?),
+                result => {
+                    result?;
+                    self.unsent_pieces.lock().retain(|(index, ..)| !indexes.contains(index));
+                }
             }
         }
         Ok(refusal_count)
