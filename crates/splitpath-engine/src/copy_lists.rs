@@ -76,6 +76,7 @@ impl CopyLists {
         if self.lists.lock().get(&stream).is_some_and(is_recent) {
             return;
         }
+        tracing::debug!(%stream, "asking the leader for the holders of a stream");
         let fetched = fetch.await;
         let mut lists = self.lists.lock();
         let previous = lists.remove(&stream).map(|(copies, _)| copies);
