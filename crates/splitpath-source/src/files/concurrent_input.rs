@@ -23,13 +23,19 @@ pub(super) async fn find_duplicated_intervals(
         && (LiveHistory::decode(&position)?).is_some_and(|history| history.precedes_ledger(epoch, ledger_version + 1))
     {
     }
-    let own_epoch = u64::from(store.get_run_start().epoch);
-    let own_epochs = SequenceSet::from(own_epoch..own_epoch + 1);
+    let start = store.get_run_start();
+    let own_epoch = u64::from(start.epoch);
+    let mut live_epochs = LiveHistory::from_run_start(&start, 0)?.epochs;
+    live_epochs.insert_range(own_epoch + 1..u64::MAX);
+    // The position lacks the epoch of a stream that had saved nothing yet.
+    let end_epoch = start.live_epochs.get_bounds().end;
+    live_epochs.insert_range(end_epoch.saturating_sub(1)..end_epoch);
+    let file_epochs = SequenceSet::from(0..u64::MAX).difference(&live_epochs);
     let mut live_query = PieceQuery::new(PieceFilter::new(
         TimeFilter::from_intervals(&time_ms),
         CandidateFilter::default(),
     ));
-    live_query.epochs = live_query.epochs.difference(&own_epochs);
+    live_query.epochs = live_epochs;
     live_query.known.batch_counts = compared_counts;
     let mut live_query = Some(live_query);
     let mut duplicated_ms = SequenceSet::default();
@@ -38,17 +44,17 @@ pub(super) async fn find_duplicated_intervals(
         let live = store.read_pieces(query.clone()).await?;
         live_query = query.continue_after(&live);
         let pieces = Vec::from_iter(live.batches.into_iter().flat_map(|batch| batch.pieces));
-        let mut own_query = (!pieces.is_empty()).then(|| PieceQuery {
-            epochs: own_epochs.clone(),
+        let mut file_query = (!pieces.is_empty()).then(|| PieceQuery {
+            epochs: file_epochs.clone(),
             ..PieceQuery::new(PieceFilter::new(
                 TimeFilter::default(),
                 CandidateFilter::new(pieces.iter()),
             ))
         });
-        while let Some(query) = own_query {
-            let own = store.read_pieces(query.clone()).await?;
-            own_query = query.continue_after(&own);
-            let mut matcher = PieceMatcher::new(own, SequenceSet::default());
+        while let Some(query) = file_query {
+            let sent = store.read_pieces(query.clone()).await?;
+            file_query = query.continue_after(&sent);
+            let mut matcher = PieceMatcher::new(sent, SequenceSet::default());
             for piece in &pieces {
                 matcher.match_record(piece, |_| false, &mut matches);
                 if !matches[0].is_new() {

@@ -6,7 +6,7 @@ use super::legacy::list_legacy_files;
 use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
 use crate::defects::{CollectorOutput, Defects};
-use crate::live::decode_coverage_monitor;
+use crate::live::spool_position::decode_coverage_monitor;
 use crate::position_encoding::{decode_position, encode_position};
 use crate::shared_position::{SourceKind, decode_shared_position, split_position};
 use crate::tally::get_digest_limit;

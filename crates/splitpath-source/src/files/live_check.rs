@@ -6,7 +6,7 @@ use super::ledger::LedgerRound;
 use super::live_history::LiveHistory;
 use super::matcher::{MatchedPiece, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
-use super::repeats::RepeatedPieces;
+use super::repeated_pieces::RepeatedPieces;
 use super::resemblance::MatchSummary;
 use super::task::Task;
 use anyhow::Result;

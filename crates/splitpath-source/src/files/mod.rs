@@ -16,8 +16,10 @@ mod pages;
 mod piece_cache;
 mod reader;
 mod refusal;
+mod repeated_pieces;
 mod repeats;
 mod resemblance;
+mod scan_state;
 mod sender;
 mod task;
 

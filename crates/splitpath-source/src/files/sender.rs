@@ -9,12 +9,12 @@ use super::ledger::{LedgerRound, RoundPosition};
 use super::open_file::OpenFile;
 use super::piece_cache::PieceCache;
 use super::reader::{FileReader, FileVersion, ReadOptions, add_unreadable_file, is_system_error};
+use super::scan_state::ScanState;
 use super::task::Task;
 use crate::tally::RecordTally;
 use crate::{DecodeOptions, Defects};
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_netflow::Collector;
 use splitpath_record::time::format_time;
 use splitpath_record::{
     BatchBuilder, CandidateFilter, Ledger, LedgerStore, SequenceSet, SourceQuality, TapDiagnostics,
@@ -22,8 +22,6 @@ use splitpath_record::{
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// The first pass over a file of this size takes long enough to announce it.
-const SLOW_SCAN_BYTES: u64 = 1 << 30;
 /// At most this many files share one read of the log.
 const MAX_SHARING_FILE_COUNT: usize = 256;
 
@@ -74,50 +72,6 @@ struct ScannedFile {
     lacks_candidates: bool,
     /// The earliest start of this file and all later ones, once all are scanned.
     unread_from_ms: u64,
-}
-
-/// What the scan of a file takes over from the files before it.
-struct ScanState {
-    exporter_state: Collector,
-    /// The time that has records once those files are sent.
-    saved_ms: SequenceSet,
-    candidate_count: usize,
-}
-
-impl ScanState {
-    fn new(round: &LedgerRound) -> Self {
-        Self {
-            exporter_state: round.exporter_states.current.clone(),
-            saved_ms: round.get_entry_times_ms(),
-            candidate_count: 0,
-        }
-    }
-
-    fn is_full(&self) -> bool {
-        self.candidate_count >= 2 * CandidateFilter::get_capacity()
-    }
-
-    fn scan_file(&mut self, version: &FileVersion, options: &ReadOptions) -> Result<Arc<FileTimes>> {
-        if version.length >= SLOW_SCAN_BYTES {
-            tracing::info!(
-                "reading the times of {} ({} MiB)",
-                version.path.display(),
-                version.length >> 20
-            );
-        }
-        let mut reader = FileReader::open(&version.path, options, &self.exporter_state, false)?;
-        if self.is_full() {
-            self.saved_ms = SequenceSet::default();
-        }
-        let times = reader.scan_times(&self.saved_ms)?;
-        reader.records.swap_collector(&mut self.exporter_state);
-        self.saved_ms = self
-            .saved_ms
-            .union(&times.get_entry_time_ms())
-            .limit_range_count(MAX_RANGE_COUNT);
-        self.candidate_count += times.candidates.len();
-        Ok(Arc::new(times))
-    }
 }
 
 enum TaskResult {
@@ -426,10 +380,15 @@ impl FileSender {
         let previous_count = file.pushed_count;
         let has_more = file.read_records(builder, piece_limit);
         self.record_count += file.pushed_count - previous_count;
-        if file.pushed_count > previous_count && round.store.get_run_start().is_supplement {
-            let (time_ms, _) = self
+        // An earlier command for this file may have been stopped before its verification.
+        let is_resumed = file.plan.reported_length > 0;
+        if (file.pushed_count > previous_count || is_resumed) && round.store.get_run_start().is_supplement {
+            let (time_ms, compared_counts) = self
                 .unverified
                 .get_or_insert_with(|| (SequenceSet::default(), file.plan.compared_counts.clone()));
+            if is_resumed {
+                compared_counts.clear();
+            }
             *time_ms = time_ms
                 .union(&file.tally.get_time_ms())
                 .limit_range_count(MAX_RANGE_COUNT);

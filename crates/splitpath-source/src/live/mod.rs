@@ -19,7 +19,7 @@ mod spool_decoder;
 mod spool_diagnostics;
 mod spool_directory;
 mod spool_entry;
-mod spool_position;
+pub(crate) mod spool_position;
 mod spool_reader;
 mod spool_source;
 mod spool_writer;
@@ -32,7 +32,7 @@ pub use directory_source::DirectorySource;
 pub use intake::IntakeHandle;
 pub use intake_threads::LiveInputs;
 pub use receiver::is_exporter_allowed;
-pub(crate) use spool_position::{decode_coverage_monitor, take_open_losses};
+pub(crate) use spool_position::take_open_losses;
 pub use spool_source::SpoolSource;
 pub use spool_writer::SpoolWriter;
 

@@ -158,6 +158,15 @@ fn a_running_live_tap_leaves_out_the_records_of_a_file_that_was_sent_beside_it()
 
 #[test]
 fn records_that_a_live_tap_saves_while_their_file_is_sent_are_marked() {
+    check_concurrent_repeats(false);
+}
+
+#[test]
+fn records_that_a_live_tap_saves_after_their_command_was_killed_are_marked_by_the_next_command() {
+    check_concurrent_repeats(true);
+}
+
+fn check_concurrent_repeats(is_command_killed: bool) {
     let (trace, cluster) = start_cluster();
     let tap = &trace.taps[0];
     let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
@@ -173,7 +182,7 @@ fn records_that_a_live_tap_saves_while_their_file_is_sent_are_marked() {
     };
     let mut command = cluster.build_tap_command(tap, "--stdin");
     let mut live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
-    let (first_rows, other_rows) = text.split_at(text.match_indices('\n').nth(20).unwrap().0 + 1);
+    let (first_rows, other_rows) = text.split_at(text.match_indices('\n').nth(1).unwrap().0 + 1);
     std::io::Write::write_all(live.0.stdin.as_mut().unwrap(), first_rows.as_bytes()).unwrap();
     cluster.start_tap(&trace, &trace.taps[1], "").wait_for_success();
     wait_for_counter("/bytes", 1);
@@ -181,10 +190,24 @@ fn records_that_a_live_tap_saves_while_their_file_is_sent_are_marked() {
     let mut file_tap = Process::spawn(command.arg(trace.get_tap_path(tap)).stdout(Stdio::piped()));
     std::io::Read::read_exact(file_tap.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
     file_tap.send_signal(Signal::STOP);
-    std::io::Write::write_all(&mut live.0.stdin.take().unwrap(), other_rows.as_bytes()).unwrap();
-    live.wait_for_success();
-    file_tap.send_signal(Signal::CONT);
-    file_tap.wait_for_success();
+    // Its size shows that the rows before it are saved.
+    let last_row = format!(
+        "1577836800,1577836800,47,192.0.2.1,192.0.2.2,0,0,{},,,,,,,,\n",
+        1_u64 << 50
+    );
+    std::io::Write::write_all(
+        live.0.stdin.as_mut().unwrap(),
+        (other_rows.to_owned() + &last_row).as_bytes(),
+    )
+    .unwrap();
+    wait_for_counter("/bytes", 1 << 50);
+    if is_command_killed {
+        file_tap.send_signal(Signal::KILL);
+        expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
+    } else {
+        file_tap.send_signal(Signal::CONT);
+        file_tap.wait_for_success();
+    }
     wait_for_counter("/source_quality/loss_marks", 1);
 }
 
