@@ -22,6 +22,7 @@ use splitpath_runtime::Host;
 use staging_file::StagingFile;
 use staging_recovery::recover_staged_frames;
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -34,6 +35,8 @@ const OVERRUN_TIMEOUT_MS: u64 = 250;
 const MIN_OVERRUN_INTERVAL_MS: u64 = 300_000;
 /// `status` lists no further exporters.
 const MAX_LISTED_EXPORTER_COUNT: usize = 512;
+/// The limit of UDP, and of the length field of IPFIX.
+const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 /// A `SpoolEntry::Message` of an IPv6 exporter has up to 32 bytes.
 const MAX_MESSAGE_ENTRY_BYTES: usize = 48;
 
@@ -69,17 +72,22 @@ impl IntakeBuffer {
         FrameGroup::new(&mut self.staging_file, frame_count, 0)
     }
 
+    /// Returns the last group, which has space for a frame of `content_bytes`.
     #[inline]
-    fn append_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload: &[u8]) {
-        let content_bytes = encoded_entry.len() + payload.len();
+    fn open_group(&mut self, content_bytes: usize) -> &mut FrameGroup {
         if self.groups.back().is_none_or(|group| !group.has_space(content_bytes)) {
             self.commit_frames();
             self.groups
                 .push_back(FrameGroup::new(&mut self.staging_file, self.frame_count, content_bytes));
         }
-        let group = self.groups.back_mut().expect("a group was just added");
-        group.append_frame(run_id, encoded_entry, payload);
-        self.frame_count = group.frame_count;
+        self.groups.back_mut().expect("a group was just added")
+    }
+
+    #[inline]
+    fn append_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload: &[u8]) {
+        self.open_group(encoded_entry.len() + payload.len())
+            .append_frame(run_id, encoded_entry, payload);
+        self.frame_count += 1;
     }
 
     fn record_arrival(&mut self, exporter: Exporter, received_ms: u64) {
@@ -258,19 +266,50 @@ impl Intake {
 
     /// Appends IPFIX or NetFlow `messages`, each with its sender.
     pub fn append_messages<'a>(&self, received_ms: u64, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
+        let mut messages = messages.into_iter();
+        let Ok(()) = self.receive_messages::<Infallible>(received_ms, |space| {
+            Ok(messages.next().map(|(exporter, message)| {
+                space[..message.len()].copy_from_slice(message);
+                (exporter, message.len())
+            }))
+        });
+    }
+
+    /// Appends the messages that `receive_message` writes to the front of its `MAX_MESSAGE_BYTES`, until it returns no
+    /// sender and length.
+    pub fn receive_messages<E>(
+        &self,
+        received_ms: u64,
+        mut receive_message: impl FnMut(&mut [u8]) -> Result<Option<(Exporter, usize)>, E>,
+    ) -> Result<(), E> {
         let buffer = &mut *self.buffer.lock();
         let mut previous_exporter = None;
         let mut entry_buffer = [0; MAX_MESSAGE_ENTRY_BYTES];
         let mut encoded_entry: &[u8] = &[];
-        for (exporter, message) in messages {
-            if previous_exporter.replace(exporter) != Some(exporter) {
+        let result = loop {
+            let group = buffer.open_group(MAX_MESSAGE_ENTRY_BYTES + MAX_MESSAGE_BYTES);
+            let space = group.get_content_space();
+            let offset = encoded_entry.len();
+            let (exporter, length) = match receive_message(&mut space[offset..][..MAX_MESSAGE_BYTES]) {
+                Ok(Some(message)) => message,
+                result => break result.map(drop),
+            };
+            let is_new_exporter = previous_exporter.replace(exporter) != Some(exporter);
+            if is_new_exporter {
                 encoded_entry = postcard::to_slice(&SpoolEntry::Message { exporter, received_ms }, &mut entry_buffer)
                     .expect("the entry fits");
+                space.copy_within(offset..offset + length, encoded_entry.len());
+            }
+            group.complete_frame(self.run_id, encoded_entry, length);
+            buffer.frame_count += 1;
+            if is_new_exporter {
                 buffer.record_arrival(exporter, received_ms);
             }
-            buffer.append_frame(self.run_id, encoded_entry, message);
-        }
+        };
+        // The writer would begin a new segment for an empty group.
+        buffer.groups.pop_back_if(|group| group.get_size_bytes() == 0);
         self.commit_frames(buffer);
+        result
     }
 
     fn commit_frames(&self, buffer: &mut IntakeBuffer) {

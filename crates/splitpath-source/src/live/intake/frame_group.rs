@@ -2,7 +2,7 @@
 
 use super::staging_file::{PooledSlot, StagingFile};
 use super::staging_slot::{FRAMES_OFFSET, FrameDigest, GROUP_OFFSET};
-use crate::live::spool_entry::{FRAME_PREFIX_BYTES, SpoolEntry, prefetch_frames, write_frame};
+use crate::live::spool_entry::{FRAME_PREFIX_BYTES, SpoolEntry, complete_frame, prefetch_frames, write_frame};
 use bytes::Bytes;
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 
@@ -50,9 +50,22 @@ impl FrameGroup {
 
     #[inline]
     pub fn append_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload: &[u8]) {
+        self.get_content_space()[encoded_entry.len()..][..payload.len()].copy_from_slice(payload);
+        self.complete_frame(run_id, encoded_entry, payload.len());
+    }
+
+    /// Returns the memory for the next frame's entry and payload.
+    #[inline]
+    pub fn get_content_space(&mut self) -> &mut [u8] {
+        &mut self.slot.memory[self.end + FRAME_PREFIX_BYTES..]
+    }
+
+    /// Like `append_frame`, for a payload that is already in `get_content_space`.
+    #[inline]
+    pub fn complete_frame(&mut self, run_id: u64, encoded_entry: &[u8], payload_length: usize) {
         let destination = &mut self.slot.memory[self.end..];
-        prefetch_frames(destination, payload.len());
-        self.end += write_frame(destination, run_id, encoded_entry, payload);
+        prefetch_frames(destination, payload_length);
+        self.end += complete_frame(destination, run_id, encoded_entry, payload_length);
         self.digest.add_frame(destination);
         self.frame_count += 1;
     }
