@@ -4,7 +4,7 @@ use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, create_record, format_ro
 use splitpath_record::{BatchBuilder, InputOverrunError, Record, Source, SourceQuality};
 use splitpath_source::live::{LiveInputs, SpoolSource};
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -222,4 +222,22 @@ fn spool_refuses_a_second_process_and_another_tap() {
     drop(source);
     fixture.options.tap_name = "other".to_owned();
     assert!(describe_refusal(&fixture).contains("tap \"link\""));
+}
+
+#[test]
+fn datagrams_of_any_size_are_saved_when_their_entries_differ_in_length() {
+    let mut fixture = LiveFixture::new();
+    let inputs = fixture.bind_udp();
+    // A port below 2^14 is stored in one byte less than an ephemeral one.
+    let bind_port = |port| UdpSocket::bind(("127.0.0.1", port)).ok();
+    let mut other_sender = (1 << 13..1 << 14).find_map(bind_port).unwrap();
+    other_sender.connect(fixture.sender.peer_addr().unwrap()).unwrap();
+    fixture.send_templates();
+    for byte_counts in [0..1, 1..20, 20..700, 700..701, 701..720] {
+        fixture.send_records(byte_counts);
+        std::mem::swap(&mut fixture.sender, &mut other_sender);
+    }
+    fixture.stop_and_save(fixture.open_spool(inputs));
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..720));
+    assert_eq!(fixture.quality, SourceQuality::default());
 }
