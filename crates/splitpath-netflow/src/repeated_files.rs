@@ -70,6 +70,33 @@ impl Collector {
         key
     }
 
+    /// Removes the session `key` of a file if another one has ended with the same message and state. Otherwise each
+    /// repeated file would enlarge the stored state.
+    pub(crate) fn remove_repeated_session(&mut self, key: SessionKey) {
+        let encode_end = |SessionEntry { session, .. }: &SessionEntry| {
+            let digests = Vec::from_iter(session.templates.iter().map(|(id, template)| (id, template.digest)));
+            let metadata = &session.metadata;
+            postcard::to_vec(&(
+                session.sequence.get_newest(),
+                digests,
+                &metadata.sampling,
+                metadata.boot_ms,
+            ))
+            .ok()
+        };
+        let encoded_end = encode_end(&self.sessions.entries[&key]);
+        if self.sessions.entries.iter().any(|(other_key, other)| {
+            *other_key != key
+                && SessionKey {
+                    process_id: key.process_id,
+                    ..*other_key
+                } == key
+                && encode_end(other) == encoded_end
+        }) {
+            self.sessions.remove_session(key);
+        }
+    }
+
     /// Returns the findings since the previous call.
     pub fn take_file_findings(&mut self) -> FileFindings {
         std::mem::take(&mut self.interim_table.file_findings)
