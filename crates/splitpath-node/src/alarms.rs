@@ -86,6 +86,9 @@ impl AlarmInput<'_> {
                 ..Alarm::new(traffic.kind, traffic.message)
             }))
             .collect();
+        // An active tap and its standby report the same conditions of their exporters.
+        let mut messages = std::collections::BTreeSet::new();
+        alarms.retain(|alarm| messages.insert(alarm.message.clone()));
         alarms.sort_by_key(|alarm| alarm.severity);
         Ok(alarms)
     }
