@@ -142,6 +142,14 @@ On a2a6178, 9,987 of the seeds 0 to 9,999 passed.
 | 7476 | 2% of an hour is missing without a mark after a takeover | fixed, see [standby.md](standby.md#the-rest-of-a-split-message) |
 | 7360 | a file tap lacks 10% of an hour without a mark, after two releases and its retirement under short retention | its commands were refused past retention, with the cause. After a loss, the check now allows for exactly the records that no command could send |
 
+Later runs found these:
+
+| failure | cause and fix |
+|---|---|
+| A standby could not take over from a destroyed zone | The other zone's nodes had been at their disk budget for 3 s, so the tap had moved both copies into its own zone. A zone that answers is now left only after 30 s |
+| A tap resumed before a saved batch | The simulator's fault. A resent file repeated a payload, and `LogLoss`, which finds batches by their content, hit one that was not yet declared saved |
+| Blobs stayed without a second copy on full disks | Each repeated IPFIX file had added sessions to the stored exporter state. Equal ones are now removed |
+
 ## Files with running totals
 
 The simulator's files were binary traces, whose records do not depend on a decoder's state. With overlapping parts of an IPFIX

@@ -170,7 +170,7 @@ impl Sender {
             Ok(AppendResponse::Fenced) => Err(FencedError(self.stream).into()),
             Err(error @ (RpcError::Denied(_) | RpcError::Permanent(_))) => Err(error.into()),
             Err(error) => {
-                window.record_failure(request_id, error.to_string(), Instant::now());
+                window.record_failure(request_id, &error, Instant::now());
                 Ok(None)
             }
         }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{Batch, NodeId, StreamId};
-use splitpath_runtime::{RetryPolicy, get_limits};
+use splitpath_runtime::{RetryPolicy, RpcError, get_limits};
 use splitpath_storage::protocol::{AppendBatches, SavedPrefix};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const FAILURE_THRESHOLD: Duration = Duration::from_secs(2);
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The other zones are unreachable once a batch has waited this long for a copy in one of them.
 const ZONE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while a node of theirs refuses the batch. Nodes at their disk budget do so until the log has expired.
+const REFUSING_ZONE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time without a request. It keeps every node authoritative, and tells it the saved prefix.
 /// It exceeds the default time between batches, so that the nodes which get them need no heartbeats.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
@@ -90,6 +92,8 @@ pub(crate) struct FailureSeries {
     pub last_at: Instant,
     /// The cause of the last failure.
     pub cause: String,
+    /// The node has answered the last failed request.
+    is_refusal: bool,
 }
 
 /// What the tap knows about one eligible node.
@@ -186,9 +190,16 @@ impl SendWindow {
 
     /// Returns the zone that has had the oldest batch for [`ZONE_TIMEOUT`], while no other zone has stored it.
     pub fn find_only_reachable_zone(&self, now: Instant) -> Option<String> {
-        self.first_copy_at
-            .filter(|&copied_at| now >= copied_at + ZONE_TIMEOUT)?;
-        self.list_holders().next()?.zone.clone()
+        let zone = &self.list_holders().next()?.zone;
+        let is_refused =
+            (self.list_failures()).any(|(destination, series)| destination.zone != *zone && series.is_refusal);
+        let timeout = if is_refused {
+            REFUSING_ZONE_TIMEOUT
+        } else {
+            ZONE_TIMEOUT
+        };
+        self.first_copy_at.filter(|&copied_at| now >= copied_at + timeout)?;
+        zone.clone()
     }
 
     /// Replaces the eligible nodes. The acknowledgements of a removed node no longer count.
@@ -368,7 +379,7 @@ impl SendWindow {
         (synced_until > previous_until.max(saved_count)).then_some(replica.destination.node)
     }
 
-    pub fn record_failure(&mut self, request_id: u64, cause: String, now: Instant) {
+    pub fn record_failure(&mut self, request_id: u64, error: &RpcError, now: Instant) {
         let Some(replica) = self.find_replica(request_id) else {
             return;
         };
@@ -377,7 +388,8 @@ impl SendWindow {
         replica.failures = Some(FailureSeries {
             first_at: failing_since,
             last_at: now,
-            cause,
+            cause: error.to_string(),
+            is_refusal: matches!(error, RpcError::Failed(_)),
         });
         replica.has_last_request_failed = true;
         replica.next_request_at = now + RetryPolicy::URGENT.get_delay(now - failing_since);

@@ -118,6 +118,13 @@ fn hedge_keeps_the_copies_in_two_zones() {
         window.find_only_reachable_zone(later + ZONE_TIMEOUT).as_deref(),
         Some("1")
     );
+    window.record_failure(
+        requests[1].request_id,
+        &RpcError::Failed("the disk is full".into()),
+        later,
+    );
+    let zones = [ZONE_TIMEOUT, REFUSING_ZONE_TIMEOUT].map(|timeout| window.find_only_reachable_zone(later + timeout));
+    assert_eq!(zones, [None, Some("1".to_owned())]);
     window.record_acknowledgement(hedges[1].request_id, INCARNATION, 1, later);
     assert!(window.pop_saved_batch().is_some());
 }
@@ -161,7 +168,11 @@ fn replaces_a_failed_node_without_delay() {
     let now = Instant::now();
     let mut window = create_window(now);
     let requests = send_batch(&mut window, 0, now);
-    window.record_failure(requests[0].request_id, "connection refused".into(), now);
+    window.record_failure(
+        requests[0].request_id,
+        &RpcError::Unreachable("connection refused".into()),
+        now,
+    );
     assert_eq!(count_batches_by_node(&window.take_requests(now)), [(3, 1)]);
 }
 
@@ -234,7 +245,7 @@ fn an_accepted_heartbeat_does_not_end_a_series_of_failures() {
     let now = Instant::now();
     let mut window = create_window(now);
     let request_id = send_batch(&mut window, 0, now)[0].request_id;
-    window.record_failure(request_id, "the disk is full".into(), now);
+    window.record_failure(request_id, &RpcError::Failed("the disk is full".into()), now);
     for (time, expected_count) in [
         (now + RetryPolicy::URGENT.get_delay(Duration::ZERO), 1),
         (now + DEMOTION_DURATION, 0),
