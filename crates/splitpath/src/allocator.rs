@@ -46,6 +46,13 @@ fn prefers_heap(layout: Layout) -> bool {
         && layout.align() <= align_of::<libc::max_align_t>()
 }
 
+/// glibc searches a list of the distinct sizes of its free blocks, which this rounding keeps short.
+fn round_heap_size(size_bytes: usize) -> usize {
+    const GRANULARITY_BYTES: usize = 4 << 10;
+    const HEADER_BYTES: usize = size_of::<usize>();
+    (size_bytes + HEADER_BYTES).next_multiple_of(GRANULARITY_BYTES) - HEADER_BYTES
+}
+
 #[inline]
 fn is_in_heap(block: *mut u8, layout: Layout) -> bool {
     // SAFETY: the function accepts any pointer.
@@ -79,7 +86,7 @@ impl HybridAllocator {
     #[inline(never)]
     fn try_allocate_in_heap(&self, size_bytes: usize) -> Option<NonNull<u8>> {
         // SAFETY: `malloc` accepts any size.
-        let block = NonNull::new(self.try_use_heap(|| unsafe { libc::malloc(size_bytes) })?)?;
+        let block = NonNull::new(self.try_use_heap(|| unsafe { libc::malloc(round_heap_size(size_bytes)) })?)?;
         let heap_bytes = self.heap_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
         self.peak_heap_bytes.fetch_max(heap_bytes, Relaxed);
         Some(block.cast())
@@ -148,7 +155,7 @@ unsafe impl GlobalAlloc for HybridAllocator {
         // A growing block would be copied while the heap is busy.
         if new_size <= layout.size() && prefers_heap(new_layout) && is_in_heap(block, layout) {
             // SAFETY: the block is from `malloc`, and stays valid if the call fails.
-            let shrunk = self.try_use_heap(|| unsafe { libc::realloc(block.cast(), new_size) });
+            let shrunk = self.try_use_heap(|| unsafe { libc::realloc(block.cast(), round_heap_size(new_size)) });
             if let Some(shrunk) = shrunk.and_then(NonNull::new) {
                 self.heap_bytes.fetch_sub(layout.size() - new_size, Relaxed);
                 return shrunk.as_ptr().cast();
