@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from itertools import combinations
 from pathlib import Path
 
-from audit.history import Batch, History, Stream
+from audit.history import Batch, Command, History, Stream
 from audit.probes import LATE_TAP, PROBE_TAPS, Probes
 from audit.router import TOTALS_TAP, Routers
 from audit.totals import (
@@ -129,6 +129,14 @@ class Audit:
                 entry.started_ms for index, entry in rounds if self.schedule.get_watermark_ms(index) >= close_ms
             ]
         return max((min(tap_times_ms, default=math.inf), tap) for tap, tap_times_ms in times_ms.items())
+
+    def list_withdrawals(self, tap: str, hour_ms: int) -> list[Command]:
+        return [
+            command
+            for command in self.history.list_commands("records", "withdraw")
+            if command.get_option("--tap") == tap
+            and parse_time_ms(command.get_option("--from")) <= hour_ms < parse_time_ms(command.get_option("--to"))
+        ]
 
     def list_late_rounds(self, hour_ms: int) -> list[int]:
         return [index for index, changes in self.probes.late_changes.items() if hour_ms in changes]

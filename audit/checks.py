@@ -14,7 +14,6 @@ from audit.totals import (
     CounterKey,
     Json,
     list_differences,
-    parse_time_ms,
     sum_field,
 )
 
@@ -239,10 +238,9 @@ def check_withdrawals(audit: Audit) -> Iterator[str]:
     rounds = audit.history.probe_rounds[LATE_TAP]
     for version in audit.versions:
         required, allowed = set(), set()
-        for command in audit.history.list_commands("records", "withdraw"):
-            from_ms, to_ms = (parse_time_ms(command.get_option(name)) for name in ("--from", "--to"))
+        for command in audit.list_withdrawals(LATE_TAP, version.hour_ms):
             for index in rounds.keys() & audit.list_late_rounds(version.hour_ms):
-                if from_ms <= version.hour_ms < to_ms and rounds[index].started_ms < command.finished_ms:
+                if rounds[index].started_ms < command.finished_ms:
                     allowed.add(index)
                     if (rounds[index].saved_ms or math.inf) < command.started_ms:
                         required.add(index)
@@ -250,7 +248,11 @@ def check_withdrawals(audit: Audit) -> Iterator[str]:
         if withdrawn - allowed or (version is audit.latest_versions[version.hour_ms] and required - withdrawn):
             yield f"{version.name} has the withdrawn rounds {withdrawn}, expected from {required} to {allowed}"
         for tap, byte_count in version.withdrawn_bytes.items():
-            if byte_count and not (tap == LATE_TAP and withdrawn):
+            if tap != LATE_TAP and audit.list_withdrawals(tap, version.hour_ms):
+                # Other taps are withdrawn once, while their hour is open, and then send the same records again.
+                if not 0 < byte_count <= version.totals[CounterKey("taps", tap, "bytes")]:
+                    yield f"{version.name}: {byte_count} withdrawn bytes of {tap} are not a part of its input"
+            elif byte_count and not (tap == LATE_TAP and withdrawn):
                 yield f"{version.name}: no withdrawal explains {byte_count} withdrawn bytes of {tap}"
 
 

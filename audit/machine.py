@@ -4,6 +4,7 @@ import json
 import logging
 import multiprocessing
 import os
+import random
 import re
 import shutil
 import socket
@@ -227,6 +228,21 @@ class Machine(Supervisor):
 
     def resend_files(self, tap: str) -> None:
         self.submit_command("tap", "--name", tap, *map(str, (self.data_directory / tap).glob("input/*.csv")))
+
+    def resend_watched_files(self) -> None:
+        for path in sorted(self.data_directory.glob(f"{WATCHED_LINK}/sent/*")):
+            path.rename(self.data_directory / WATCHED_LINK / path.name)
+
+    def change_membership(self, command: str) -> None:
+        self.submit_command("nodes", command, self.host)
+
+    def corrupt_files(self) -> None:
+        """Overwrites 8 bytes of each segment, index, blob and publication of the running node."""
+        for pattern in ("node/storage/*/*", "node/reports/*"):
+            for path in self.data_directory.glob(pattern):
+                with suppress(FileNotFoundError), path.open("r+b") as file:
+                    file.seek(random.randint(0, max(0, file.seek(0, os.SEEK_END) - 8)))
+                    file.write(random.randbytes(8))
 
     def restore_backup(self, path: str) -> None:
         self.run_command("restore", f"--config={self.host_directory}/node.toml", path)

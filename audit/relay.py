@@ -24,7 +24,7 @@ READ_PERIOD_S = 0.01
 ROTATION_PERIOD_S = 3
 # Every file with a multiple of this index is delivered twice.
 REPEATED_FILE_PERIOD = 10
-SENT_FILE_RETENTION_S = 30
+SENT_FILE_RETENTION_S = 90
 
 
 def split_messages(content: bytes) -> Iterator[memoryview]:
@@ -109,5 +109,6 @@ def rotate_files(port: int, directory: Path) -> None:
             temporary_path.write_bytes(content)
             temporary_path.rename(directory / f"{name}.ipfix")
         for path in directory.glob("sent/*"):
-            if path.stat().st_mtime < time.time() - SENT_FILE_RETENTION_S:
-                path.unlink()
+            with suppress(FileNotFoundError):
+                if path.stat().st_mtime < time.time() - SENT_FILE_RETENTION_S:
+                    path.unlink()

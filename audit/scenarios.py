@@ -110,7 +110,7 @@ SCENARIOS = {
             *step_clock(20, 40, 2, -7200),
             *fill_disk(45, 65, 0, 1, 2),
             *interrupt_processes(115, 235, CLIENT, "pause", STDIN_TAP),
-            *repeat_on_gateways(230, "saturate_cpu 25"),
+            *repeat_on_gateways(230, "saturate_cpu 35"),
             *issue_bill(265, TOTALS_TAP),
             run_command(
                 275, f"records withdraw --tap {LATE_TAP} --from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
@@ -122,7 +122,7 @@ SCENARIOS = {
         ("95-98 s: power loss of 0, 1 and 2", "305-308 s: power loss of 1"),
         has_standbys=False,
         trace_options=STEADY_LATENESS,
-        engine_settings="max_classification_lag_ms = 1500",
+        engine_settings="max_classification_lag_ms = 200",
     ),
     "disks": Scenario(
         [
@@ -167,6 +167,23 @@ SCENARIOS = {
             Step(345, CLIENT, f"resend_files {LATE_TAP}"),
             show_bill(360, TOTALS_TAP),
         ],
+    ),
+    "rebalance": Scenario(
+        [
+            run_command(
+                60, f"records withdraw --tap {WATCHED_LINK} --from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
+            ),
+            Step(70, CLIENT, "resend_watched_files"),
+            *interrupt_processes(82, 92, 1, "kill", "node"),
+            Step(110, 3, "change_membership drain"),
+            Step(180, 3, "change_membership undrain"),
+            Step(230, 2, "corrupt_files"),
+            run_command(235, f"rules reclassify {RENAMED_RULES_FILE_NAME}"),
+            *interrupt_processes(300, 305, 2, "kill", "node"),
+            repeat_live_input(330),
+        ],
+        ("195-220 s: drop what 0 sends to 1 and 2",),
+        gateway_count=4,
     ),
     "zone": Scenario(
         [*step_clock(15, 35, 1, 7200), *step_clock(25, 45, 2, -7200), repeat_live_input(300)],

@@ -154,6 +154,12 @@ def withdraw_byte_of_live_tap(history: History) -> None:
     add_to_entry(get_report(history)["taps"], LIVE_TAP, "withdrawn_bytes", 1)
 
 
+def ignore_withdrawal_of_live_tap(history: History) -> None:
+    command = history.list_commands("records", "withdraw")[0]
+    arguments = [LIVE_TAP if argument == LATE_TAP else argument for argument in command.arguments]
+    history.commands.append(replace(command, arguments=arguments))
+
+
 def miscount_withdrawn_bytes(history: History) -> None:
     add_to_entry(get_report(history)["taps"], LATE_TAP, "withdrawn_bytes", -1)
 
@@ -223,6 +229,7 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
         remove_administrator_commands,
         remove_corrections,
         withdraw_byte_of_live_tap,
+        ignore_withdrawal_of_live_tap,
         miscount_withdrawn_bytes,
     ],
     checks.check_reclassification: [remove_administrator_commands, remove_corrections, keep_old_rules],
