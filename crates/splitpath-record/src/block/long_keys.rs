@@ -25,13 +25,18 @@ pub(crate) struct LongKeyTable {
 }
 
 impl LongKeyTable {
+    /// Returns `key`, or else a key for the attributes of `record`.
     #[inline(always)]
-    pub fn find_key(&mut self, record: &Record) -> AttributesKey {
-        self.intern_attributes(
-            Attributes::pack_scalars(record),
-            record.app_protocol,
-            record.content_type,
-        )
+    pub fn complete_key(&mut self, key: Option<AttributesKey>, record: &Record) -> AttributesKey {
+        // A cold closure is not inlined, and would force the caller's record from registers into memory.
+        match key {
+            Some(key) => key,
+            None => self.intern_attributes(
+                Attributes::pack_scalars(record),
+                record.app_protocol,
+                record.content_type,
+            ),
+        }
     }
 
     #[cold]
