@@ -209,10 +209,8 @@ impl<const N: usize> AdditionColumns<N> {
 #[inline(always)]
 fn take_counters(cell: &mut NarrowSums) -> Option<Counters> {
     let [byte_count, packets_and_flows] = (*cell != NarrowSums::default()).then(|| std::mem::take(cell))?;
-    let (packet_count, flow_count) = (
-        packets_and_flows >> FLOW_COUNT_BITS,
-        packets_and_flows % (1 << FLOW_COUNT_BITS),
-    );
+    let packet_count = packets_and_flows >> FLOW_COUNT_BITS;
+    let flow_count = packets_and_flows % (1 << FLOW_COUNT_BITS);
     Some(Counters {
         bytes: byte_count.into(),
         packets: packet_count.into(),
@@ -405,7 +403,8 @@ mod tests {
 
     #[test]
     fn largest_additions_never_overflow_a_cell() {
-        let (mut accumulator, classes) = (Accumulator::default(), ClassTable::default());
+        let mut accumulator = Accumulator::default();
+        let classes = ClassTable::default();
         accumulator.start_slice(0, &classes);
         let cell_index = accumulator.find_row((0, Direction::In));
         let mut expected = Counters::default();

@@ -93,7 +93,9 @@ impl FlowBoundary {
     /// Returns whether `records` continue the flow and leave the same boundary, in whichever order they are added.
     #[inline(always)]
     pub fn is_continued_by(&self, records: &[RecordSummary], settings: &JoinSettings) -> bool {
-        let (mut first_start_ms, mut last_start_ms, mut may_reuse_port) = (u64::MAX, 0, false);
+        let mut first_start_ms = u64::MAX;
+        let mut last_start_ms = 0;
+        let mut may_reuse_port = false;
         for record in records {
             (first_start_ms, last_start_ms) = (first_start_ms.min(record.start_ms), last_start_ms.max(record.start_ms));
             let has_tcp_flags = (record.side_flags | self.side_flags[record.side()]) & HAS_TCP_FLAGS != 0;

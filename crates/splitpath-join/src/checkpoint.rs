@@ -190,7 +190,8 @@ impl Iterator for CheckpointParts {
     type Item = (PartitionSet, Bytes);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (mut sections, mut part_bytes) = (Vec::new(), 0);
+        let mut sections = Vec::new();
+        let mut part_bytes = 0;
         while let Some((partitions, content)) = self
             .sections
             .pop_front_if(|_| part_bytes < get_limits().target_page_bytes)

@@ -93,7 +93,8 @@ impl JoinDifference {
 impl Joiner {
     /// Appends, for each live flow of `group`, a digest of all that decides the effect of later records.
     fn append_flow_digests(&self, group: u16, digests: &mut Vec<(KeyHash, u128)>) {
-        let (joined_until_ms, mut encoded) = (self.get_joined_until_ms(), Vec::new());
+        let joined_until_ms = self.get_joined_until_ms();
+        let mut encoded = Vec::new();
         for run in self.live_flows.get(&group).into_iter().flatten() {
             for (index, hash) in run.iter_hashes() {
                 let (

@@ -118,3 +118,43 @@ impl EntryIndex {
             && (maximums.server_name_index as usize) < server_name_count
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::FrameEntry;
+    use splitpath_record::BlockRecord;
+    use splitpath_record::time::INTERVAL_MS;
+
+    #[test]
+    fn each_field_is_valid_up_to_its_limit() {
+        let key = FlowKey::take_from(&mut &[7; 13][..], false).unwrap();
+        let is_valid = |record: BlockRecord| {
+            let buffer = &mut [0; _];
+            let entry = FrameEntry::encode_single(key, &record, false, buffer);
+            EntryIndex::build(entry.as_bytes(), 0, &[(key.compute_hash(1).partition, 1)], 1, 1)
+                .is_some_and(|index| index.is_in_range(3, 40_000))
+        };
+        let largest = BlockRecord {
+            side: 1,
+            start_offset_ms: SLICE_MS as u32 - 1,
+            duration_ms: INTERVAL_MS as u32,
+            byte_count: u64::MAX,
+            packet_count: u64::MAX,
+            attributes_index: 2,
+            server_name_index: 39_999,
+        };
+        assert!(is_valid(largest));
+        let increments: [fn(&mut BlockRecord); _] = [
+            |record| record.start_offset_ms += 1,
+            |record| record.duration_ms += 1,
+            |record| record.attributes_index += 1,
+            |record| record.server_name_index += 1,
+        ];
+        for increment in increments {
+            let mut record = largest;
+            increment(&mut record);
+            assert!(!is_valid(record), "{record:?}");
+        }
+    }
+}

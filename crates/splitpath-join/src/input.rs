@@ -17,7 +17,8 @@ impl JoinInput {
     pub fn add_frames(&mut self, hash_seed: u64, slice_start_ms: u64, mut encoded: Bytes) -> Result<(), JoinError> {
         while !encoded.is_empty() {
             let frame = IndexedFrame::take_from(&mut encoded, hash_seed)?;
-            let (actual_ms, expected_ms) = (frame.slice_start_ms, slice_start_ms);
+            let actual_ms = frame.slice_start_ms;
+            let expected_ms = slice_start_ms;
             if actual_ms != expected_ms {
                 return Err(JoinError::TimeMismatch {
                     subject: "summary frame",

@@ -93,7 +93,8 @@ impl Joiner {
     /// may be skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`, in any order. An error
     /// changes nothing.
     pub fn process_slices(&mut self, slices: BTreeMap<u64, Vec<Bytes>>, policy: &SlicePolicy) -> Result<(), JoinError> {
-        let (mut input, mut end_ms) = (JoinInput::default(), self.time_ms);
+        let mut input = JoinInput::default();
+        let mut end_ms = self.time_ms;
         for (slice_start_ms, encoded) in slices {
             end_ms = slice_start_ms + SLICE_MS;
             encoded
@@ -148,7 +149,9 @@ impl Joiner {
         slice_ms: Range<u64>,
         policy: &SlicePolicy,
     ) -> Vec<(u16, TileOutput)> {
-        let (settings, hash_seed, slice_end_ms) = (self.settings, self.hash_seed, slice_ms.end);
+        let settings = self.settings;
+        let hash_seed = self.hash_seed;
+        let slice_end_ms = slice_ms.end;
         let lookahead_end_ms = slice_end_ms + settings.get_lookahead_ms();
         let frame_count = frames.partition_point(|frame| frame.slice_start_ms < lookahead_end_ms);
         let frames = &mut frames[..frame_count];
@@ -162,7 +165,8 @@ impl Joiner {
             frame.resolve_names(hash_seed, Some(labeller))
         });
         self.accumulator.start_slice(slice_ms.start, &self.classes);
-        let (measured_heads, live_flows) = (&self.measured_heads, &self.live_flows);
+        let measured_heads = &self.measured_heads;
+        let live_flows = &self.live_flows;
         SliceJoin {
             settings,
             slice_ms,
@@ -264,7 +268,9 @@ impl Joiner {
         class_indexes: &[u32],
         partitions: &PartitionSet,
     ) -> Option<()> {
-        let (mut builder, mut previous_partition, mut runs) = (RunBuilder::new(lifetime_ms.start), 0, Vec::new());
+        let mut builder = RunBuilder::new(lifetime_ms.start);
+        let mut previous_partition = 0;
+        let mut runs = Vec::new();
         for flow in flows {
             let (key, mut flow) = flow?;
             let KeyHash { partition, fingerprint } = key.compute_hash(self.hash_seed);

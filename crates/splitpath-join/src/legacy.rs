@@ -19,7 +19,8 @@ pub(crate) fn unpack_run_v1(mut input: &[u8]) -> Option<Vec<u8>> {
                 .map(u32::from_le_bytes),
         )
     };
-    let (fingerprints, starts) = (take_column()?, take_column()?.map(|offset| offset as usize));
+    let fingerprints = take_column()?;
+    let starts = take_column()?.map(|offset| offset as usize);
     let ends = starts.clone().skip(1).chain([input.len()]);
     let mut output = Vec::with_capacity(input.len());
     append_value(&mut output, &(slice_start_ms..expiry_ms));

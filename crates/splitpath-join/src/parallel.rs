@@ -25,10 +25,8 @@ pub(crate) fn map_in_parallel<S: Send, T, R: Send>(
     if let [state] = states {
         return items.map(|item| process_item(state, item)).collect();
     }
-    let (queue, mut results) = (
-        Mutex::new(items.enumerate()),
-        Vec::from_iter(states.iter().map(|_| Vec::new())),
-    );
+    let queue = Mutex::new(items.enumerate());
+    let mut results = Vec::from_iter(states.iter().map(|_| Vec::new()));
     let take_item = || queue.lock().expect("no thread has panicked").next();
     rayon_core::scope(|scope| {
         for (state, results) in states.iter_mut().zip(&mut results) {

@@ -22,7 +22,8 @@ pub fn compute_scheduled_totals(
     settings: &JoinSettings,
     schedule: &BTreeMap<u64, Arc<RuleSet>>,
 ) -> Totals {
-    let (mut totals, mut model) = (Totals::default(), FlowModel::new(settings, schedule));
+    let mut totals = Totals::default();
+    let mut model = FlowModel::new(settings, schedule);
     for flow in model.list_flows(records) {
         for (index, (&(tap, record), (class, outcomes))) in flow.iter().zip(model.label_records(&flow)).enumerate() {
             let class = totals.intern_class(&class.label, &class.application);

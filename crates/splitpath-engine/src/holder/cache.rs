@@ -243,7 +243,8 @@ impl<T> CacheState<T> {
             return Some(entry.cell.clone());
         }
         let cursor_key = (request.revision, selection.stream);
-        let (start_ms, sequence) = (selection.time_ms.start, selection.sequences.get_bounds().start);
+        let start_ms = selection.time_ms.start;
+        let sequence = selection.sequences.get_bounds().start;
         let is_new = !request.is_replay
             && self.cursors.get(&cursor_key).is_none_or(|(step_ms, sequences)| {
                 *step_ms < start_ms || (*step_ms == start_ms && !sequences.contains(&sequence))
@@ -262,7 +263,9 @@ impl<T> CacheState<T> {
                 self.cursors.pop_first();
             }
         }
-        let (selection, cell, served) = (selection.clone(), ChunkCell::default(), PartitionSet::default());
+        let selection = selection.clone();
+        let cell = ChunkCell::default();
+        let served = PartitionSet::default();
         self.entries.push_back(ChunkEntry {
             selection,
             key_lists: request.key_lists.clone(),
@@ -402,7 +405,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stalled_owner_delays_others_once_and_never_waits_itself() {
-        let (cache, started_at) = (ChunkCache::new(3 * CHUNK_BYTES), Instant::now());
+        let cache = ChunkCache::new(3 * CHUNK_BYTES);
+        let started_at = Instant::now();
         for sequence in 0..20 {
             request_chunk(&cache, sequence, FIRST_HALF).await;
         }

@@ -84,7 +84,8 @@ impl Scanner {
         let _permit = timeout(QUEUE_TIMEOUT, self.permits.acquire())
             .await
             .context("the node is busy with breakdowns")??;
-        let (environment, started_at) = (&self.holder.services.environment, Instant::now());
+        let environment = &self.holder.services.environment;
+        let started_at = Instant::now();
         let mut content = environment.run_blocking(WorkClass::Background, create_content).await;
         loop {
             let HolderPage {

@@ -1,5 +1,6 @@
 //! Compares the join with the reference model, and checks its formats against invalid input.
 
+mod collisions;
 mod differences;
 mod examples;
 mod harness;

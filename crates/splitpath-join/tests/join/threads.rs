@@ -7,7 +7,7 @@ use crate::strategies::parse_endpoint;
 use splitpath_join::reference_model::compute_totals;
 use splitpath_record::protocol::{TCP, UDP};
 use splitpath_record::tcp_flags::{FIN, PSH, SYN};
-use splitpath_record::{Endpoint, JoinSettings, PARTITION_COUNT, Record};
+use splitpath_record::{Endpoint, JoinSettings, PARTITION_COUNT, PartitionSet, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Returns one of many records on 100,000 keys, in two intervals.
@@ -87,4 +87,38 @@ fn frames_of_large_chunks_give_the_totals_of_the_reference_model() {
         let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
         assert!(joiner.take_totals() == expected, "{name_count} names give other totals");
     }
+}
+
+#[test]
+fn block_that_overflows_a_scatter_buffer_continues_in_the_next() {
+    let server = parse_endpoint("[2001:db8::1]:443");
+    let records = Vec::from_iter((0..400_000).map(|index| {
+        let (_, record) = create_record(index);
+        let client = Endpoint {
+            address: std::net::IpAddr::V6(((0x3fff << 112) + u128::from(index % 200_000)).into()).into(),
+            port: 50_000,
+        };
+        let [source, destination] = if index < 200_000 {
+            [client, server]
+        } else {
+            [server, client]
+        };
+        (
+            0,
+            Record {
+                start_ms: START_MS,
+                end_ms: START_MS,
+                byte_count: 1 << 40,
+                source,
+                destination,
+                ..record
+            },
+        )
+    }));
+    let frames = scatter_blocks(&build_blocks(&records, 50_000)[&START_MS]).extract(&PartitionSet::all());
+    assert_eq!(frames.len(), 2);
+    let mut joiner = create_joiner(START_MS);
+    joiner.process_slices([(START_MS, frames)].into(), &POLICY).unwrap();
+    joiner.advance_to(END_MS, &POLICY);
+    assert!(joiner.take_totals() == compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
 }
