@@ -13,6 +13,9 @@ use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
 use crate::summary::RecordDecoder;
 use crate::tile_join::{Tile, TileBuffers, TileJoin, TileOutput};
 
+/// A run typically gets one flow for this many entries of its tile.
+const ENTRIES_PER_RESERVED_FLOW: usize = 4;
+
 /// One tile's entries in a frame of the slice.
 #[derive(Clone, Copy)]
 struct GroupedColumn<'a> {
@@ -64,6 +67,10 @@ impl<'a> BandJoin<'a> {
 
     fn join_shared_keys(&mut self, tile_index: u32, tile: &Tile<'a>) -> TileOutput {
         self.tile_join.key_join.tile_index = tile_index;
+        let entry_count: usize = tile.slice_columns.iter().map(|column| column.fingerprints.len()).sum();
+        for builder in &mut self.tile_join.key_join.new_runs[tile_index as usize] {
+            builder.reserve_flows(entry_count / ENTRIES_PER_RESERVED_FLOW);
+        }
         let output = self.tile_join.join_tile(tile, &mut self.tile_buffers);
         let mut first_pattern_index = self.patterns.len();
         for &column in &tile.slice_columns {
@@ -74,7 +81,7 @@ impl<'a> BandJoin<'a> {
             });
             first_pattern_index += column.fingerprints.len();
         }
-        let patterns = &self.tile_buffers.grouper.patterns[1..][..first_pattern_index - self.patterns.len()];
+        let patterns = &self.tile_buffers.grouper.patterns[1..][..entry_count];
         self.patterns.extend_from_slice(patterns);
         output
     }

@@ -196,6 +196,13 @@ impl RunBuilder {
         }
     }
 
+    /// Allocates the memory for about `flow_count` flows at once.
+    pub fn reserve_flows(&mut self, flow_count: usize) {
+        const TYPICAL_FLOW_BYTES: usize = 40;
+        self.flows.reserve(flow_count);
+        self.encoded.reserve(flow_count * TYPICAL_FLOW_BYTES);
+    }
+
     pub fn flow_count(&self) -> usize {
         self.flows.len()
     }
