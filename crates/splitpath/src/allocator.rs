@@ -103,7 +103,9 @@ impl HybridAllocator {
             unsafe { block.cast::<*mut u8>().write(next_block) };
             Some(block)
         });
-        self.try_use_heap(|| ());
+        if !self.is_heap_busy.load(Relaxed) {
+            self.try_use_heap(|| ());
+        }
     }
 }
 
