@@ -2,7 +2,8 @@
 
 use crate::label::{ClassTable, FIXED_CLASS_COUNT, Label};
 use crate::prefetch::prefetch_element;
-use crate::summary::{Link, RecordLanes, RecordSummary};
+use crate::record_lanes::RecordLanes;
+use crate::summary::{Link, RecordSummary};
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x8, u32x8};
 use splitpath_record::lanes::{LANE_COUNT, store_transposed};

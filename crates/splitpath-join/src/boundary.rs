@@ -1,6 +1,7 @@
 //! Where one flow of a key ends and the next begins: idle timeouts and port reuse.
 
-use crate::summary::{HAS_TCP_FLAGS, IS_PAST_HANDSHAKE, IS_PRESENT, RecordLanes, RecordSummary};
+use crate::record_lanes::RecordLanes;
+use crate::summary::{HAS_TCP_FLAGS, IS_PAST_HANDSHAKE, IS_PRESENT, RecordSummary};
 use fearless_simd::prelude::*;
 use fearless_simd::{i32x8, mask32x8, u32x8};
 use splitpath_record::JoinSettings;
