@@ -27,6 +27,8 @@ use std::time::Duration;
 /// The longest part of `fault_duration_ms` over which a tap spreads its records.
 pub(crate) const MAX_SEND_PERCENT: u64 = 90;
 const MINUTE_MS: u64 = 60_000;
+/// A ledger stores each running total up to twice. Retention cannot free those, and no limit scales them down.
+const STORED_TOTAL_BYTES: u64 = 2 * 48;
 /// The cluster never shrinks below this.
 pub(crate) const MIN_NODE_COUNT: usize = 3;
 /// The node in this zone only votes.
@@ -274,6 +276,14 @@ impl Scenario {
         let is_export = self.trace.settings().seed.is_multiple_of(2);
         self.files
             .push(has_files.then(|| SimulatedFiles::new(&groups, is_export)));
+        if let Some(budget_bytes) = self
+            .storage
+            .disk_budget_bytes
+            .as_mut()
+            .filter(|_| has_files && is_export)
+        {
+            *budget_bytes += record_count * STORED_TOTAL_BYTES;
+        }
         self.input_bytes.push(sum_bytes_by_period(&groups, HOUR_MS));
         self.interval_bytes.push(sum_bytes_by_period(&groups, INTERVAL_MS));
         let create_input = || SimulatedLiveInput {
