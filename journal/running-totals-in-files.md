@@ -29,6 +29,10 @@ already counted. The simulator and a property test showed these faults:
   precede the last message that lacked its predecessor, so only the pieces before that time are checked for overlap. A resent file is
   also decoded with `current`, unless it is older than the files of that state.
 
+That narrower check missed the reverse case in 2 of 1,300 seeds: after a restore, a total was saved whole because its predecessors were
+lost, and those then came again. Such a total is now refused while an earlier file has its time, and a resent piece that begins or ends with
+an overlapping saved one is refused at any time.
+
 ## Limits
 
 A resent file is decoded two or three more times. A flow that lasts for days needs all its files again, or a withdrawal of that

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tempfile::NamedTempFile;
 
 const PART_COUNT: usize = 3;
+/// How often the operator follows a refusal's advice to send the earlier files again.
+const MAX_RESTART_COUNT: u64 = 4;
 
 pub(crate) struct SimulatedFiles {
     /// The record indexes and the files of each command. Every record is in a file that no other file overlaps in start.
@@ -81,7 +83,10 @@ impl SimulatedFiles {
         observer: TapObserver,
     ) -> Result<u64> {
         let mut refusal_count = 0;
-        for (indexes, files) in self.commands.iter().chain([&(0..0, Vec::new())]) {
+        let closing_command = (0..0, Vec::new());
+        let all_commands = self.commands.iter().chain([&closing_command]);
+        let mut commands = all_commands.clone();
+        while let Some((indexes, files)) = commands.next() {
             let options = FileOptions {
                 until_ms: files.is_empty().then_some(until_ms),
                 decode: if self.is_export {
@@ -111,7 +116,10 @@ impl SimulatedFiles {
                 Err(error) if error.to_string().contains("the file is refused") => {
                     tracing::debug!("{error}");
                     self.has_refusal.store(true, Ordering::Relaxed);
-                    refusal_count += 1
+                    refusal_count += 1;
+                    if error.to_string().contains("first send them again") && refusal_count <= MAX_RESTART_COUNT {
+                        commands = all_commands.clone();
+                    }
                 }
                 result => {
                     result?;

@@ -83,6 +83,7 @@ pub(super) async fn plan_file(
         && !times
             .time_ms
             .is_disjoint(&(0..round.exporter_states.current.get_unknown_until_ms()).into());
+    let mut resent_start_ms = None;
     if has_exporter_state
         && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger)
             .or((has_unsaved_totals || lacks_totals).then_some(file_ms))
@@ -100,6 +101,7 @@ pub(super) async fn plan_file(
             scan_file,
         )?;
         queue = vec![Arc::new(resent_times)];
+        resent_start_ms = Some(time_ms.get_bounds().start);
         plan.resent_until_ms = Some(time_ms.get_bounds().end);
         entries = round.find_entries(&queue[0].time_ms.union(&time_ms)).await?;
         matches.retain(|found| entries.iter().any(|entry| Arc::ptr_eq(entry, &found.entry)));
@@ -142,6 +144,14 @@ pub(super) async fn plan_file(
             .filter(is_abandoned)
             .map(|entry| entry.summary.time_ms.get_bounds().end);
         check.unknown_until_ms = ends_ms.fold(state.get_unknown_until_ms(), u64::max);
+        check.resent_start_ms = resent_start_ms;
+        let earlier_files = entries.iter().map(|entry| &entry.summary).filter(|summary| {
+            summary.kind == EntryKind::Complete && summary.time_ms.get_bounds().start < times.time_ms.get_bounds().start
+        });
+        check.earlier_files_ms = earlier_files
+            .flat_map(|summary| summary.time_ms.ranges())
+            .cloned()
+            .collect();
         // The start of a total without its predecessor shows which saved bytes it includes.
         check.repeats.min_start_ms = 0;
     }

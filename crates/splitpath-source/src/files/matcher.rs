@@ -305,10 +305,15 @@ impl PieceMatcher {
     }
 
     /// For a new `piece` from a running total, notes the pieces of the streams `epochs` that may have the same bytes.
-    pub fn note_overlapping_pieces(&mut self, piece: &RecordDigest, epochs: &SequenceSet) {
+    ///
+    /// With `may_be_part`, it also notes those of any stream that begin or end with `piece`. A total that was saved
+    /// without its predecessors includes them.
+    pub fn note_overlapping_pieces(&mut self, piece: &RecordDigest, epochs: &SequenceSet, may_be_part: bool) {
         let neighbours = self.find_neighbours(piece, INTERVAL_MS, MAX_NEIGHBOUR_COUNT);
         for saved in &mut self.pieces[neighbours] {
-            if epochs.contains(self.batches[saved.batch_index as usize].epoch.into())
+            let shares_bound =
+                saved.digest.get_start_ms() == piece.get_start_ms() || saved.digest.end_ms == piece.end_ms;
+            if (may_be_part && shares_bound || epochs.contains(self.batches[saved.batch_index as usize].epoch.into()))
                 && saved.digest.get_start_ms() < piece.end_ms
                 && piece.get_start_ms() < saved.digest.end_ms
                 && saved.unmatched_count > 0

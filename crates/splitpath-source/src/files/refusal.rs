@@ -23,7 +23,7 @@ pub(super) enum RefusalCause {
     #[error("it has records that differ from saved ones only by their start")]
     OtherStart,
     #[error(
-        "it has running totals of flows whose bytes of the same time are already saved. If earlier files have those, \
+        "it has running totals of flows whose bytes of the same time were already sent. If earlier files have those, \
          first send them again, oldest first"
     )]
     RunningTotals,

@@ -43,6 +43,10 @@ pub(super) struct RepeatCheck {
     pub unseen_epochs: Option<SequenceSet>,
     /// Before this time, that state may lack the totals of any stream or file.
     pub unknown_until_ms: u64,
+    /// Set if totals are sent again: the file's start. An earlier piece is from a total that lacks its predecessor.
+    pub resent_start_ms: Option<u64>,
+    /// The times of the files that can have those predecessors, even if they were withdrawn or lost.
+    pub earlier_files_ms: SequenceSet,
     pub repeats: RepeatedPieces,
     pub conflicts: Conflicts,
     /// Of the current pass.
@@ -76,6 +80,8 @@ impl RepeatCheck {
             doubtful_ms: ledger.get_doubtful_ms(0),
             unseen_epochs: None,
             unknown_until_ms: 0,
+            resent_start_ms: None,
+            earlier_files_ms: SequenceSet::default(),
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
@@ -138,7 +144,8 @@ impl RepeatCheck {
             let start_ms = piece.digest.get_start_ms();
             let is_unknown = start_ms < self.unknown_until_ms;
             let may_hide_piece = |status: &EntryStatus| {
-                is_unknown && status.counted_ms.contains(start_ms) || status.may_hide_piece(start_ms, &record)
+                (is_unknown || self.resent_start_ms.is_some()) && status.counted_ms.contains(start_ms)
+                    || status.may_hide_piece(start_ms, &record)
             };
             if !piece.is_new() {
                 self.repeats.insert_piece(index);
@@ -147,9 +154,12 @@ impl RepeatCheck {
                     self.conflicts.add_time(RefusalCause::UnidentifiedRecords, start_ms);
                 }
             } else if is_unknown {
-                matcher.note_overlapping_pieces(&piece.digest, &(0..u64::MAX).into());
+                if Some(start_ms) < self.resent_start_ms && self.earlier_files_ms.contains(start_ms) {
+                    self.conflicts.add_time(RefusalCause::RunningTotals, start_ms);
+                }
+                matcher.note_overlapping_pieces(&piece.digest, &(0..u64::MAX).into(), true);
             } else if let Some(epochs) = &self.unseen_epochs {
-                matcher.note_overlapping_pieces(&piece.digest, epochs);
+                matcher.note_overlapping_pieces(&piece.digest, epochs, self.resent_start_ms.is_some());
             }
         }
         self.equal_count += u64::from(self.pieces.iter().all(|piece| piece.result == PieceMatch::Equal));

@@ -101,6 +101,22 @@ fn withdrawn_totals_need_the_files_with_their_predecessors() {
 }
 
 #[test]
+fn predecessors_of_a_total_that_was_saved_whole_are_refused() {
+    let mut fixture = FileFixture::new(100);
+    let files = [0..7, 7..10].map(encode_export);
+    files.iter().for_each(|file| fixture.send_file(file));
+    (0..2).for_each(|index| withdraw_interval(&mut fixture, index));
+    fixture.options.allows_duplicates = true;
+    fixture.send_file(&files[1]);
+    fixture.options.allows_duplicates = false;
+    fixture.assert_file_refused(encode_export(0..10), "running totals");
+    assert_eq!(
+        fixture.saved_ids.iter().sum::<u64>(),
+        list_record_ids(0..10).iter().sum::<u64>()
+    );
+}
+
+#[test]
 fn each_increase_counts_once_through_crashes_and_withdrawals() {
     for seed in 0..std::env::var("SPLITPATH_SEED_COUNT").map_or(100, |count| count.parse().unwrap()) {
         let mut random = fastrand::Rng::with_seed(seed);
