@@ -1,9 +1,11 @@
 //! Selects the saved pieces that new input can repeat.
 
+use crate::prefetch::prefetch_element;
 use crate::record_digest::{combine_endpoints, hash_address};
 use crate::time::{INTERVAL_MS, SLICE_MS};
 use crate::{BlockError, BlockReader, MAX_TIME_UNIT_MS, RecordDigest, RowGroup, SequenceSet, mix_words};
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 use std::hint::select_unpredictable;
 
@@ -33,6 +35,13 @@ fn locate_bits(hash: u64, word_count: usize) -> (usize, u64) {
         .iter()
         .fold(0, |mask, shift| mask | 1 << (hash >> shift & 63));
     ((((hash >> 32) * word_count as u64) >> 32) as usize, mask)
+}
+
+#[inline(always)]
+fn compute_masks(hashes: &[u64], masks: &mut [u64]) {
+    for (mask, &hash) in masks.iter_mut().zip(hashes) {
+        *mask = locate_bits(hash, 0).1;
+    }
 }
 
 impl CandidateFilter {
@@ -146,6 +155,8 @@ impl PieceFilter {
     pub(crate) fn select_pieces(&self, reader: &BlockReader, pieces: &mut Vec<RecordDigest>) -> Result<(), BlockError> {
         let has_slice = self.times.slices_ms.contains(reader.slice_start_ms());
         let bounds_ms = self.times.ends_ms.get_bounds();
+        let words = self.candidates.words.as_chunks::<8>().0;
+        let mut masks = Vec::new();
         let mut key_hashes = Vec::new();
         let mut slot_indexes = Vec::new();
         reader.for_each_row_group(|partial| {
@@ -157,23 +168,34 @@ impl PieceFilter {
                 reader.slice_start_ms() + u64::from(offset_ms + duration_ms)
             };
             key_hashes.clear();
-            key_hashes.extend((0..group.entry_count).map(|index| hash_slot_keys(group, index)));
+            key_hashes.extend((0..group.entry_count).map(|index| {
+                let hashes = hash_slot_keys(group, index);
+                hashes
+                    .iter()
+                    .for_each(|&hash| prefetch_element(words, locate_bits(hash, words.len()).0));
+                hashes
+            }));
             let key_hashes = key_hashes.as_flattened();
-            slot_indexes.resize(key_hashes.len(), 0);
-            let mut passed_count = 0;
-            for (index, &key_hash) in key_hashes.iter().enumerate() {
+            slot_indexes.clear();
+            masks.resize(key_hashes.len(), 0);
+            dispatch!(Level::new(), _ => compute_masks(key_hashes, &mut masks));
+            for (index, (&key_hash, &mask)) in key_hashes.iter().zip(&masks).enumerate() {
+                let word = words
+                    .get(locate_bits(key_hash, words.len()).0)
+                    .map_or(0, |&word| u64::from_le_bytes(word));
                 let may_have_time = has_slice && {
                     let end_ms = get_end_ms(group, index);
                     bounds_ms.contains(&end_ms) | end_ms.is_multiple_of(MAX_TIME_UNIT_MS)
                 };
-                slot_indexes[passed_count] = index;
-                passed_count += usize::from(may_have_time | self.candidates.contains_hash(key_hash));
+                if word & mask == mask || may_have_time {
+                    slot_indexes.push(index);
+                }
             }
-            if passed_count == 0 {
+            if slot_indexes.is_empty() {
                 return Some(());
             }
             let group = partial.decode_counters()?;
-            for &index in &slot_indexes[..passed_count] {
+            for &index in &slot_indexes {
                 let record = group.get_record(index / 2, index % 2);
                 let piece = RecordDigest {
                     key_hash: key_hashes[index],

@@ -87,7 +87,6 @@ impl FileTimesBuilder {
             self.has_seconds || (output.times_ms.iter()).any(|time_ms| !time_ms.end.is_multiple_of(MAX_TIME_UNIT_MS));
         output.times_ms.clear();
         for record in output.candidates.drain(..) {
-            self.add_group(EndGroup::from_record(record.get_start_ms(), record.end_ms), true);
             others.min_start_ms = others.min_start_ms.min(record.get_start_ms());
             self.candidates.push(record);
             self.candidate_offsets.push(end_offset);
@@ -107,7 +106,11 @@ impl FileTimesBuilder {
         *group = group.merge_with(added);
     }
 
-    pub fn finish(self) -> FileTimes {
+    pub fn finish(mut self) -> FileTimes {
+        let candidates = std::mem::take(&mut self.candidates);
+        for record in &candidates {
+            self.add_group(EndGroup::from_record(record.get_start_ms(), record.end_ms), true);
+        }
         let mut groups = Vec::from_iter(self.groups);
         groups.sort_unstable_by_key(|&(key, _)| key);
         let time_ms = SequenceSet::from_iter(groups.iter().map(|((index, _), group)| {
@@ -127,7 +130,7 @@ impl FileTimesBuilder {
             start_index: self.start_index.finish(),
             end_index: self.end_index.finish(),
             time_ms: time_ms.limit_range_count(MAX_RANGE_COUNT),
-            candidates: self.candidates,
+            candidates,
             candidate_offsets: self.candidate_offsets,
             other_ends_ms: other_ends_ms.limit_range_count(MAX_RANGE_COUNT),
             margin_ms: if self.has_seconds { 1000 } else { MAX_TIME_UNIT_MS },

@@ -251,20 +251,28 @@ impl<G: GroupSplitter> VectorReader<G> {
         let valid_count = (0..row_count)
             .take_while(|&row| starts_ms[row].min(ends_ms[row]) > 0)
             .count();
-        let times_ms = (starts_ms[..valid_count].iter().zip(ends_ms)).map(|(&start_ms, &end_ms)| start_ms..end_ms);
         let bound_ms = output.candidate_ends_ms.get_bounds().end;
-        if ends_ms[..valid_count].iter().all(|&end_ms| end_ms >= bound_ms) {
-            output.times_ms.extend(times_ms);
-        } else {
-            for (row, time_ms) in times_ms.enumerate() {
+        let mut first_row = 0;
+        while first_row < valid_count {
+            let later_count = ends_ms[first_row..valid_count]
+                .iter()
+                .take_while(|&&end_ms| end_ms >= bound_ms)
+                .count();
+            let row = first_row + later_count;
+            let times_ms = starts_ms[first_row..row].iter().zip(&ends_ms[first_row..row]);
+            output
+                .times_ms
+                .extend(times_ms.map(|(&start_ms, &end_ms)| start_ms..end_ms));
+            if row < valid_count {
                 let fields = GroupRow {
                     group: &self.group,
                     row,
                 };
-                output.add_row(time_ms, |emit_record| {
+                output.add_row(starts_ms[row]..ends_ms[row], |emit_record| {
                     _ = parser.parse_standard_record(&fields, emit_record)
                 });
             }
+            first_row = row + 1;
         }
         self.measure_rows(0..valid_count)
     }
