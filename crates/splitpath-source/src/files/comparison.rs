@@ -76,8 +76,12 @@ pub(super) async fn plan_file(
         matches!(entry.summary.kind, EntryKind::Complete | EntryKind::Interrupted)
             && (entry.summary.get_options_digest()).is_some_and(|digest| digest != options_digest)
     });
-    let has_changed_file =
-        (entries.iter()).any(|entry| entry.summary.kind != EntryKind::Live && !entry.summary.is_intact(&ledger));
+    let has_changed_file = entries.iter().any(|entry| match entry.summary.kind {
+        EntryKind::Live => false,
+        // Its files can be older than any withdrawal or loss.
+        EntryKind::Unidentified => !searched_ms.is_disjoint(&ledger.get_changed_ms(0)),
+        _ => !entry.summary.is_intact(&ledger),
+    });
     let has_unsaved_totals = times.findings.repeated_ends_ms.is_some() && (has_other_options || has_changed_file);
     let lacks_totals = times.has_running_totals
         && !times

@@ -85,6 +85,19 @@ fn overlapping_and_merged_files_add_only_their_new_totals() {
 }
 
 #[test]
+fn lost_totals_are_sent_again_although_their_ledger_page_is_lost_too() {
+    let mut fixture = FileFixture::new(100);
+    fixture.send_file(encode_export(0..10));
+    fixture.ledger.lose_records(HOUR_START_MS + INTERVAL_MS);
+    fixture.saved_ids = list_record_ids(0..5);
+    fixture
+        .ledger
+        .access_ledger(|ledger| ledger.content.pages[0].entries = None);
+    fixture.send_file(encode_export(0..10));
+    assert_minutes_saved(&mut fixture, 0..10);
+}
+
+#[test]
 fn withdrawn_totals_need_the_files_with_their_predecessors() {
     for is_retained in [true, false] {
         let mut fixture = FileFixture::new(100);
