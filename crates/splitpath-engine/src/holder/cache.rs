@@ -5,8 +5,9 @@
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
 //!
-//! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they catch up. Nor is
-//! anything reserved for those that have committed their stage of a correction, which they may do before its end.
+//! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they share a new chunk
+//! with another owner. Owners that divide a stage into different steps share none, and must not wait for each other.
+//! Nor is anything reserved for those that have committed their stage of a correction, possibly before its end.
 
 use crate::protocol::FetchRecords;
 use anyhow::Result;
@@ -94,8 +95,10 @@ struct ChunkEntry<T> {
     cell: ChunkCell<T>,
     /// The revision whose owners the chunk is reserved for.
     reservation: Option<Revision>,
-    /// The chunk was hashed for the first time, so a request for it comes from an owner that has caught up.
+    /// The chunk was hashed for the first time, so the owners that share it have caught up.
     is_new: bool,
+    /// The partitions of the first owner that requested the chunk.
+    first_partitions: PartitionSet,
     served: PartitionSet,
     accessed_at: Instant,
 }
@@ -167,8 +170,8 @@ impl<T> ChunkCache<T> {
         if let Some(entry) = index.and_then(|index| state.entries.remove(index)) {
             let served = entry.served.union(&request.partitions);
             let absent = state.get_absent_partitions(request.revision);
-            if entry.is_new {
-                *absent = absent.difference(&request.partitions);
+            if entry.is_new && (served.is_all() || !request.partitions.is_subset(&entry.first_partitions)) {
+                *absent = absent.difference(&request.partitions.union(&entry.first_partitions));
             }
             let reservation = entry
                 .reservation
@@ -239,7 +242,10 @@ impl<T> CacheState<T> {
     /// Returns `None` if the chunk is new and must wait for space.
     fn find_or_admit(&mut self, request: &FetchRecords, capacity_bytes: usize) -> Option<ChunkCell<T>> {
         let selection = &request.selection;
-        if let Some(entry) = self.entries.iter().rev().find(|entry| entry.matches(request)) {
+        if let Some(entry) = self.entries.iter_mut().rev().find(|entry| entry.matches(request)) {
+            if entry.first_partitions.is_empty() {
+                entry.first_partitions = request.partitions.clone();
+            }
             return Some(entry.cell.clone());
         }
         let cursor_key = (request.revision, selection.stream);
@@ -272,6 +278,7 @@ impl<T> CacheState<T> {
             cell: cell.clone(),
             reservation,
             is_new,
+            first_partitions: request.partitions.clone(),
             served,
             accessed_at: Instant::now(),
         });
@@ -401,6 +408,20 @@ mod tests {
             tokio::join!(request_chunks, commit_stage);
             assert_eq!(started_at.elapsed(), COMMIT_DELAY);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn owners_with_different_steps_delay_each_other_once() {
+        let cache = &ChunkCache::new(CHUNK_BYTES);
+        let started_at = Instant::now();
+        let request_chunks = async |first_sequence: u64, partitions: Range<u16>| {
+            for sequence in (first_sequence..40).step_by(2) {
+                request_chunk(cache, sequence, partitions.clone()).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::join!(request_chunks(0, FIRST_HALF), request_chunks(1, SECOND_HALF));
+        assert!(started_at.elapsed() < 3 * RESERVATION_TIMEOUT);
     }
 
     #[tokio::test(start_paused = true)]
