@@ -149,6 +149,8 @@ Later runs found these:
 | A standby could not take over from a destroyed zone | The other zone's nodes had been at their disk budget for 3 s, so the tap had moved both copies into its own zone. A zone that answers is now left only after 30 s |
 | A tap resumed before a saved batch | The simulator's fault. A resent file repeated a payload, and `LogLoss`, which finds batches by their content, hit one that was not yet declared saved |
 | Blobs stayed without a second copy on full disks | Each repeated IPFIX file had added sessions to the stored exporter state. Equal ones are now removed. The totals alone still exceeded a budget of 65 KiB, so seeds with such files get their size added to it |
+| A resent file counted bytes twice | The predecessors of its first total were in an earlier file, which was saved. Such a file is now refused |
+| A correction took over 170 s | A node joined between the starts of two owners, so they chose different step sizes and shared no chunk. Each request for a new chunk ended its owner's absence, and the next reservation timed out again. Only a shared chunk ends it now. The holder still hashes such a stage once per step size |
 
 ## Files with running totals
 
