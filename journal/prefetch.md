@@ -65,3 +65,21 @@ watermark. Both variants ran at the same time, twice. All reports were exact.
 Keeping saves about 2 s of a delay that includes 4.5 s of failure detection. It costs 650 MiB for two minutes of input,
 so over 3 GiB for the ten minutes between checkpoints, on a node that may use 1.5 GiB. Holders rescan, and a checkpoint
 before the close keeps the rescan short (`failover.md`).
+
+## A slice that is already saved
+
+The pacing above assumes that a slice is fetched while it fills. A live tap's watermark is a minute or more behind its input, so the
+next slice is on disk when a step is planned, and the prefetch announced all of it at once.
+
+The taps' step timings showed this. On 12 machines of one core, whose tunnels carry about 65 MB/s each, the save latency had a p99 of
+60 ms. The slowest 1% took 75 ms: 51 in transfer, 10 in the tap's queue, 7 in the node's and 7 on the disk. **96% of the slowest 2% fell
+into the first 10 s after a step.** Before the first slice was ready, the p99 was 25 to 32 ms. A bare TCP handshake had a p99 of 27 ms.
+
+| option | result |
+|---|---|
+| A send buffer of 128 KiB on bulk connections between hosts, if the round trip is at most 3 ms | Built, and part of the run above. Five nodes of 4 cores had a p99 of 39 ms in 4 minutes, against 70 in 15 minutes before. Not isolated. Eleven such connections still queue 44 ms |
+| Owners pause between the pages of a read | Not built. A holder's cache would keep each chunk, and the next one, for all those pauses |
+| **The coordinator announces the slice chunk by chunk, over 60% of the time between steps** | Built. It knows the chunks from the index that it reads every 2 s. The closing slice is not delayed |
+
+On one machine, two nodes took 15.5 and 15.9 CPU-seconds with the last change and 15.3 without, in one simultaneous run. The larger node peaked at 712 and
+753 MiB instead of 827.

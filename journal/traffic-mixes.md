@@ -64,3 +64,19 @@ now in hashing, frames and the join: with four owners, a frame has about 25 entr
 One fetch for all streams of a holder would let six taps share a frame, since entries already carry their tap.
 The larger step is a block that spans a whole interval when a tap has few records. It would divide the first cause by ten,
 but the log's index, the plan, the entry's 16-bit start offset and the watermark all assume one slice per block.
+
+### The profile in 0.3.0
+
+One day of that trace took 3,280 ns per flow on a loaded machine. No function has 4% of the samples.
+
+| threads | share | largest parts |
+|---|---|---|
+| taps' sources | 25% | the generator 5 to 8, dictionaries 5 |
+| join | 25% | cells 4, names 1; the rest follows the number of frames |
+| network, of taps and nodes | 21% | copies and TLS; size estimates 1 |
+| scatter and validation | 17% | allocation 3, copying entries 2 |
+| building versions; disk | 9% | cells 3 |
+| Raft | 3% | |
+
+Dictionaries now start with room for a small block, and do not hash the empty value. That addresses at most 5%, and was not timed alone.
+The ratio of 2 needs about 40% less, so it still needs blocks and frames that span an interval.
