@@ -18,11 +18,6 @@ impl Worker {
         }
     }
 
-    /// Without a thread, as in the simulator, no time passes and no input arrives while work runs.
-    pub fn has_thread(&self) -> bool {
-        self.thread.is_some()
-    }
-
     /// Like [`Environment::run_blocking`] with [`WorkClass::Io`].
     pub async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let Some(thread) = &self.thread else {

@@ -1,12 +1,13 @@
 //! The settings of one tap process.
 
-use crate::batch_scale::MAX_BATCH_SCALE;
 use crate::watermark::WatermarkOptions;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+pub const DEFAULT_BATCH_INTERVAL_MS: u64 = 250;
 
 #[derive(Clone, Debug)]
 pub struct TapConfig {
@@ -26,10 +27,8 @@ pub struct TapConfig {
     pub event_time_schedule: Option<EventTimeSchedule>,
     /// Larger batches compress better and need fewer syncs.
     pub max_batch_records: usize,
-    /// The time for which a paced or live source fills one batch.
+    /// The longest time for which a paced or live source fills one batch.
     pub batch_interval: Duration,
-    /// Otherwise such a source fills a multiple of `batch_interval` and `max_batch_records` while the network is fast.
-    pub is_batch_interval_fixed: bool,
     /// How long to retry until the stream is open. `None` retries forever, as the tap always does afterwards.
     pub startup_timeout: Option<Duration>,
     /// Cancel it to stop reading. The tap then saves what it has read, seals its stream and returns.
@@ -49,26 +48,9 @@ impl TapConfig {
             records_per_second: None,
             event_time_schedule: None,
             max_batch_records: 65_536,
-            batch_interval: Duration::from_millis(250),
-            is_batch_interval_fixed: false,
+            batch_interval: Duration::from_millis(DEFAULT_BATCH_INTERVAL_MS),
             startup_timeout: Some(Duration::from_secs(30)),
             shutdown: CancellationToken::new(),
-        }
-    }
-
-    /// Fixes the batch interval. A longer one also raises `max_batch_records`, by up to four times.
-    pub fn fix_batch_interval(&mut self, interval: Duration) {
-        self.max_batch_records *= (interval.div_duration_f64(self.batch_interval) as usize).clamp(1, 4);
-        self.batch_interval = interval;
-        self.is_batch_interval_fixed = true;
-    }
-
-    pub(crate) fn get_max_batch_scale(&self) -> u32 {
-        let has_interval = self.is_live || self.records_per_second.is_some();
-        if has_interval && !self.is_batch_interval_fixed {
-            MAX_BATCH_SCALE
-        } else {
-            1
         }
     }
 }

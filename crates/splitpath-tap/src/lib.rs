@@ -4,7 +4,6 @@
 //! the source ends, and seals its own stream. It keeps no state on the tap's disk, which may be old or empty.
 
 mod activity;
-mod batch_scale;
 mod config;
 mod diagnostics;
 mod eligible;
@@ -24,7 +23,7 @@ mod standby;
 mod watermark;
 mod window;
 
-pub use config::{EventTimeSchedule, TapConfig};
+pub use config::{DEFAULT_BATCH_INTERVAL_MS, EventTimeSchedule, TapConfig};
 pub use ledger::wait_for_ledger;
 pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use registry::{change_tap, retire_tap_now};

@@ -74,21 +74,6 @@ impl SourceState {
         Ok((progress, batch))
     }
 
-    /// Reads while records arrive, so that the sender's thread wakes once per batch.
-    fn read_repeatedly(
-        &mut self,
-        mut previous: SourceProgress,
-        limits: BatchLimits,
-    ) -> Result<(SourceProgress, Option<Batch>)> {
-        loop {
-            let (progress, batch) = self.read_once(&previous, limits)?;
-            if batch.is_some() || progress.record_count == previous.record_count || self.requests.has_request() {
-                return Ok((progress, batch));
-            }
-            previous = progress;
-        }
-    }
-
     fn get_diagnostics(&self) -> TapDiagnostics {
         TapDiagnostics {
             extra_delay_ms: self.extra_delay.get_delay_ms(),
@@ -197,12 +182,7 @@ impl SourceReader {
     }
 
     /// Sends batches to `output` until the source ends or fails, or `config.shutdown` is cancelled.
-    pub async fn read_batches(
-        &mut self,
-        config: &TapConfig,
-        output: mpsc::Sender<PendingBatch>,
-        get_batch_scale: impl Fn() -> u32,
-    ) -> Result<()> {
+    pub async fn read_batches(&mut self, config: &TapConfig, output: mpsc::Sender<PendingBatch>) -> Result<()> {
         let (watermark_ms, position) = self.end.clone();
         let follows_clock = config.is_live || config.event_time_schedule.is_some();
         let max_delay_ms = if follows_clock { config.max_extra_delay_ms } else { 0 };
@@ -210,7 +190,7 @@ impl SourceReader {
         let position = split_position(&position).0;
         self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
             .await?;
-        self.read_until_end(config, &output, get_batch_scale).await?;
+        self.read_until_end(config, &output).await?;
         self.wait_until_saved().await?;
         self.release_saved().await?;
         loop {
@@ -230,19 +210,14 @@ impl SourceReader {
         Ok(())
     }
 
-    async fn read_until_end(
-        &mut self,
-        config: &TapConfig,
-        output: &mpsc::Sender<PendingBatch>,
-        get_batch_scale: impl Fn() -> u32,
-    ) -> Result<()> {
+    async fn read_until_end(&mut self, config: &TapConfig, output: &mpsc::Sender<PendingBatch>) -> Result<()> {
         let rate = config.records_per_second.map(|rate| rate.get() as f64);
         let paced_count = rate.map_or(u64::MAX, |rate| (rate * config.batch_interval.as_secs_f64()) as u64);
         let max_record_count = paced_count.min(config.max_batch_records as u64).max(1);
         let mut schedule_start = None;
         let mut total_record_count = 0;
         while !config.shutdown.is_cancelled() {
-            let (progress, batch) = self.read_batch(max_record_count, get_batch_scale(), config).await?;
+            let (progress, batch) = self.read_batch(max_record_count, config).await?;
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
             if let Some(schedule) = &config.event_time_schedule {
@@ -305,24 +280,17 @@ impl SourceReader {
             .await
     }
 
-    async fn read_batch(
-        &mut self,
-        max_record_count: u64,
-        scale: u32,
-        config: &TapConfig,
-    ) -> Result<(SourceProgress, Batch)> {
+    async fn read_batch(&mut self, max_record_count: u64, config: &TapConfig) -> Result<(SourceProgress, Batch)> {
         let started_at = Instant::now();
-        // A spool delivers its input once per interval, and the margin makes the last delivery complete the batch.
-        let due_at = started_at + config.batch_interval * scale - config.batch_interval / 4;
-        let has_thread = self.worker.has_thread();
         let mut previous = SourceProgress::default();
         loop {
             self.requests.run_request().await;
             let saved_position = self.take_saved_position()?;
             let limits = BatchLimits {
-                max_record_count: max_record_count * u64::from(scale),
-                due_at,
-                idle_due_at: due_at.max(started_at + IDLE_BATCH_INTERVAL * 3 / 4),
+                max_record_count,
+                // A spool delivers its input once per interval, and the margin makes each delivery one batch.
+                due_at: started_at + config.batch_interval * 3 / 4,
+                idle_due_at: started_at + IDLE_BATCH_INTERVAL.max(config.batch_interval) * 3 / 4,
                 watermark_bound: WatermarkBound {
                     options: config.watermark,
                     clock_ms: self.get_clock_ms(),
@@ -330,17 +298,13 @@ impl SourceReader {
                 },
                 is_live: config.is_live,
             };
-            let read_input = move |input: &mut SourceState| {
+            let read_once = move |input: &mut SourceState| {
                 saved_position
                     .iter()
                     .try_for_each(|position| input.source.release_saved(position))?;
-                if has_thread {
-                    input.read_repeatedly(previous, limits)
-                } else {
-                    input.read_once(&previous, limits)
-                }
+                input.read_once(&previous, limits)
             };
-            match self.access_input(read_input).await? {
+            match self.access_input(read_once).await? {
                 (progress, Some(batch)) => return Ok((progress, batch)),
                 (progress, None) => previous = progress,
             }

@@ -110,16 +110,13 @@ pub async fn run_tap(
         window: window.into(),
         destinations_changed: Notify::new(),
         node_suspected: Notify::new(),
-        max_batch_scale: config.get_max_batch_scale(),
         saved_prefix,
         observer,
     };
 
     let (batch_sender, batch_receiver) = mpsc::channel(1);
     let transfer = futures::future::try_join(
-        reader
-            .read_batches(&config, batch_sender, || sender.window.lock().batch_scale)
-            .map(Ok),
+        reader.read_batches(&config, batch_sender).map(Ok),
         sender.send_batches(batch_receiver),
     );
     let maintenance = maintain_eligible_set(&client, &sender, eligible_version, &config);

@@ -1,6 +1,5 @@
 //! Carries out the window's requests, and reports what they save.
 
-use crate::batch_scale::adapt_batch_scale;
 use crate::window::{OutgoingRequest, PendingBatch, SendWindow};
 use crate::{TapEvent, TapObserver, TapSummary};
 use anyhow::Result;
@@ -49,7 +48,6 @@ pub(crate) struct Sender {
     pub destinations_changed: Notify,
     /// Notified while [`SendWindow::has_suspect_node`] holds.
     pub node_suspected: Notify,
-    pub max_batch_scale: u32,
     pub saved_prefix: watch::Sender<SavedPrefix>,
     pub observer: TapObserver,
 }
@@ -198,12 +196,6 @@ impl Sender {
                 write_us = timing.disk.write.as_micros() as u64,
                 sync_us = timing.disk.sync.as_micros() as u64,
                 "saved a batch"
-            );
-            window.batch_scale = adapt_batch_scale(
-                window.batch_scale,
-                self.max_batch_scale,
-                timing.transfer,
-                timing.disk.write,
             );
             summary.add_batch(header, record_count, latency);
             (self.observer)(TapEvent::BatchSaved {

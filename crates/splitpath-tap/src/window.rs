@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 /// A node that has not responded after this long is replaced by the next eligible one.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// The bytes of a request beyond this size times the batch scale extend its hedge delay, at [`SLOW_BYTES_PER_SECOND`].
+/// The bytes of a request beyond this size extend its hedge delay, at [`SLOW_BYTES_PER_SECOND`].
 const SMALL_REQUEST_BYTES: usize = 1 << 20;
 const SLOW_BYTES_PER_SECOND: f64 = 12e6;
 /// How long a slow or failed node stays behind the others. Each switch fragments the nodes' sequence ranges.
@@ -28,7 +28,7 @@ const ZONE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while a node of theirs refuses the batch. Nodes at their disk budget do so until the log has expired.
 const REFUSING_ZONE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time without a request. It keeps every node authoritative, and tells it the saved prefix.
-/// It exceeds the default time between batches, so that the nodes which get them need no heartbeats.
+/// It exceeds the time between the batches of an idle source, so that the nodes which get them need no heartbeats.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
 /// A heartbeat is sent up to this much early together with a batch, which saves a wake-up.
 const HEARTBEAT_SLACK: Duration = Duration::from_millis(400);
@@ -40,8 +40,8 @@ const WINDOW_GROWTH_DIVISOR: usize = 8;
 const MAX_WINDOW_BATCHES: usize = 64;
 
 /// Hedging the large requests of a backlog would add traffic to links that are slow because they are full.
-fn get_hedge_delay(body_length: usize, batch_scale: u32) -> Duration {
-    let excess_bytes = body_length.saturating_sub(SMALL_REQUEST_BYTES * batch_scale as usize);
+fn get_hedge_delay(body_length: usize) -> Duration {
+    let excess_bytes = body_length.saturating_sub(SMALL_REQUEST_BYTES);
     HEDGE_DELAY + Duration::from_secs_f64(excess_bytes as f64 / SLOW_BYTES_PER_SECOND)
 }
 
@@ -144,8 +144,6 @@ pub(crate) struct SendWindow {
     saved_bytes: u64,
     /// Since when the oldest batch has had a copy.
     first_copy_at: Option<Instant>,
-    /// See [`adapt_batch_scale`](crate::batch_scale::adapt_batch_scale).
-    pub batch_scale: u32,
 }
 
 impl SendWindow {
@@ -159,7 +157,6 @@ impl SendWindow {
             request_count: 0,
             saved_bytes: 0,
             first_copy_at: None,
-            batch_scale: 1,
         }
     }
 
@@ -313,7 +310,7 @@ impl SendWindow {
             body.push(batch.payload.clone());
         }
         self.request_count += 1;
-        let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum(), self.batch_scale);
+        let hedge_at = now + get_hedge_delay(body.iter().map(Bytes::len).sum());
         replica.in_flight = Some(InFlightRequest {
             request_id: self.request_count,
             sent_at: now,

@@ -5,7 +5,7 @@ use crate::progress::Progress;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::parse_duration_ms;
-use splitpath_tap::{TapConfig, TapEvent, TapObserver};
+use splitpath_tap::{DEFAULT_BATCH_INTERVAL_MS, TapConfig, TapEvent, TapObserver};
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,11 +21,10 @@ pub struct SenderArguments {
     /// The node on this machine, which gets the first copy of each batch [default: `home_node` in CLIENT_TOML]
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
-    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU [default: 250,
-    /// or 500 while the network and the nodes' disks are fast]
-    #[arg(long, value_name = "MS")]
+    /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
+    #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
-    batch_interval_ms: Option<u64>,
+    batch_interval_ms: u64,
     /// If live records steadily arrive after --max-delay, delay the watermark and the reports by up to this much more
     #[arg(long = "max-extra-delay", value_name = "DURATION", default_value = "5m", value_parser = parse_duration_ms)]
     max_extra_delay_ms: u64,
@@ -64,29 +63,28 @@ impl SaveReport {
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        let mut config = TapConfig {
+        let batch_interval = Duration::from_millis(self.batch_interval_ms);
+        let defaults = TapConfig::new(&self.name);
+        // The default record limit would end the batches of a longer interval early.
+        let record_limit_factor = (self.batch_interval_ms / DEFAULT_BATCH_INTERVAL_MS).clamp(1, 4) as usize;
+        Ok(TapConfig {
             home_node,
+            batch_interval,
+            max_batch_records: defaults.max_batch_records * record_limit_factor,
             max_extra_delay_ms: self.max_extra_delay_ms,
-            ..TapConfig::new(&self.name)
-        };
-        if let Some(interval_ms) = self.batch_interval_ms {
-            config.fix_batch_interval(Duration::from_millis(interval_ms));
-        }
-        Ok(config)
+            ..defaults
+        })
     }
 
     /// Returns the options that give another tap process the same cluster, name and settings.
     pub fn list_options(&self) -> Vec<OsString> {
         let options = [
             format!("--name={}", self.name),
+            format!("--batch-interval-ms={}", self.batch_interval_ms),
             format!("--max-extra-delay={}ms", self.max_extra_delay_ms),
         ];
         let options = options
             .into_iter()
-            .chain(
-                self.batch_interval_ms
-                    .map(|interval_ms| format!("--batch-interval-ms={interval_ms}")),
-            )
             .chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
         options
             .map(OsString::from)
