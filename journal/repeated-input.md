@@ -1,6 +1,6 @@
 # Repeated input: the ledger
 
-The first sections describe 0.2.0, whose sampling is gone. "Asking the log" describes 0.3.0.
+The first sections describe 0.2.0, whose sampling is gone. "Asking the log" and "Whole records and candidates" describe 0.3.0.
 
 ## Problem
 
@@ -144,3 +144,86 @@ look-ups from 0.73 to 0.16 s. Next: decode only the time columns of row groups t
 The filter selects whole seconds of `end`. Late records that are spread over minutes therefore fetch all pieces of those
 minutes: with 1% of them and a hot key, a watching tap needed 6 s for each file of 3 s. Next: send the key hashes of
 sparse seconds with the filter.
+
+## Whole records and candidates
+
+An audit of b970687 found that the comparison above lost bytes, refused healthy files, and could not keep up with late
+records. All measurements here are from a Zen 5 guest with 32 cores and a load average of 60 to 160.
+
+### A piece does not identify its record
+
+The log has pieces, and two records of one key can have an equal one. A live tap dropped that piece.
+
+| option | outcome |
+|---|---|
+| require all pieces of the new record in the log | built first, and still used for old blocks. It fails if the new record *is* a piece of a saved one (300 to 600 s against 300 to 700 s, at one rate), if its pieces come from two records, or if the others are withdrawn |
+| ask the ledger's digests | exact only for small files, and not for live input |
+| refuse when a neighbouring piece has the same rate | refuses pings with times in whole seconds |
+| **store a 16-bit tag of the record with each cut piece** | block version 4: 8 bytes for each piece of a cut record, and 4 per block |
+
+The live check then failed once more: it compared digests, so two equal pieces exchanged their packets and evidence. The
+builder now keeps its cut records whole, and files and live input share one matcher and one way to push the result.
+
+### Versions
+
+Shares of the whole file refused merged files, because their equal records counted as evidence. The evidence is now kept
+per saved batch, which always belongs to one delivery, and equal records count only as proof that the file comes from that
+delivery. Keys with two records within a second give no evidence singly. It remains a rule with a threshold: a record with
+the key and times of a saved one and other bytes can be a correction or a late record, and the differential tests have
+both. The threshold of 40% lies above 1/e, the largest chance of exactly one saved record at a given millisecond.
+
+Wrong guess: "hot keys are never evidence". A file with only one key could then be corrected and counted twice.
+
+### Late records
+
+| option | outcome |
+|---|---|
+| keep the digests of what the tap has just sent | 4 bytes per record are 1.4 GB for 30 minutes at 200,000 records/s, and commands gain nothing. Not built |
+| find the keys in a further pass | a pass costs a fifth of the tap. Not built |
+| filter by key and second | 600 late records of a hot key select every second |
+| **parse candidates in the first pass, and send a Bloom filter of key, and of key and end** | the tap's work follows the candidates. The nodes still scan those slices, so waiting files share one scan |
+
+Forty watched files of 3 s, 21.5M records, 5% on hot keys, 1% up to 100 s late; one run each:
+
+| build | result | tap, nodes in CPU-seconds |
+|---|---|---|
+| b970687, a file every 3 s | 20 files sent after 150 s | 29.5, 17.6 |
+| 556566d, a file every 3 s | at most one file waits; exact | 3.7, 9.5 |
+| 556566d, all files at once | 7 s; exact | 3.3, 1.6 |
+
+`scripts/measure_repeats.py cpu` sends two files of 19M and 23M records beside their concatenation. The share is the
+difference in CPU time, relative to one file, so it also has twice the noise of a run. Medians and ranges of five:
+
+| scan of the log | 1% late | none late |
+|---|---|---|
+| one loop, 100 ns per saved record in cache misses | 33% (17 to 35) | |
+| separate loops for hashes and probes | 16% (7 to 25), and 1% (-3 to 19) | 7% (4 to 16) |
+| with prefetches: the probes fell from 0.25 to 0.1 s | 15% (3 to 21) | not measured: the disk filled |
+
+The first row also had a fault of the script: files that are written in small parts are slower to read. In the profile of
+the second row, the comparison's own functions take 0.55 s on the nodes and 0.25 s in the tap, or 8%. **With late records,
+10% is therefore not shown.** Next: repeat it on an idle machine, and hash eight keys at a time.
+
+### Live taps follow the ledger
+
+A live tap knew only the files before its start. It now long-polls a node for changes, and acknowledges the version in its
+position. A command waits for that after its commit, and compares the live batches in between with its own. Holding the
+live batches while the ledger is locked would need no mark, but would make saving wait for a file. If the command is
+killed and never run again, those batches are not checked.
+
+The position also lists the intervals with liftable marks, so that a withdrawn one is not retracted. Removing the
+intervals from the coverage monitor was rejected: it forgets a silence that continues.
+
+### Losses
+
+- The restore of a 0.1.0 backup was never recorded: its commands preceded the converted state. That, and not the missing
+  positions alone, was why it marked nothing and reused numbers.
+- After a restore no batch header is left, so a stream that ever had a late block was marked from its first hour. A
+  position with unread batches shows how far the stream had come, which bounds that by its largest lateness. Files of
+  those intervals are still refused past retention, even if the late records were published: the control state lacks the
+  totals of the published batches. The audit's `restore` scenario still reports one such file.
+- Lifting these marks by a withdrawal was not built. They are stored as `max(1, marks)`, which cannot be undone.
+
+### Size
+
+The same files now have 5,645 lines, against a goal of 2,900. Each fault needed more knowledge, and none a smaller mechanism.
