@@ -57,7 +57,10 @@ def prepare_site(options: argparse.Namespace) -> None:
     for path in site.glob("hosts/*/tap-*.toml") if options.tap_hosts else []:
         path.write_text(re.sub(r"(?m)^home_node =.*$", "", path.read_text()))
     tap_hosts = options.tap_hosts or list(map(get_host, home_nodes))
+    cores = {node: list(map(get_host, nodes[:index])).count(get_host(node)) for index, node in enumerate(nodes)}
+    cores |= {tap: cores[node] for tap, node in tap_nodes.items() if not options.tap_hosts}
     plan = {
+        "cores": cores if options.one_core_each else {},
         "nodes": nodes,
         "tap_hosts": {tap: tap_hosts[index % len(tap_hosts)] for index, tap in enumerate(taps)},
         "add_times": dict(options.add),
@@ -83,6 +86,8 @@ class HostRun:
 
     def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         command = list(map(str, [self.options.binary, *arguments]))
+        if name in self.plan["cores"]:
+            command = ["taskset", "--cpu-list", str(self.plan["cores"][name]), *command]
         with (self.options.data_dir / f"{name}.log").open("a") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, "SPLITPATH_LOG": LOG_FILTER})
         self.processes.append(process)
@@ -193,6 +198,7 @@ def main() -> None:
     prepare.add_argument("--nodes", type=split_list, required=True, metavar="HOST[:PORT],...")
     prepare.add_argument("--nodes-without-tap", type=int, default=0, metavar="N", help="the first N nodes get no tap")
     prepare.add_argument("--tap-hosts", type=split_list, metavar="HOST,...", help="default: the hosts of the nodes")
+    prepare.add_argument("--one-core-each", action="store_true", help="pin each node and its taps to their own core")
     event: Json = {"type": parse_event, "action": "append", "default": [], "metavar": "NODE@SECONDS"}
     prepare.add_argument("--add", **event, help="start a further node")
     prepare.add_argument("--kill", **event, help="NODE may be `leader`")
