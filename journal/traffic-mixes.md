@@ -78,5 +78,8 @@ One day of that trace took 3,280 ns per flow on a loaded machine. No function ha
 | building versions; disk | 9% | cells 3 |
 | Raft | 3% | |
 
-Dictionaries now start with room for a small block, and do not hash the empty value. That addresses at most 5%, and was not timed alone.
-The ratio of 2 needs about 40% less, so it still needs blocks and frames that span an interval.
+Dictionaries that start with room for a small block, and do not hash the empty value, gained nothing. Three quarters of their time are cache
+misses: a batch has hundreds of open blocks, and the records alternate between them. Frames are similar, since a chunk has thousands of slices.
+
+In one run on an idle guest, the three days took 2,720 ns per flow and the default mix 670, **a ratio of 4.05**; `b970687` took 2,530 and 710. Release builds
+that ran simultaneously on the loaded machine took 69.4 CPU-seconds against 68.6 for `b970687`. The ratio of 2 still needs blocks and frames that span an interval.

@@ -4,18 +4,12 @@ use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::BuildHasher;
 
-/// Enough for a block of a quiet link, whose dictionaries would otherwise grow several times.
-const INITIAL_VALUE_COUNT: usize = 56;
-const TYPICAL_VALUE_BYTES: usize = 16;
-
 /// Numbers distinct values in order of first appearance, so the random hash seed does not affect the encoding.
 #[derive(Default)]
 pub(super) struct Dictionary {
     hasher: DefaultHashBuilder,
     slots: HashTable<Slot>,
     encoded: Vec<u8>,
-    /// The empty value is the most frequent one, and is not hashed again.
-    empty_index: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,23 +41,8 @@ impl Dictionary {
     #[inline]
     pub fn intern_value(&mut self, value: &[u8]) -> u32 {
         let value = &value[..value.len().min(u8::MAX.into())];
-        let Self {
-            hasher,
-            slots,
-            encoded,
-            empty_index,
-        } = self;
+        let Self { hasher, slots, encoded } = self;
         let index = slots.len() as u32;
-        if value.is_empty()
-            && let known_index = *empty_index.get_or_insert(index)
-            && known_index < index
-        {
-            return known_index;
-        }
-        if slots.capacity() == 0 {
-            *slots = HashTable::with_capacity(INITIAL_VALUE_COUNT);
-            encoded.reserve(INITIAL_VALUE_COUNT * TYPICAL_VALUE_BYTES);
-        }
         let is_match = |slot: &Slot| is_same_text(slot.get_value(encoded), value);
         match slots.entry(hasher.hash_one(value), is_match, |slot| {
             hasher.hash_one(slot.get_value(encoded))
@@ -90,7 +69,6 @@ impl Dictionary {
     }
 
     pub fn clear(&mut self) {
-        self.empty_index = None;
         self.slots.clear();
         self.encoded.clear();
     }
