@@ -25,7 +25,7 @@ checksum, and releases without probing for snapshots were not timed alone.
 IPFIX over TCP took 2.48 s, and the same bytes on standard input 2.32 s, one run. Both are below the figures for UDP.
 
 Datagrams are still copied once, from a buffer in the L1 cache. `recvmmsg` cannot pack datagrams of unknown length, and
-`recvfrom` into the slot would hold the lock across system calls.
+`recvfrom` into the slot would hold the lock across system calls. [vector-decoding.md](vector-decoding.md) later did that.
 
 ## What remains
 The goal is missed: a router's export reaches 1.4 times nfcapd's rate. The decoder and builder have 60% of the tap.

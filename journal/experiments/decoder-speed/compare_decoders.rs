@@ -1,55 +1,64 @@
-//! Compares the decoder with that of 437620a (`old`, `oldrec`) on random templates and records.
+//! Compares the decoder and the link selection with those of b970687 (`old`, `oldrec`) on random templates and records.
 use new::testing::*;
 use splitpath_netflow as new;
 #[derive(Default)]
-struct Log {
+struct Log<S> {
     records: Vec<String>,
     defects: Vec<String>,
+    s: [S; 2],
 }
-macro_rules! line {
-    ($r:expr, $o:expr) => {{
-        let o = $o;
-        let has = o.ingress_interface.or(o.egress_interface).is_some();
-        format!(
-            "{:?} {:?} {:?}",
-            $r,
-            (o.exporter, o.domain, o.ingress_interface, o.egress_interface),
-            has.then_some((o.ingress_vlan, o.egress_vlan, o.metering_point))
-        )
-    }};
-}
-impl old::RecordOutput for Log {
-    fn emit_records(&mut self, r: &[oldrec::Record], o: &[old::Observation]) {
-        for (r, o) in r.iter().zip(o) {
-            self.records.push(line!(r, o));
+macro_rules! implement_output {
+    ($m:ident,$r:ident) => {
+        impl $m::RecordOutput for Log<$m::LinkSelector> {
+            fn emit_record(&mut self, _: &$r::Record) {
+                unreachable!()
+            }
+            fn emit_exported_run(&mut self, run: &$m::ExportedRun) {
+                for &row in run.records.rows {
+                    self.records.push(format!(
+                        "{:?} {:?}",
+                        run.records.get_record(row),
+                        run.get_observation(row)
+                    ));
+                }
+                for i in 0..2 {
+                    let o = $m::LinkOptions::new("l", &["1".parse().unwrap()][..i]).unwrap();
+                    let mut f = $m::LinkFindings::default();
+                    let p = $m::SubscriberPrefixes::new(&[
+                        "0.0.0.1/32".parse().unwrap(),
+                        "9.0.0.0/8".parse().unwrap(),
+                        "::1/128".parse().unwrap(),
+                    ]);
+                    self.s[i].select_records(&o, p.as_ref(), run, &mut f, |r| {
+                        for row in r.rows {
+                            self.records
+                                .push(format!("{i} {} {:?}", row.index(), row.direction))
+                        }
+                    });
+                    self.records.push(format!(
+                        "{:?} {:?}",
+                        Vec::from_iter(f.take_qualities().map(|d| (
+                            d.time_ms,
+                            d.quality.filtered_bytes,
+                            d.quality.rejected_bytes
+                        ))),
+                        f.rejection_cause
+                    ));
+                }
+            }
         }
-    }
-}
-impl old::Output for Log {
-    fn report_defect(&mut self, d: &old::Defect) {
-        if let old::DefectKind::RejectedRecord { .. } | old::DefectKind::UndecodableSet = d.kind {
-            self.defects.push(format!("{:?}", (d.kind, d.cause, d.content)));
+        impl $m::Output for Log<$m::LinkSelector> {
+            fn report_defect(&mut self, d: &$m::Defect) {
+                if let $m::DefectKind::RejectedRecord { .. } | $m::DefectKind::UndecodableSet = d.kind {
+                    self.defects
+                        .push(format!("{:?}", (d.kind, d.cause, d.content, &d.time_ms)));
+                }
+            }
         }
-    }
+    };
 }
-impl new::RecordOutput for Log {
-    fn emit_record(&mut self, _: &splitpath_record::Record) {
-        unreachable!()
-    }
-    fn emit_exported_run(&mut self, run: &new::ExportedRun) {
-        for &row in run.records.rows {
-            self.records
-                .push(line!(run.records.get_record(row), run.get_observation(row)));
-        }
-    }
-}
-impl new::Output for Log {
-    fn report_defect(&mut self, d: &new::Defect) {
-        if let new::DefectKind::RejectedRecord { .. } | new::DefectKind::UndecodableSet = d.kind {
-            self.defects.push(format!("{:?}", (d.kind, d.cause, d.content)));
-        }
-    }
-}
+implement_output!(old, oldrec);
+implement_output!(new, splitpath_record);
 const NOW: u64 = 1_800_000_000_000;
 fn main() {
     let (mut records, mut defects, mut bad) = (0, 0, 0);
@@ -103,6 +112,7 @@ fn main() {
             (0, 59, 2),
             (0, 61, 1),
             (0, 48, 1),
+            (0, 89, 1),
             (0, 34, 2),
             (0, 233, 1),
             (0, 230, 1),
@@ -218,6 +228,7 @@ fn main() {
                         4 => *r.choice(&[6, 6, 17, 1]).unwrap(),
                         6 | 15 | 16398 => r.u64(..32),
                         33 => *r.choice(&[0, 53, 443]).unwrap(),
+                        89 => r.u64(..256),
                         233 => r.u64(..6),
                         8 | 12 | 7 | 11 | 27 | 28 | 10 => r.u64(..2),
                         _ => r.u64(..4),
