@@ -8,6 +8,8 @@ use bytes::Bytes;
 
 /// This many entries are still in the L1 cache when their indexes are translated.
 const BURST_LENGTH: usize = 128;
+/// The number of entries by which prefetches run ahead.
+const PREFETCH_DISTANCE: usize = 48;
 
 /// Writes a frame with entries of a larger collection, and with the dictionary values that they use.
 pub(crate) struct FrameWriter<'a> {
@@ -32,6 +34,9 @@ impl<'a> FrameWriter<'a> {
     #[inline(never)]
     pub fn push_entries(&mut self, buffer: &[u8], offsets: &[u32], next_buffer: &[u8]) {
         let prefetch_stride = next_buffer.len().div_ceil(offsets.len().max(1)).min(CACHE_LINE_BYTES);
+        for &offset in offsets.iter().take(PREFETCH_DISTANCE) {
+            prefetch_item(buffer, offset as usize);
+        }
         let index_offsets = &mut [0; 2 * BURST_LENGTH];
         for start in (0..offsets.len()).step_by(BURST_LENGTH) {
             let Self {
@@ -98,7 +103,6 @@ fn copy_entries(
     record_offsets: &mut [u32; 2 * BURST_LENGTH],
     select_record: Option<impl Fn(DictionaryIndexes) -> bool>,
 ) -> usize {
-    const PREFETCH_DISTANCE: usize = 48;
     let scratch = &mut [0; ENTRY_WINDOW_BYTES];
     let mut selected_count = 0;
     let burst = &offsets[..offsets.len().min(BURST_LENGTH)];

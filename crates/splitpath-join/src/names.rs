@@ -2,7 +2,7 @@
 
 use crate::dictionary::ValueBounds;
 use crate::label::Labeller;
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element};
+use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
 use splitpath_classify::{NameMatch, NameWindow, RuleSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -24,6 +24,7 @@ impl ResolvedNames {
     /// Without a `labeller`, only the digests are valid.
     #[inline(never)]
     pub fn new(bounds: &ValueBounds, buffer: &[u8], hash_seed: u64, mut labeller: Option<&mut Labeller>) -> Self {
+        prefetch_front(&buffer[bounds.iter_ranges().next().unwrap_or_default().start..]);
         let mut names = Vec::with_capacity(bounds.value_count());
         for range in bounds.iter_ranges() {
             prefetch_element(buffer, range.start + STREAM_PREFETCH_BYTES);
