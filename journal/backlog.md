@@ -56,3 +56,5 @@ measured before that change.
 
 The busiest tap generates and encodes on one thread, which takes 9 to 12 of its 20 s, on a machine that also joins and
 serves. The next step is to encode batches on a second thread, or to give that link a larger machine.
+
+[vector-join.md](vector-join.md#a-backlog-on-more-cores) compares nodes with 2 and 8 cores.

@@ -119,3 +119,5 @@ versions, because a cell has few flows. The rest is spread over frames of about 
 
 Half of a node's time is outside scatter and join, and it follows bytes and wake-ups. The semi-join is the only design that cuts
 the shuffled bytes, which matters more between machines than on loopback. For sparse traces, blocks and frames must span an interval.
+
+[vector-join.md](vector-join.md) continues this entry.
