@@ -15,9 +15,10 @@ results were exact. The new build precedes the XXH3 change, and includes the sen
 | repeating router | 13.22 | 14.26 | 22.66 |
 | probe | 10.99 | 12.69 | 13.94 |
 
-That is 1.58 times nfcapd's rate, against 1.41. A second run, of `quick` builds with batches of 500 ms, gave 1.12, 1.10 and 1.12 times `b970687`.
+That is 1.58 times nfcapd's rate, against 1.41. A second run, of `quick` builds, gave 1.12, 1.10 and 1.12 times `b970687`.
 Its disk filled at the very end, so most of its reports were incomplete. In that run, the router's export took 15.1 s over UDP, 15.2 s as NetFlow v9,
-13.2 s over TCP and 13.3 s on standard input. The last three were exact.
+13.2 s over TCP and 13.3 s on standard input. The last three were exact, and so were all three styles in a repeat of 200 s.
+The default batch interval later returned to 250 ms, which was not timed.
 
 ## Method
 
