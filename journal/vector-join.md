@@ -30,6 +30,9 @@ variant gave the same totals, and no format changed. Times are ns per flow.
 
 A frame is now one buffer. The router's 9 ns of extraction include the copy that the main thread used to make of a node's own frames.
 
+Sparse traces gained nothing. One day at 77 flows/s took 17.3, 16.9, 15.8 and 16.2 s in the nodes, against 17.2, 17.3, 16.0 and 16.2 before.
+Two changes for the allocator were not timed: a tile's runs are allocated at once, and a free does not spin for the heap.
+
 ## Each step
 
 `join_cost` on the busy machine, relative to `b970687` on the same core. Each row includes those above it. The changes within a row
