@@ -232,7 +232,9 @@ impl RepeatCheck {
         if self.equal_count == 0 {
             return entry.record_count >= MIN_SIMILAR_COUNT
                 && self.tally.digests_from_ms == 0
-                && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum);
+                && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum)
+// An unchanged copy has no equal record either, if all were lost or withdrawn.
+&& self.count_shared_records(&status.entry) < entry.record_count;
         } else if status.intact_ms != entry.time_ms || !entry.time_ms.is_subset(file_ms) {
             return false;
         }

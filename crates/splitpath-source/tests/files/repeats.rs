@@ -433,3 +433,12 @@ fn cut_records_that_were_saved_without_tags_are_recognised() {
     fixture.send_file(format_rows(&[800, 700, 400]));
     assert_eq!(fixture.saved_ids.iter().sum::<u64>(), 1900);
 }
+
+#[test]
+fn a_sorted_copy_of_a_lost_file_is_sent() {
+    let mut fixture = FileFixture::new(100);
+    fixture.send_file(format_dense_file(0..50));
+    fixture.ledger.lose_records(0);
+    fixture.send_file(format_dense_file((0..50).rev()));
+    assert_eq!(fixture.saved_ids.len(), 100);
+}
