@@ -56,17 +56,77 @@ delay absorbed the first class at that speed was not checked. The three clusters
 | versions | 1 | 3 | 2 | met |
 | save p99, ms | 19, 12, 12 | 19, 12, 12 | 24, 13, 13 | met |
 
-On three nodes, the new design saves almost no CPU, and its peak memory is higher than that of 0.2.0. The cause of that was not profiled.
+On three nodes, the new design saves almost no CPU, and its peak memory is higher than that of 0.2.0. The cause was the allocator (see below).
 The division is meant for large clusters, which these runs do not cover.
 
 ## Wrong guesses
 - The scan was expected to cost 6% of live work per pass. It costs 12%: 137 ns per flow against about 1,100.
 - The old scan was assumed to be much cheaper than a scatter. After the scatter had been made faster, it was the slower one.
 
-## Next steps
-Of those 137 ns, about 28 extract and hash keys, 26 unpack columns and names, 21 encode and combine the hot keys, 14 read and check
-the log, and 12 wake threads. Two passes leave 80 ns each, so tuning is not enough. The holder would have to store, at the live
-scatter, the hot keys' combined records and the hashes of each row group, and read single row groups with their own checksums.
+## Second pass
+### Profile
+A correction's memory was not its data. Its live heap peaked 40 MiB above that of a run without late records, but it started up to 32
+further disk threads, and mimalloc kept about 4 MiB for each ([node-memory.md](node-memory.md)).
 
-The queue of late blocks has one entry per tap and slice, and 4,096 entries start a correction. With more than 34 steadily late taps,
-that causes further passes: about seven corrections per hour for 240. One entry per tap with a list of bounds would remove them.
+Of the added CPU time at 12,000 flows/s, 57% was in the compute threads, nearly all of it the scan, 15% read and checked the log, 15% was
+requests and coordination, and 12% was saving: a tap announces every batch that has a late record at once.
+
+### Changes, each alone
+| change | gain |
+|---|---|
+| Large blocks from one heap | Largest node with late records 351 to 239 MiB, and without 274 to 197. One run each |
+| Hot keys are combined by side and without a hash map, and the filter is probed with vector arithmetic | The scan 60 to 39 ns per flow, of which the probe gives 2, and the live scatter 70 to 58. The machine was loaded, and an earlier pair gave 70 to 56 |
+| A request lists its blocks once instead of for each chunk | Not measured: the local runs have one chunk per request. At 62,500 flows/s a slice has 7 chunks and late blocks in 110 segments, so about 20 ns per flow by calculation |
+| A head is measured only in its own slices | Not measured. On 12 machines, three owners had finished a stage 0.9 and 11 s after the others. We suspect their rescans for hot keys |
+| Node reports no longer list the late batches | About 1% of the main thread at 1,000 flows/s per tap. The list grew for the whole retention, and nothing read it |
+| The queue of late blocks may have 8,192 entries | By calculation, 240 taps get three versions instead of five, and 3.4 passes per hour instead of 5 |
+| Holders reserve no chunk for an owner that has committed its stage | Seed 110 of the differential test: 262 to 107 and 86 s with faults, and 68 to 16 s without. The load differed too |
+
+The last one was a stall. An owner stops reading once its two joins agree, and holders with a small cache then waited 5 s for it in nearly
+every stage. We had first suspected the low priority of the threads.
+
+### Results
+`--speed 25 --nodes 3 --tap-option=--batch-interval-ms=4000 -- --preset carrier --hot-key-share 0.1 --taps 6 --rate 24000 --start
+2027-01-04T00:25:00Z`, with a `quick` build of `dd9bb98` and the log on tmpfs. The four cases ran at once, three times, at a load average of 70
+to 100. CPU is that of 01:11 to 02:11. To save space, the first three cases kept only 6 minutes of log, and deleting it adds a little to
+their CPU. All twelve runs were exact.
+
+| | none | 1 in 100, 2 minutes | one tap, 2 minutes | also 1 in 10,000, 30 minutes |
+|---|---|---|---|---|
+| node CPU-seconds | 103, 99, 100 | +2, +2, +3% | 0, 0, +2% | **+34, +34, +36%** |
+| largest node, MiB | 358, 376, 352 | +5, -1, 0% | +1, 0, +3% | **+18, +15, +26%** |
+| last watermark to report of the first 35 minutes, s | 0.4, 0.6, 0.9 | 0.2, 0.2, 0.3 | 0.2, 0.2, 0.3 | 2.2, 2.1, 2.1 |
+| closing step to report of the whole hour, s | 1.1, 2.0, 0.4 | 0.4, 0.2, 0.2 | 0.8, 0.3, 0.2 | **10.0**, 5.1, 1.7 |
+| versions | 1 | 1 | 1 | 3 |
+| save p99, ms | 71, 48, 50 | 79, 47, 47 | 59, 43, 43 | 82, 51, 51 |
+
+At this speed the correction before the close has 7 s instead of 3 minutes. In the first two runs it was 5.6 and 1.5 s late, and the report
+waited for it. The added memory is 57 to 93 MiB. With the nodes ordered by CPU time, none got more than 1.2 times the mean addition.
+
+With 24 taps, batches of 10 s and 48 times real time, on an idle machine and before the single listing, the first two cases took -5 to -1% CPU
+and +2 to +6% memory, and the third **+40, +53 and +51%** CPU and **+19**, +11 and **+18%** memory. A stream's slice has only 30,000 flows there,
+a sixtieth of a real link's, and each costs every owner two requests.
+
+### Why +15% is out of reach of a scan
+A node takes about 450 ns per flow at 62,500 flows/s, so the budget is 68 ns. An hour needs 2.1 passes: 87 minutes before the close, 30 at the
+close, and the way from a checkpoint to each. That leaves 32 ns per pass. Reading and checking 31 bytes costs about 12, hashing every
+key 23, and decoding the selected records, mostly those of the hot keys, 16.
+
+| redesign | verdict |
+|---|---|
+| A cheap filter on the stored address columns, before the hash | **Wrong.** A patch removes live flows by 40 bits of their hash, so the scan must also select every key that collides with a changed one. At 1.5M flows/s that is several per correction |
+| One correction per hour, which pauses 30 minutes before the end and takes the last records at the close | Not built. 1.6 passes by calculation, so about +26%. The close would scan for ten times the keys, and also publish the previous hour |
+| No correction before the close | Not built. The same 1.6 passes, but version 1 waits for three times the scan |
+| Owners keep their frames on disk | Not built. They are two to three times the log, and writing them costs about one pass |
+| A filter for each stage, which fits the cache | Not built. A filter of 3 MB costs about 7 ns per flow more than a small one, and reading a checkpoint for each stage about 19 |
+
+Probing that filter without a prefetch, in a loop of independent loads, was slower: 47 instead of 41 ns.
+
+## Next steps
+Only skipping data helps, and that needs three changes together. Taps write hot keys into blocks of their own. Holders store the key hashes
+of each row group at the live scatter. Row groups get their own checksums and names, so that they can be read alone. By calculation the close
+then reads 6% of the row groups, and the pass before it half. That also addresses the delay of version 1: after a whole hour at 62,500 flows/s
+per node, the close now reads 3.5 GB on each node, which no run has covered.
+
+The queue of late blocks has one entry per tap and slice. With more than 68 steadily late taps, its limit causes further passes, and it
+divides a correction into steps of one slice. One entry per tap with a list of bounds would remove both.
