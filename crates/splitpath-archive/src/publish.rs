@@ -68,7 +68,8 @@ impl PublicationDraft<'_> {
             (content, previous)
         };
         let hours: Vec<_> = hours.into_iter().map(pair_with_previous).collect();
-        let (environment, reason) = (&self.archive.environment, self.reason.clone());
+        let environment = &self.archive.environment;
+        let reason = self.reason.clone();
         let wall_time_ms = environment.host.get_wall_time_ms();
         let restores = self.archive.control.get_state().restores.clone();
         self.versions.extend(

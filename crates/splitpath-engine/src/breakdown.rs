@@ -95,7 +95,8 @@ async fn compute_breakdown(
     services: &Arc<Services>,
     BreakdownQuery { range, options }: BreakdownQuery,
 ) -> Result<Breakdown> {
-    let (label, application) = (options.label.unwrap_or_else(|| "other".to_owned()), options.application);
+    let label = options.label.unwrap_or_else(|| "other".to_owned());
+    let application = options.application;
     let filters = TrafficOptions {
         label: Some(label.clone()),
         application: application.clone(),
@@ -106,14 +107,10 @@ async fn compute_breakdown(
         range,
         ..
     } = fetch_traffic(services, range, filters).await?;
-    let (state, range_ms) = (
-        services.control.get_state(),
-        parse_utc_time(&range.from)?..parse_utc_time(&range.to)?,
-    );
-    let (settings, retained_from_ms) = (
-        state.settings.join,
-        state.processing.get_joinable_from_ms().next_multiple_of(INTERVAL_MS),
-    );
+    let state = services.control.get_state();
+    let range_ms = parse_utc_time(&range.from)?..parse_utc_time(&range.to)?;
+    let settings = state.settings.join;
+    let retained_from_ms = state.processing.get_joinable_from_ms().next_multiple_of(INTERVAL_MS);
     let create_error = |cause: &str| QueryError(format!("the range from {} {cause}", range.format_period()));
     ensure!(
         range_ms.end - range_ms.start <= HOUR_MS,
@@ -133,14 +130,10 @@ async fn compute_breakdown(
         .max(settings.request_timeout_ms)
         .max(settings.join_window_ms);
     let scan_start_ms = align_down(range_ms.start - MAX_FLOW_AGE_MS - max_gap_ms, INTERVAL_MS).max(retained_from_ms);
-    let (scan_ms, rules) = (
-        scan_start_ms..range_ms.end + settings.get_lookahead_ms(),
-        &state.processing.rules.schedule,
-    );
-    let (mut digests, mut schedule) = (
-        BTreeMap::from([(0, get_rules_at(rules, scan_start_ms))]),
-        BTreeMap::new(),
-    );
+    let scan_ms = scan_start_ms..range_ms.end + settings.get_lookahead_ms();
+    let rules = &state.processing.rules.schedule;
+    let mut digests = BTreeMap::from([(0, get_rules_at(rules, scan_start_ms))]);
+    let mut schedule = BTreeMap::new();
     digests.extend(rules.range(scan_ms.clone()));
     for (from_ms, digest) in digests {
         schedule.insert(
@@ -207,7 +200,8 @@ async fn collect_sample(
         .run_blocking(WorkClass::Background, create_sample)
         .await;
     let prepare_request = |sample: &RecordSample| {
-        let (key_hashes, range_ms) = (sample.list_key_hashes(), range_ms.clone());
+        let key_hashes = sample.list_key_hashes();
+        let range_ms = range_ms.clone();
         move |selection| FetchSampledRecords {
             selection,
             hash_seed,
@@ -240,7 +234,8 @@ async fn fold_pages<
     prepare_request: impl Fn(&A) -> F,
     add_page: fn(&mut A, T, Bytes) -> Result<()>,
 ) -> Result<Arc<Mutex<A>>> {
-    let (accumulator, prepare_request) = (&Arc::new(Mutex::new(accumulator)), &prepare_request);
+    let accumulator = &Arc::new(Mutex::new(accumulator));
+    let prepare_request = &prepare_request;
     let read_selection = |BlockSelection {
                               stream,
                               mut sequences,
@@ -287,7 +282,8 @@ async fn fold_pages<
 /// Returns the blocks of `time_ms` that the reports count. The order by time spreads concurrent requests over the
 /// holders.
 fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSelection> {
-    let (processing, mut selections) = (&state.processing, Vec::new());
+    let processing = &state.processing;
+    let mut selections = Vec::new();
     while !time_ms.is_empty() {
         let start_ms = time_ms.start;
         time_ms.start = processing

@@ -134,7 +134,8 @@ impl Services {
             },
             bucketed_from_ms,
         });
-        let (mut index, mut states) = (SliceIndex::new(), self.control.subscribe());
+        let mut index = SliceIndex::new();
+        let mut states = self.control.subscribe();
         let pages = tokio::select! {
             biased;
             _ = states.wait_for(|state| !state.streams.streams.contains_key(&stream)) => Vec::new(),

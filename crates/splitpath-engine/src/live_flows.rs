@@ -123,7 +123,8 @@ impl FlowLoader<'_> {
 
     /// Adds the state in `parts` to `joiner`, which is at their time.
     pub async fn restore_parts(&self, mut joiner: Joiner, parts: &[Part]) -> Result<Joiner> {
-        let (time_ms, parts) = (joiner.time_ms(), self.select_parts(&joiner, parts));
+        let time_ms = joiner.time_ms();
+        let parts = self.select_parts(&joiner, parts);
         // Filtered parts are small, so all holders can work at once.
         let groups = parts.chunks(if self.filter.is_some() { usize::MAX } else { 1 });
         let reads = Vec::from_iter(groups.map(async |parts| match self.filter {
@@ -166,7 +167,8 @@ impl FlowLoader<'_> {
 
     /// A node that holds a part filters it, so that the flows of other keys do not cross the network.
     async fn filter_parts(&self, parts: &[Part], filter: &StoredFilter, time_ms: u64) -> Result<Vec<Bytes>> {
-        let (control, mut permits) = (&self.services.control, BTreeMap::new());
+        let control = &self.services.control;
+        let mut permits = BTreeMap::new();
         let requests = parts.iter().cloned().map(|part| {
             let holder = part
                 .blob

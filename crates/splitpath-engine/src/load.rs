@@ -40,7 +40,8 @@ mod tests {
 
     #[test]
     fn estimate_follows_slower_rules_and_ignores_shed_steps() {
-        let (mut load, minute) = (OwnerLoad::default(), Duration::from_secs(60));
+        let mut load = OwnerLoad::default();
+        let minute = Duration::from_secs(60);
         load.record_step(10, false, Duration::from_millis(1));
         assert_eq!(load.estimate_classified_bytes(minute), None);
         (0..1000).for_each(|_| load.record_step(1_000_000, false, Duration::from_millis(100)));

@@ -35,7 +35,8 @@ pub(crate) struct FrameBounds {
 
 /// Fails unless the payload of `batch` has the block lengths and checksums in its header.
 pub fn validate_batch(batch: &Batch) -> Result<()> {
-    let (length, max_length) = (batch.payload.len(), get_limits().max_batch_bytes);
+    let length = batch.payload.len();
+    let max_length = get_limits().max_batch_bytes;
     if length > max_length {
         let cause = format!("a batch of {length} bytes exceeds the limit of {max_length}");
         return Err(PermanentError {

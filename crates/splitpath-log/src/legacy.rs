@@ -87,10 +87,8 @@ pub(crate) fn convert_index(directory: &SegmentDirectory, segment: SegmentId) ->
         .read_file(&directory.get_versioned_index_path(segment, LEGACY_FORMAT_VERSION))
         .ok()?;
     let (header, header_length) = decode_checked::<IndexHeadV1>(&content)?;
-    let (mut unread, mut batches) = (
-        &content[header_length..],
-        BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new(),
-    );
+    let mut unread = &content[header_length..];
+    let mut batches = BTreeMap::<_, BTreeMap<_, IndexedBatch>>::new();
     for (stream, section, length, checksum) in header.sections {
         let rows = unread
             .split_off(..length as usize)

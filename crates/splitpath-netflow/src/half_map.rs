@@ -109,7 +109,8 @@ impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
                 .iter()
                 .rfold(0u32, |bits, entry| bits << 1 | u32::from(is_match(entry)));
             if slot_bits != 0 {
-                let (slot, last_slot) = (slot_bits.trailing_zeros() as usize, bucket.count_entries() - 1);
+                let slot = slot_bits.trailing_zeros() as usize;
+                let last_slot = bucket.count_entries() - 1;
                 let entry = bucket.0[slot];
                 bucket.0[slot] = bucket.0[last_slot];
                 bucket.0[last_slot][0] = 0;
@@ -201,7 +202,8 @@ mod tests {
         // Keys with the same first word have one home bucket, so few distinct words make long probe sequences.
         for (word_count, key_count) in [(1, 7), (2, 100), (60, 1000), (100_000, 3000)] {
             let mut random = fastrand::Rng::with_seed(word_count);
-            let (mut map, mut expected) = (HalfMap::<3>::default(), BTreeMap::new());
+            let mut map = HalfMap::<3>::default();
+            let mut expected = BTreeMap::new();
             for value in 0..30_000 {
                 let number = random.u64(..key_count);
                 let key = [number % word_count * (FLAG_MASK + 1), number];

@@ -46,7 +46,8 @@ impl<'a> ExportMessage<'a> {
     #[inline(always)]
     pub fn parse(message: &'a [u8]) -> Result<Self> {
         let mut body = message;
-        let (version, length_or_count) = (body.try_get_u16()?, usize::from(body.try_get_u16()?));
+        let version = body.try_get_u16()?;
+        let length_or_count = usize::from(body.try_get_u16()?);
         let uptime_ms = match version {
             5 | 9 => Some(body.try_get_u32()?),
             IPFIX_VERSION if length_or_count == message.len() => None,
@@ -61,7 +62,8 @@ impl<'a> ExportMessage<'a> {
             uptime_ms,
         };
         if version != 5 {
-            let (sequence, domain) = (body.try_get_u32()?, body.try_get_u32()?);
+            let sequence = body.try_get_u32()?;
+            let domain = body.try_get_u32()?;
             return Ok(Self {
                 version,
                 time,
@@ -72,7 +74,8 @@ impl<'a> ExportMessage<'a> {
             });
         }
         time.unix_ms += u64::from(body.try_get_u32()? / 1_000_000);
-        let (sequence, domain) = (body.try_get_u32()?, body.try_get_u16()?.into());
+        let sequence = body.try_get_u32()?;
+        let domain = body.try_get_u16()?.into();
         // The two high bits are the sampling mode, which some exporters leave at 0.
         let sampling_interval = body.try_get_u16()? & 0x3fff;
         let body = (body
@@ -111,7 +114,8 @@ impl<'a> ExportMessage<'a> {
             return Ok(None);
         }
         let mut header = self.body;
-        let (id, length) = (header.try_get_u16()?, usize::from(header.try_get_u16()?));
+        let id = header.try_get_u16()?;
+        let length = usize::from(header.try_get_u16()?);
         let content = (self.body.get(SET_HEADER_BYTES..length))
             .with_context(|| format!("set {id} states {length} bytes, and {} remain", self.body.len()))?;
         self.body = &self.body[length..];
@@ -141,7 +145,9 @@ pub fn read_ipfix_frame(stream: &[u8]) -> Result<Option<IpfixFrame<'_>>> {
     let Some(mut header) = stream.get(..IPFIX_HEADER_BYTES) else {
         return Ok(None);
     };
-    let (version, length, export_seconds) = (header.get_u16(), usize::from(header.get_u16()), header.get_u32());
+    let version = header.get_u16();
+    let length = usize::from(header.get_u16());
+    let export_seconds = header.get_u32();
     ensure!(
         version == IPFIX_VERSION && length >= IPFIX_HEADER_BYTES,
         "expected an IPFIX header with version 10 and a length of at least 16, got version {version} and length {length}"

@@ -157,10 +157,8 @@ impl Metadata {
             }
         }
 
-        let (name, names) = (
-            trim_text(values.get_bytes(Target::AppProtocol)),
-            &mut process.application_names,
-        );
+        let name = trim_text(values.get_bytes(Target::AppProtocol));
+        let names = &mut process.application_names;
         let id = hash_application_id(values.get_bytes(Target::ApplicationId));
         if values.has_target(Target::ApplicationId)
             && (1..=MAX_APPLICATION_NAME_BYTES).contains(&name.len())

@@ -226,7 +226,8 @@ impl SequenceTracker {
     }
 
     pub fn find_discontinuity(&self, message: &ExportMessage, max_silence_ms: u64) -> Option<Discontinuity> {
-        let (settled, newest) = (self.settled?, self.get_newest()?);
+        let settled = self.settled?;
+        let newest = self.get_newest()?;
         let silence_ms = message.time.unix_ms.checked_sub(newest.time.unix_ms)?;
         let step = message.sequence.wrapping_sub(settled.sequence);
         if self.is_restart(message, true) {

@@ -140,7 +140,8 @@ impl DatedQuality {
     /// Returns what this adds to each slice. The last slice of `time_ms` gets the counters, and a loss marks the last
     /// slice in each interval, which is the one least likely to be processed already.
     pub fn iter_slices(&self) -> impl Iterator<Item = (u64, SourceQuality)> {
-        let (start_ms, end_ms) = (align_down(self.time_ms.start, INTERVAL_MS), self.time_ms.end);
+        let start_ms = align_down(self.time_ms.start, INTERVAL_MS);
+        let end_ms = self.time_ms.end;
         let prefix_end_ms = end_ms.min(start_ms + MAX_MARKED_DISTANCE_MS);
         let suffix_start_ms = align_down(end_ms.saturating_sub(MAX_MARKED_DISTANCE_MS), INTERVAL_MS).max(prefix_end_ms);
         let mark = SourceQuality {
@@ -236,7 +237,8 @@ impl BatchQuality {
     pub fn check_record(&mut self, record: Record) {
         // Exporters round times to whole seconds.
         let duration_ms = u128::from(record.end_ms - record.start_ms) + 1000;
-        let (byte_count, packet_count) = (u128::from(record.byte_count), u128::from(record.packet_count));
+        let byte_count = u128::from(record.byte_count);
+        let packet_count = u128::from(record.packet_count);
         if byte_count > duration_ms * MAX_FLOW_BYTES_PER_MS
             || (packet_count > 0 && byte_count > packet_count * MAX_PACKET_BYTES)
         {

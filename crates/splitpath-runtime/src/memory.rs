@@ -321,10 +321,8 @@ impl File for MemoryFile {
         let mut content = self.read_at(offset, length)?;
         let mut state = self.disk.state.lock();
         let inode = state.get_inode(self.inode);
-        let (start, end) = (
-            offset as usize,
-            inode.durable_content.len().min(offset as usize + length),
-        );
+        let start = offset as usize;
+        let end = inode.durable_content.len().min(offset as usize + length);
         for sector in start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let range = start.max(sector * SECTOR_BYTES)..end.min((sector + 1) * SECTOR_BYTES);
             if !range.is_empty() && !inode.dirty_sectors.contains(&sector) {
@@ -342,7 +340,8 @@ impl File for MemoryFile {
         } else {
             &content[..state.random.usize(..=content.len())]
         };
-        let (start, end) = (offset as usize, offset as usize + content.len());
+        let start = offset as usize;
+        let end = offset as usize + content.len();
         if end > state.get_inode(self.inode).content.len() {
             state.resize_file(self.inode, end)?;
         }

@@ -97,8 +97,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn backoff_extends_an_outage_by_a_fraction_with_few_attempts() {
-        let (mut backoff, outage, mut attempt_count) =
-            (RetryPolicy::NORMAL.create_backoff(), Duration::from_secs(4), 0);
+        let mut backoff = RetryPolicy::NORMAL.create_backoff();
+        let outage = Duration::from_secs(4);
+        let mut attempt_count = 0;
         while backoff.get_failure_duration() < outage {
             backoff.wait_after_failure().await;
             attempt_count += 1;

@@ -38,7 +38,8 @@ impl VersionGate {
 
     /// Includes a connection in [`Self::list_peers`] until the returned value is dropped.
     pub fn register_connection(&self, peer: Peer, version: ClusterVersion) -> Arc<PeerVersion> {
-        let (registration, mut connections) = (Arc::new((peer, version)), self.connections.lock());
+        let registration = Arc::new((peer, version));
+        let mut connections = self.connections.lock();
         connections.retain(|connection| connection.strong_count() > 0);
         connections.push(Arc::downgrade(&registration));
         registration

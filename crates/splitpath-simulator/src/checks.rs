@@ -72,7 +72,8 @@ fn get_last_reports(history: &[TimedEvent]) -> &[HourReport] {
 /// The last versions must equal the ground truth, unless they have other rules or the log expired before a correction.
 /// The rows of such a run are compared with the reference model alone.
 pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String> {
-    let (reports, processing) = (get_last_reports(&world.history), &world.processing);
+    let reports = get_last_reports(&world.history);
+    let processing = &world.processing;
     if world.statistics.contains_key(RELEASE_EVENT) || scenario.features.has_destructive_disaster() {
         return list_violations_after_loss(world, scenario);
     }
@@ -285,7 +286,8 @@ fn sum_withdrawable_bytes(
 /// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
 /// of that tap, and only if `is_loss_expected` or a proof is missing may it mark one.
 fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool) -> Vec<String> {
-    let (reports, mut differences) = (get_last_reports(&world.history), Vec::new());
+    let reports = get_last_reports(&world.history);
+    let mut differences = Vec::new();
     for (tap_index, config @ TapConfig { name: tap, .. }) in scenario.taps.iter().enumerate() {
         let input_bytes = &scenario.input_bytes[tap_index];
         let is_loss_expected = is_loss_expected
@@ -379,7 +381,8 @@ fn find_missed_deadline(history: &[TimedEvent]) -> Option<String> {
     const MAX_SAVE_LATENCY_MS: u64 = 500;
     const MAX_REPORT_LATENCY_MS: u64 = 15_000;
     let final_reports = get_last_reports(history);
-    let (mut sent_at_ms, mut last_save_ms) = (BTreeMap::new(), 0);
+    let mut sent_at_ms = BTreeMap::new();
+    let mut last_save_ms = 0;
     for TimedEvent { time_ms, event } in history {
         match event {
             Event::BatchSent { stream, sequence, .. } => _ = sent_at_ms.insert((stream, sequence), time_ms),

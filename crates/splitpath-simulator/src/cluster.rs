@@ -78,7 +78,8 @@ struct TapSlot {
 
 impl TapSlot {
     fn new(tap_index: usize, machine: MachineIndex, disk_seed: u64) -> Self {
-        let (disk, received_count) = (MemoryDisk::new(disk_seed), Arc::default());
+        let disk = MemoryDisk::new(disk_seed);
+        let received_count = Arc::default();
         Self {
             tap_index,
             machine,
@@ -471,7 +472,8 @@ impl SimulatedCluster {
             engine: engine.clone(),
         };
         let environment = self.create_environment(machine, Peer::Node(name.clone()), self.nodes[machine].disk.clone());
-        let (router, node) = (Router::default(), Arc::new(OnceLock::new()));
+        let router = Router::default();
+        let node = Arc::new(OnceLock::new());
         let main = run_node_process(self.world.clone(), environment, config, router.clone(), node.clone());
         RunningNode {
             process: self.start_process(&name, main),
@@ -481,7 +483,9 @@ impl SimulatedCluster {
     }
 
     fn start_tap(&self, slot: &TapSlot) -> SimulatedProcess {
-        let (world, scenario, tap_index) = (&self.world, &self.scenario, slot.tap_index);
+        let world = &self.world;
+        let scenario = &self.scenario;
+        let tap_index = slot.tap_index;
         let name = &scenario.taps[tap_index].name;
         let environment = self.create_environment(slot.machine, Peer::Tap(name.clone()), slot.disk.clone());
         let client = ControlClient::new(environment, self.list_addresses());

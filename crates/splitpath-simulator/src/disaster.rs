@@ -68,7 +68,8 @@ impl Disaster {
 
 /// Returns the holders of the first tap, and perhaps its other eligible nodes, as far as a majority of voters remains.
 fn choose_tap_site(random: &mut Rng, cluster: &SimulatedCluster) -> BTreeSet<MachineIndex> {
-    let (world, includes_eligible) = (cluster.world.lock(), random.bool());
+    let world = cluster.world.lock();
+    let includes_eligible = random.bool();
     let streams = &world.processing.state.streams;
     let tap = streams
         .find_tap(&cluster.scenario.taps[0].name)

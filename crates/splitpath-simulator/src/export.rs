@@ -146,7 +146,9 @@ pub(crate) fn encode_bursts(random: &mut Rng, groups: &[RecordGroup], duration_m
     };
     let mut routers = Vec::from_iter(counters.into_iter().zip(1..).map(create_router));
     let chunks = groups.chunks(choose_value(random, &[1, 1, 3]));
-    let (last_index, mut watermark_ms, mut bursts) = (chunks.len() as u64, 0, Vec::new());
+    let last_index = chunks.len() as u64;
+    let mut watermark_ms = 0;
+    let mut bursts = Vec::new();
     let mut export_ms = groups
         .iter()
         .flat_map(|group| &group.records)

@@ -225,7 +225,9 @@ impl FaultInjector {
             machine,
             duration_ms,
         } = fault;
-        let (now_ms, node_count, world) = (cluster.now_ms(), cluster.nodes.len(), cluster.world.clone());
+        let now_ms = cluster.now_ms();
+        let node_count = cluster.nodes.len();
+        let world = cluster.world.clone();
         let until_ms = now_ms + duration_ms;
         let random = &mut self.random;
         let delay = Temporary {

@@ -51,7 +51,8 @@ pub(crate) fn read_groups(mut source: Box<dyn Source>, record_count: usize) -> V
     source
         .resume_from(&[], 0)
         .expect("a generated source starts at the empty position");
-    let (mut builder, mut groups) = (BatchBuilder::new(0), Vec::new());
+    let mut builder = BatchBuilder::new(0);
+    let mut groups = Vec::new();
     loop {
         let progress = source
             .read_records(&mut builder, record_count)
@@ -80,7 +81,8 @@ pub(crate) fn generate_oversized_input(random: &mut Rng, end_ms: u64) -> Vec<Rec
             address: IpAddr::from(random.u128(..).to_be_bytes()).into(),
             port: random.u16(1..),
         });
-        let (byte_count, packet_count) = (random.u64(1 << 30..1 << 32), random.u64(1 << 22..1 << 23));
+        let byte_count = random.u64(1 << 30..1 << 32);
+        let packet_count = random.u64(1 << 22..1 << 23);
         let start_ms = end_ms - duration_ms;
         Record {
             start_ms,

@@ -42,7 +42,8 @@ pub(crate) struct LiveTap {
 
 impl LiveTap {
     pub async fn run_process(self, client: ControlClient, config: TapConfig, observer: TapObserver) -> Result<()> {
-        let (environment, is_standby) = (client.environment().clone(), self.input.standby_machine.is_some());
+        let environment = client.environment().clone();
+        let is_standby = self.input.standby_machine.is_some();
         let options = LiveOptions {
             tap_name: config.name.clone(),
             spool_directory: "/spool".into(),
@@ -55,7 +56,8 @@ impl LiveTap {
         };
         let (spool, writer) =
             SpoolSource::open_unthreaded(options, environment.disk.clone(), environment.host.clone())?;
-        let (spool, tap) = (parking_lot::Mutex::new(spool), self.clone());
+        let spool = parking_lot::Mutex::new(spool);
+        let tap = self.clone();
         let create_source = || {
             Box::new(SharedPositionSource::new(
                 SourceKind::Spool,

@@ -172,7 +172,8 @@ pub(crate) fn deliver_packet(world: &SharedWorld, number: u64, packet: Packet, l
         packet,
     };
     let Some(listener) = listener else { return };
-    let (router, disk) = (listener.router.clone(), listener.disk.clone());
+    let router = listener.router.clone();
+    let disk = listener.disk.clone();
     listener.runtime.spawn(async move {
         let result = router
             .dispatch_request(peer, NEWEST_CLUSTER_VERSION, method, message)

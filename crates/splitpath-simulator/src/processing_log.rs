@@ -77,7 +77,8 @@ impl ProcessingLog {
             self.lost_exporter_states
                 .extend((had_state && !has_state).then(|| tap.name.clone()));
         }
-        let (rules, kept_from_ms) = (&state.processing.rules, self.get_floor_ms().saturating_sub(HOUR_MS));
+        let rules = &state.processing.rules;
+        let kept_from_ms = self.get_floor_ms().saturating_sub(HOUR_MS);
         if let Some((_, first_digest)) = rules.schedule.range(..=kept_from_ms).next_back() {
             self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
             let periods = [(&kept_from_ms, first_digest)]
@@ -122,7 +123,8 @@ impl ProcessingLog {
 
     /// A loss of the log can end a reclassification, so the expired `input_ms` keep the rules that were applied.
     fn keep_applied_rules(&mut self, state: &ClusterState, input_ms: Range<u64>) {
-        let (rules, lookahead_ms) = (&state.processing.rules, state.settings.join.get_lookahead_ms());
+        let rules = &state.processing.rules;
+        let lookahead_ms = state.settings.join.get_lookahead_ms();
         let scheduled = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
         let differences = rules.applied.list_differences(&scheduled, input_ms);
         for (time_ms, _) in differences.into_iter().filter(|(_, has_other_rules)| *has_other_rules) {
@@ -141,7 +143,8 @@ impl ProcessingLog {
 
     /// Returns the names of the unfinished activities.
     pub fn list_activities(&self) -> Vec<&'static str> {
-        let (processing, stale) = (&self.state.processing, list_stale_policies(&self.state));
+        let processing = &self.state.processing;
+        let stale = list_stale_policies(&self.state);
         let is_running = |is_selected: fn(&CorrectionKind) -> bool| {
             processing
                 .corrections
@@ -178,7 +181,8 @@ impl ProcessingLog {
         if state.version <= self.state.version {
             return Vec::new();
         }
-        let (old, new) = (&self.state.processing, &state.processing);
+        let old = &self.state.processing;
+        let new = &state.processing;
         let find_successor = |id| new.corrections.iter().find(|correction| correction.id == id);
         let has_finished = old
             .corrections

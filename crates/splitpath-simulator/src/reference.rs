@@ -192,7 +192,8 @@ impl<'a> Reference<'a> {
 
     /// Returns the rows of each hour.
     fn compute_rows(&self, blocks: &[&ReferenceBlock]) -> BTreeMap<String, Rows> {
-        let (processing, mut hours) = (&self.world.processing, BTreeMap::<String, Rows>::new());
+        let processing = &self.world.processing;
+        let mut hours = BTreeMap::<String, Rows>::new();
         let groups = processing
             .unjoined_blocks
             .iter()

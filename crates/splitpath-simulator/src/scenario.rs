@@ -300,10 +300,8 @@ impl Scenario {
     }
 
     fn add_operations(&mut self, random: &mut Rng) {
-        let (tap_index, duration_ms) = (
-            random.usize(..self.taps.len()),
-            random.u64(..self.fault_duration_ms / 2),
-        );
+        let tap_index = random.usize(..self.taps.len());
+        let duration_ms = random.u64(..self.fault_duration_ms / 2);
         for (is_enabled, operation) in [
             (
                 self.has_spare_node() && random.u8(..3) == 0,

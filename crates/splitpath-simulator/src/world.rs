@@ -101,7 +101,8 @@ impl World {
     /// Checks the safety of the replicated state machine: a version has the same content on every node, forever.
     pub fn record_state(&mut self, state: Arc<ClusterState>) {
         let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
-        let (version, hash) = (state.version, xxh3_64(&encoded));
+        let version = state.version;
+        let hash = xxh3_64(&encoded);
         let size_bytes = encoded.len()
             - state
                 .documents

@@ -47,7 +47,8 @@ impl Decoder for ExporterOptionCheck {
             output,
             rejected_bytes: None,
         };
-        let (offset, length) = (self.offset, self.decoder.decode_unit(input, is_last, &mut output)?);
+        let offset = self.offset;
+        let length = self.decoder.decode_unit(input, is_last, &mut output)?;
         self.offset += length as u64;
         let byte_count @ Some(_) = output.rejected_bytes else {
             return Ok(length);

@@ -19,7 +19,8 @@ pub struct FileSource {
 
 impl FileSource {
     pub fn open(paths: impl IntoIterator<Item = impl AsRef<Path>>, options: FileOptions) -> Result<Self> {
-        let (mut files, mut canonical_paths) = (Vec::new(), BTreeSet::new());
+        let mut files = Vec::new();
+        let mut canonical_paths = BTreeSet::new();
         for path in paths {
             let path = path.as_ref();
             files.push(FileVersion::read_metadata(path).with_context(|| path.display().to_string())?);
@@ -29,10 +30,8 @@ impl FileSource {
                 path.display()
             );
         }
-        let (mut sender, total_bytes) = (
-            FileSender::new(options, false),
-            files.iter().map(|file| file.length).sum(),
-        );
+        let mut sender = FileSender::new(options, false);
+        let total_bytes = files.iter().map(|file| file.length).sum();
         sender.enqueue_files(files);
         Ok(Self {
             sender,

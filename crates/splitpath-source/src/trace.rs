@@ -68,7 +68,8 @@ fn take_endpoint(input: &mut &[u8], is_ipv6: bool) -> Option<(u128, u16)> {
 fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<AttributesKey>)) -> Option<usize> {
     let input = &mut &*payload;
     let start_and_layout = u64::from_le_bytes(take_array(input)?);
-    let (start_ms, layout) = (start_and_layout & u64::MAX >> 8, (start_and_layout >> 56) as u8);
+    let start_ms = start_and_layout & u64::MAX >> 8;
+    let layout = (start_and_layout >> 56) as u8;
     let duration_ms = u64::from(u32::from_le_bytes(take_array(input)?));
     let attributes_header @ [scalars @ .., app_protocol_length] = take_array::<4>(input)?;
     let attributes = Attributes::from_packed(scalars, &[], &[]);

@@ -45,7 +45,8 @@ struct ReadBlob {
 define_rpc!(ReadBlob => (), method = 221, lane = Bulk, access = Node);
 
 pub(crate) fn register_handlers(storage: &Storage, router: &Router) {
-    let (write_storage, read_storage) = (storage.clone(), storage.clone());
+    let write_storage = storage.clone();
+    let read_storage = storage.clone();
     router.register_handler(move |request| write_storage.clone().serve_blob_write(request));
     router.register_body_handler(move |request| read_storage.clone().serve_blob_read(request));
 }

@@ -65,7 +65,8 @@ impl DiskUsage {
     }
 
     pub(crate) fn list_alarms(&self) -> impl Iterator<Item = String> + use<> {
-        let (capacity_bytes, minimum_bytes) = (self.capacity_bytes, self.checkpoint_bytes * CHECKPOINTS_PER_CORRECTION);
+        let capacity_bytes = self.capacity_bytes;
+        let minimum_bytes = self.checkpoint_bytes * CHECKPOINTS_PER_CORRECTION;
         let full = self
             .is_full()
             .then(|| format!("{}, so taps that are ahead must wait", self.describe_full_disk()));
@@ -76,7 +77,8 @@ impl DiskUsage {
     }
 
     pub(crate) fn describe_full_disk(&self) -> String {
-        let (committed_bytes, capacity_bytes) = (self.get_committed_bytes(), self.capacity_bytes);
+        let committed_bytes = self.get_committed_bytes();
+        let capacity_bytes = self.capacity_bytes;
         format!("the disk is full (log and checkpoints need {committed_bytes} of {capacity_bytes} bytes)")
     }
 }

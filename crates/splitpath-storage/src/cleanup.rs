@@ -30,7 +30,8 @@ impl Storage {
                 .or_default()
                 .extend(&open_purposes);
         }
-        let (mut cleaned_version, mut had_excess) = (None, false);
+        let mut cleaned_version = None;
+        let mut had_excess = false;
         loop {
             let state = states.borrow_and_update().clone();
             self.record_checkpoint_size(&state);

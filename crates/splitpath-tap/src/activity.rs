@@ -28,7 +28,8 @@ pub(crate) async fn wait_for_writer(client: &ControlClient, state: &ClusterState
     let mut responses = FuturesUnordered::new();
     for &node in &entry.eligible {
         responses.push(async move {
-            let (address, request) = (state.membership.get_address(node)?, WaitForAppend { node, stream });
+            let address = state.membership.get_address(node)?;
+            let request = WaitForAppend { node, stream };
             client
                 .environment()
                 .call(address, &request, 2 * APPEND_WAIT_TIMEOUT)

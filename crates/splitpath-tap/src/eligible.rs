@@ -40,7 +40,8 @@ struct CommittedSet<'a> {
 impl CommittedSet<'_> {
     /// A node is committed before its first use, and leaves the window before its removal is proposed.
     async fn change_destinations(&mut self, destinations: &[Destination]) -> Result<()> {
-        let (nodes, zones) = (collect_nodes(destinations), collect_zones(destinations));
+        let nodes = collect_nodes(destinations);
+        let zones = collect_zones(destinations);
         if zones.is_empty() && !self.zones.is_empty() {
             // The other zone leaves first. Otherwise a seal would have to hear from two nodes that may be destroyed.
             let mut remaining = self.sender.window.lock().list_destinations();
@@ -91,7 +92,8 @@ impl CommittedSet<'_> {
 
     async fn propose_set(&mut self, eligible: BTreeSet<NodeId>, zones: EligibleZones) -> Result<()> {
         (self.nodes, self.zones, self.version) = (eligible.clone(), zones.clone(), self.version + 1);
-        let (stream, saved_prefix) = (self.sender.stream, self.sender.window.lock().saved_prefix().clone());
+        let stream = self.sender.stream;
+        let saved_prefix = self.sender.window.lock().saved_prefix().clone();
         self.totals = saved_prefix.totals.clone();
         let command = StreamsCommand::SetEligible {
             stream,
@@ -135,7 +137,8 @@ pub(crate) async fn maintain_eligible_set(
     config: &TapConfig,
 ) -> Result<Infallible> {
     let destinations = sender.window.lock().list_destinations();
-    let (nodes, zones) = (collect_nodes(&destinations), collect_zones(&destinations));
+    let nodes = collect_nodes(&destinations);
+    let zones = collect_zones(&destinations);
     let mut committed = CommittedSet {
         client,
         sender,
@@ -144,8 +147,10 @@ pub(crate) async fn maintain_eligible_set(
         zones,
         totals: StreamTotals::default(),
     };
-    let (mut avoided_until, mut only_zone) = (BTreeMap::new(), None);
-    let (mut refreshed_at, mut needs_refresh) = (Instant::now(), true);
+    let mut avoided_until = BTreeMap::new();
+    let mut only_zone = None;
+    let mut refreshed_at = Instant::now();
+    let mut needs_refresh = true;
     let mut membership = MembershipState::default();
     loop {
         if !sender.window.lock().has_suspect_node(Instant::now()) {

@@ -100,7 +100,8 @@ impl Placement<'_> {
         let home_ring_length = rings[0].len();
         rotate_items(&mut rings[1..], home_index + self.rotation / SCATTER_WIDTH);
         for (ring_index, ring) in rings.iter_mut().enumerate() {
-            let (first_index, length) = (usize::from(ring_index == 0), ring.len());
+            let first_index = usize::from(ring_index == 0);
+            let length = ring.len();
             ring.rotate_left(home_index * length / home_ring_length);
             rotate_items(
                 &mut ring[first_index..length.min(first_index + SCATTER_WIDTH)],

@@ -183,7 +183,9 @@ impl Sender {
                 completed_fraction,
                 scheduled_at,
             } = pending;
-            let (stream, header, latency) = (self.stream, &batch.header, scheduled_at.elapsed());
+            let stream = self.stream;
+            let header = &batch.header;
+            let latency = scheduled_at.elapsed();
             tracing::debug!(
                 %stream,
                 sequence,

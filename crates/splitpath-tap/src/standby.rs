@@ -80,12 +80,14 @@ async fn follow_active_tap(
 ) -> Result<u32> {
     let activity = format!("watch the active tap {:?}", config.name);
     // Only the time during which nodes report on the active tap counts, so an outage of the cluster causes no takeover.
-    let (mut last_progress, mut unchanged_duration) = (None, Duration::ZERO);
+    let mut last_progress = None;
+    let mut unchanged_duration = Duration::ZERO;
     let started_at = Instant::now();
     let mut unsaved_losses = Vec::new();
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
-        let (next_epoch, polled_at) = (state.streams.taps[&tap].next_epoch, Instant::now());
+        let next_epoch = state.streams.taps[&tap].next_epoch;
+        let polled_at = Instant::now();
         let live_stream = state
             .streams
             .list_unsealed_streams(tap)

@@ -300,7 +300,9 @@ impl SendWindow {
         if replica.in_flight.is_some() || !is_due {
             return None;
         }
-        let (mut headers, mut body, mut body_length) = (Vec::new(), Vec::new(), 0);
+        let mut headers = Vec::new();
+        let mut body = Vec::new();
+        let mut body_length = 0;
         for PendingBatch { batch, .. } in self.batches.iter().skip(held_count) {
             body_length += batch.payload.len();
             if body_length > get_limits().target_transfer_bytes && !headers.is_empty() {

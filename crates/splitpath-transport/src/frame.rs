@@ -45,12 +45,15 @@ pub async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Rpc
     timeout(FRAME_TIMEOUT, async {
         reader.read_exact(&mut prefix[1..]).await?;
         let mut fields = &prefix[..];
-        let (version, method, call_id) = (fields.get_u16_le(), fields.get_u16_le(), fields.get_u32_le());
+        let version = fields.get_u16_le();
+        let method = fields.get_u16_le();
+        let call_id = fields.get_u32_le();
         if version != FORMAT_VERSION {
             let cause = format!("frame format version is {version}, expected {FORMAT_VERSION}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }
-        let (header_length, body_length) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        let header_length = fields.get_u32_le() as usize;
+        let body_length = fields.get_u32_le() as usize;
         Message::check_lengths(header_length, body_length)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         let header = read_bytes(reader, header_length).await?;

@@ -12,7 +12,8 @@ use tokio::time::sleep;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn resign_on_disk_failure(service: &ControlService) {
-    let (metrics, own_id) = (service.raft.metrics(), service.node.id);
+    let metrics = service.raft.metrics();
+    let own_id = service.node.id;
     loop {
         let committed = metrics.borrow_watched().last_applied;
         sleep(service.environment.host.align_delay(SYNC_TIMEOUT)).await;

@@ -55,7 +55,8 @@ impl EncodedCommand {
     /// Returns the state machine's response. Fails if the command cannot be decoded, which must stop the node.
     pub fn apply_to(&self, state: &mut ClusterState) -> io::Result<Result<(), Rejection>> {
         // This precedes decoding, so a release that does not know the command rejects it like one that does.
-        let (required, current) = (self.0.first().copied().unwrap_or(0), state.cluster_version);
+        let required = self.0.first().copied().unwrap_or(0);
+        let current = state.cluster_version;
         if state.is_initialized() && required > current {
             return Ok(Err(Rejection::Invalid(format!(
                 "the command needs cluster version {required}, but the cluster is at {current}; upgrade all nodes first"

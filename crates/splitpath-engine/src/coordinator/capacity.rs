@@ -79,14 +79,12 @@ mod tests {
 
     /// Returns `query` after each of `reports`, which are a time in seconds and a capacity. The disk holds 10 bytes.
     fn query_history<T, const N: usize>(reports: [(u64, u64); N], query: fn(&CapacityHistory) -> T) -> [T; N] {
-        let (usage, started_at) = (
-            DiskUsage {
-                log_bytes: 10,
-                capacity_bytes: reports[0].1,
-                ..DiskUsage::default()
-            },
-            Instant::now(),
-        );
+        let usage = DiskUsage {
+            log_bytes: 10,
+            capacity_bytes: reports[0].1,
+            ..DiskUsage::default()
+        };
+        let started_at = Instant::now();
         let mut history = CapacityHistory::new(&usage, started_at);
         reports.map(|(seconds, capacity_bytes)| {
             history.record_capacity(capacity_bytes, started_at + Duration::from_secs(seconds));

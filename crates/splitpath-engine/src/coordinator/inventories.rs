@@ -70,7 +70,8 @@ impl Inventories {
             if state.streams.get_status(*stream) == Some(StreamStatus::Sealed) {
                 continue;
             }
-            let (batch_count, watermark_ms) = (inventory.saved_count, inventory.saved_watermark_ms);
+            let batch_count = inventory.saved_count;
+            let watermark_ms = inventory.saved_watermark_ms;
             let reported = ReportedPrefix {
                 node,
                 batch_count,
@@ -145,7 +146,8 @@ impl Inventories {
     /// Returns the sum over all saved batches of `tap_id`.
     pub fn get_source_quality(&self, state: &ClusterState, tap_id: TapId) -> SourceQuality {
         let tap = &state.streams.taps[&tap_id];
-        let (mut quality, mut supplement_quality) = (tap.last_seal.cumulative_quality, tap.supplement_quality);
+        let mut quality = tap.last_seal.cumulative_quality;
+        let mut supplement_quality = tap.supplement_quality;
         for (stream_id, stream) in state.streams.list_unsealed_streams(tap_id) {
             let reported = self
                 .streams

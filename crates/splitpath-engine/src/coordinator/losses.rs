@@ -51,8 +51,10 @@ impl Coordinator {
 
     async fn mark_published_hours(&self) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
-        let (state, archive) = (self.services.control.get_state(), &self.services.archive);
-        let (losses, published_ms) = (&state.processing.losses, 0..state.archive.published_until_ms);
+        let state = self.services.control.get_state();
+        let archive = &self.services.archive;
+        let losses = &state.processing.losses;
+        let published_ms = 0..state.archive.published_until_ms;
         let mut draft = archive.begin_publication(&state, "data loss", published_ms.end).await?;
         let mut hours_ms = BTreeSet::new();
         for loss in losses.list_unpublished() {

@@ -80,7 +80,8 @@ impl OpenSums {
             recent: mut hours,
             ..
         } = self;
-        let (end_ms, closed_until_ms) = (purpose.time_ms, get_closed_until_ms(purpose.time_ms, settings));
+        let end_ms = purpose.time_ms;
+        let closed_until_ms = get_closed_until_ms(purpose.time_ms, settings);
         let current_interval = Interval::from_time_ms(end_ms.saturating_sub(settings.get_lookahead_ms()));
         let min_bytes = get_limits().target_page_bytes / MIN_PART_DIVISOR;
         let mut part_writes = Vec::new();

@@ -50,7 +50,8 @@ impl Coordinator {
 
     /// Builds a catalog and plans from it, until the track's plan differs from the expected one.
     async fn plan_until_conflict(&self, revision: Revision) -> Result<()> {
-        let (mut states, mut inventories) = (self.services.control.subscribe(), self.inventories.subscribe());
+        let mut states = self.services.control.subscribe();
+        let mut inventories = self.inventories.subscribe();
         let plan_count = self.services.control.get_state().processing.live.plan_count;
         let Some(planner) = self.run_until_replanned(plan_count, self.load_planner(revision)).await else {
             return Ok(());
@@ -75,7 +76,8 @@ impl Coordinator {
             {
                 return Ok(());
             }
-            let (config, wall_time_ms) = (&self.services.config, self.services.environment.host.get_wall_time_ms());
+            let config = &self.services.config;
+            let wall_time_ms = self.services.environment.host.get_wall_time_ms();
             let (plan, needs_restart) = {
                 let context = &PlanContext {
                     state: &state,
@@ -181,8 +183,10 @@ impl Coordinator {
     /// Extends the catalog to the saved prefixes, if a slice has become ready or a check for late records is due.
     async fn add_new_batches(&self, planner: &mut Planner) {
         let (state, mut saved) = self.get_saved_input();
-        let (live, known_until_ms) = (&state.processing.live, planner.steps.get_ready_until_ms());
-        let (ready_until_ms, catalog) = (saved.ready_until_ms.max(live.ready_until_ms), &mut planner.catalog);
+        let live = &state.processing.live;
+        let known_until_ms = planner.steps.get_ready_until_ms();
+        let ready_until_ms = saved.ready_until_ms.max(live.ready_until_ms);
+        let catalog = &mut planner.catalog;
         let is_due = planner
             .index_read_at
             .is_none_or(|read_at| read_at.elapsed() >= INDEX_READ_INTERVAL);
@@ -268,9 +272,11 @@ impl Coordinator {
         selection: BlockSelection,
         bucketed_from_ms: u64,
     ) -> (StreamId, SliceIndex, SequenceSet) {
-        let (state, stream) = (self.services.control.get_state(), selection.stream);
+        let state = self.services.control.get_state();
+        let stream = selection.stream;
         let statuses = BlockStatuses::new(&state.processing, None, stream, selection.sequences.clone());
-        let (mut input, mut late_slices_ms) = (SliceIndex::new(), SequenceSet::default());
+        let mut input = SliceIndex::new();
+        let mut late_slices_ms = SequenceSet::default();
         for (part, index) in self.fetch_divided_index(&state, selection, bucketed_from_ms).await {
             for (slice_ms, extent) in index {
                 let extent = match statuses.get_statuses(&part, slice_ms)[0] {
@@ -303,7 +309,8 @@ impl Coordinator {
 impl Planner {
     /// Returns `None` if there is nothing to record.
     fn create_plan(&mut self, context: &PlanContext, wall_time_ms: u64) -> Option<Plan> {
-        let (state, track) = (context.state, &context.state.processing.live);
+        let state = context.state;
+        let track = &context.state.processing.live;
         let step = self.steps.create_step(context, &mut self.catalog);
         let ready_until_ms = self.steps.get_ready_until_ms();
         let may_prefetch =

@@ -75,7 +75,8 @@ impl Coordinator {
     /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
     async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
         let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
-        let (version, state) = (report.version, self.services.control.get_state());
+        let version = report.version;
+        let state = self.services.control.get_state();
         self.inventories
             .send_modify(|inventories| inventories.insert_report(&state, request.node, report));
         Some(version)

@@ -61,7 +61,8 @@ impl Coordinator {
     }
 
     async fn sum_span(&self, state: &ClusterState, track: &Track, span: &Span, open_sums: &mut OpenSums) -> Result<()> {
-        let (services, started_at) = (&*self.services, Instant::now());
+        let services = &*self.services;
+        let started_at = Instant::now();
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
         let (totals, mut sums) = try_join(
             sum_totals(services, blobs),
@@ -117,7 +118,9 @@ impl Coordinator {
                 sums_version: state.processing.sums_version,
             };
             services.change_track(track.revision, change).await??;
-            let (reduce, store, commit) = (reduced_at - started_at, stored_at - reduced_at, stored_at.elapsed());
+            let reduce = reduced_at - started_at;
+            let store = stored_at - reduced_at;
+            let commit = stored_at.elapsed();
             log_durations!(services, span.time_ms, ?reduce, ?store, ?commit, "summed a span");
             anyhow::Ok(())
         };
@@ -132,7 +135,8 @@ impl Coordinator {
     }
 
     async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
-        let (started_at, processing) = (Instant::now(), &state.processing);
+        let started_at = Instant::now();
+        let processing = &state.processing;
         let excess_ms = processing
             .losses
             .list_noted_hours(&hours_ms)

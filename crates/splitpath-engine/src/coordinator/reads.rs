@@ -37,7 +37,8 @@ pub(super) struct ReadPlanner {
 impl ReadPlanner {
     /// Returns the track's prefetch with one more read of each stream that has enough new input, if any has.
     pub fn extend_prefetch(&mut self, context: &PlanContext, catalog: &SliceCatalog) -> Option<Prefetch> {
-        let (state, track) = (context.state, &context.state.processing.live);
+        let state = context.state;
+        let track = &context.state.processing.live;
         let (slice_ms, inputs) = catalog.get_first_slice_input()?;
         let time_ms = track.planned_until_ms..slice_ms + SLICE_MS;
         let (mut reads, mut unread) = subtract_prefetch(track.prefetch.as_deref(), time_ms.end, inputs);

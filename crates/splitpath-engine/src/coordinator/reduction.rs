@@ -52,7 +52,8 @@ type CommitCache = Arc<Mutex<BTreeMap<Digest, Arc<OnceCell<Arc<Totals>>>>>>;
 pub(super) fn register_handler(services: Arc<Services>, router: &Router) {
     let cache = CommitCache::default();
     router.register_body_handler(move |request: Request<SumTotals>| {
-        let (services, cache) = (services.clone(), cache.clone());
+        let services = services.clone();
+        let cache = cache.clone();
         async move {
             Ok((
                 (),
@@ -75,7 +76,8 @@ pub(super) async fn sum_totals(services: &Services, blobs: Vec<BlobRef>) -> Resu
         services,
         cache: CommitCache::default(),
     };
-    let (limits, group_size) = (get_limits(), blobs.len().isqrt() + 1);
+    let limits = get_limits();
+    let group_size = blobs.len().isqrt() + 1;
     let size_bytes: usize = blobs.iter().map(|blob| blob.length as usize).sum();
     let count = NonZeroUsize::new((size_bytes * MIN_SHARD_DIVISOR / limits.target_page_bytes).min(group_size));
     let Some(count) = count.filter(|count| count.get() > 1 && blobs.len() > limits.local_commit_count) else {
@@ -109,14 +111,12 @@ struct Reducer<'a> {
 impl Reducer<'_> {
     /// Returns the encoded sum, computed by a node that holds one of the blobs. Each shard starts at another blob.
     fn request_sum(&self, request: SumTotals) -> BoxFuture<'_, Result<Bytes>> {
-        let (
-            services,
-            SumTotals {
-                blobs,
-                shard,
-                group_size,
-            },
-        ) = (self.services, &request);
+        let services = self.services;
+        let SumTotals {
+            blobs,
+            shard,
+            group_size,
+        } = &request;
         let membership = &services.control.get_state().membership;
         let candidates = blobs[shard.index * blobs.len() / shard.count..]
             .iter()
@@ -167,7 +167,8 @@ impl Reducer<'_> {
     }
 
     async fn load_commit(&self, blob: &BlobRef) -> Result<Arc<Totals>> {
-        let (cache, digest) = (self.cache.clone(), blob.digest);
+        let cache = self.cache.clone();
+        let digest = blob.digest;
         let create_entry = move || {
             tokio::spawn(tokio::time::sleep(LEVEL_TIMEOUT).map(move |()| drop(cache.lock().remove(&digest))));
             Arc::default()

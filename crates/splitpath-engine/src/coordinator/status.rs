@@ -34,7 +34,8 @@ impl Coordinator {
 
     fn compute_status(&self) -> EngineStatus {
         let (state, saved) = self.get_saved_input();
-        let (live, inventories) = (&state.processing.live, self.inventories.borrow());
+        let live = &state.processing.live;
+        let inventories = self.inventories.borrow();
         let offsets = self.get_clock_offsets();
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapProgress {
             name: tap.name.clone(),
@@ -136,7 +137,8 @@ fn describe_clock_alarm(state: &ClusterState, offset: &ClockOffset) -> Option<St
 }
 
 fn describe_wait(state: &ClusterState, ready_until_ms: u64, taps: &[TapProgress]) -> String {
-    let (live, settings) = (&state.processing.live, &state.settings.join);
+    let live = &state.processing.live;
+    let settings = &state.settings.join;
     let closed_until_ms = get_closed_until_ms(ready_until_ms, settings);
     if taps.is_empty() {
         "a tap to be registered".to_owned()

@@ -53,10 +53,8 @@ pub(super) struct StepBuilder {
 
 impl StepBuilder {
     pub fn new(config: &EngineConfig, now: Instant) -> Self {
-        let (lag_meter, reads) = (
-            LagMeter::new(Duration::from_millis(config.max_classification_lag_ms)),
-            ReadPlanner::default(),
-        );
+        let lag_meter = LagMeter::new(Duration::from_millis(config.max_classification_lag_ms));
+        let reads = ReadPlanner::default();
         Self {
             ready_until_ms: 0,
             lag_meter,
@@ -90,8 +88,11 @@ impl StepBuilder {
         context: &PlanContext,
         catalog: &mut SliceCatalog,
     ) -> Option<(PlanStep, InputCounters)> {
-        let (state, processing, track) = (context.state, &context.state.processing, &context.state.processing.live);
-        let (start_ms, commit_time_ms) = (track.planned_until_ms, self.find_required_commit(context));
+        let state = context.state;
+        let processing = &context.state.processing;
+        let track = &context.state.processing.live;
+        let start_ms = track.planned_until_ms;
+        let commit_time_ms = self.find_required_commit(context);
         if count_unfinished_checkpoints(track) > 0 {
             self.checkpoint_duration = context.now - self.checkpoint_planned_at;
         }
@@ -221,7 +222,8 @@ impl StepBuilder {
     }
 
     fn choose_boundary(&mut self, context: &PlanContext, step: &StepContent, must_commit: bool) -> StepBoundary {
-        let (track, now) = (&context.state.processing.live, context.now);
+        let track = &context.state.processing.live;
+        let now = context.now;
         if self.needs_checkpoint(context, step) || has_excess_steps(track) {
             (self.commit_planned_at, self.checkpoint_planned_at) = (now, now);
             return StepBoundary::Checkpoint;
@@ -336,7 +338,9 @@ mod tests {
 
     /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
     fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {
-        let (config, inventories, started_at) = (&EngineConfig::default(), &Inventories::default(), Instant::now());
+        let config = &EngineConfig::default();
+        let inventories = &Inventories::default();
+        let started_at = Instant::now();
         let mut catalog = SliceCatalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
         let extent = SliceExtent {
             sequences: 0..2,
@@ -348,10 +352,8 @@ mod tests {
             2,
             (0..600).map(|index| (index * SLICE_MS, extent.clone())).collect(),
         );
-        let (mut builder, now) = (
-            StepBuilder::new(config, started_at),
-            started_at + Duration::from_secs(elapsed_seconds),
-        );
+        let mut builder = StepBuilder::new(config, started_at);
+        let now = started_at + Duration::from_secs(elapsed_seconds);
         builder.extend_ready_time(ready_until_ms, inventories, started_at);
         Some(
             builder
@@ -370,7 +372,8 @@ mod tests {
 
     #[test]
     fn boundary_follows_the_close_of_an_hour_and_the_elapsed_time() {
-        let (fixture, open_ms) = (StateFixture::with_hours(1), HOUR_MS + INTERVAL_MS);
+        let fixture = StateFixture::with_hours(1);
+        let open_ms = HOUR_MS + INTERVAL_MS;
         assert_eq!(create_step(&fixture, get_close_ms(1), 600), None);
         for (ready_until_ms, elapsed_seconds, expected) in [
             (open_ms, 59, (open_ms, StepBoundary::None)),

@@ -49,8 +49,9 @@ mod tests {
     #[test]
     fn events_slower_than_the_minimum_interval_are_throttled_too() {
         let started_at = Instant::now();
-        let (mut throttle, mut now, mut event_count) =
-            (Throttle::new(Duration::from_secs(10), started_at), started_at, 0);
+        let mut throttle = Throttle::new(Duration::from_secs(10), started_at);
+        let mut now = started_at;
+        let mut event_count = 0;
         while now - started_at < 24 * MAX_INTERVAL {
             throttle.record_event(now);
             event_count += 1;

@@ -46,7 +46,8 @@ impl Rpc for WithdrawRecords {
     type Response = Result<(), Rejection>;
 
     fn describe_action(&self) -> String {
-        let (WithdrawalRequest { time_ms, reason, .. }, tap) = (&self.request, &self.tap_name);
+        let WithdrawalRequest { time_ms, reason, .. } = &self.request;
+        let tap = &self.tap_name;
         let [from, to] = [time_ms.start, time_ms.end].map(format_time);
         format!("WithdrawRecords {{ tap: {tap:?}, from: {from}, to: {to}, reason: {reason:?} }}")
     }
@@ -69,7 +70,8 @@ impl Coordinator {
         if let Err(rejection) = request.check_fields() {
             return Ok(Err(rejection));
         }
-        let (state, Range { start, end }) = (self.services.control.fetch_state().await?, request.time_ms);
+        let state = self.services.control.fetch_state().await?;
+        let Range { start, end } = request.time_ms;
         let published_hours_ms = self
             .services
             .archive
@@ -134,7 +136,8 @@ impl Coordinator {
     }
 
     async fn load_unpublished_hours(&self, state: &ClusterState) -> Result<HourSums> {
-        let (processing, hours_ms) = (&state.processing, state.archive.published_until_ms..u64::MAX);
+        let processing = &state.processing;
+        let hours_ms = state.archive.published_until_ms..u64::MAX;
         let mut hours = HourSums::default();
         for sums in processing
             .live
@@ -228,10 +231,8 @@ pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent)
             .keys()
             .any(|(interval, other)| other == tap && time_ms.contains(&interval.start_ms()))
         {
-            let (name, [from, to]) = (
-                &state.streams.taps[tap].name,
-                [time_ms.start, time_ms.end].map(format_time),
-            );
+            let name = &state.streams.taps[tap].name;
+            let [from, to] = [time_ms.start, time_ms.end].map(format_time);
             let note = format!("Records of tap {name} from {from} to {to} were withdrawn: {reason}");
             push_unique(&mut hour.notes, &note);
         }

@@ -59,7 +59,8 @@ pub(super) struct LogReader {
 
 impl LogReader {
     pub fn start(job: &Arc<StageJob>, time_ms: Range<u64>, scope: ReadScope) -> Self {
-        let (job, (sender, steps)) = (job.clone(), mpsc::channel(1));
+        let job = job.clone();
+        let (sender, steps) = mpsc::channel(1);
         let task = spawn_task(async move {
             let step_count = if matches!(scope, ReadScope::Keys(None)) {
                 1

@@ -72,7 +72,8 @@ async fn join_stages(services: Arc<Services>, revision: Revision) {
 impl Corrector {
     /// Commits some of the pending partitions, or waits until the state changes.
     async fn join_pending_partitions(&mut self, states: &mut watch::Receiver<Arc<ClusterState>>) -> Result<()> {
-        let (state, node) = (states.borrow_and_update().clone(), self.services.control.node_id());
+        let state = states.borrow_and_update().clone();
+        let node = self.services.control.node_id();
         let correction = state
             .processing
             .find_correction(self.revision)

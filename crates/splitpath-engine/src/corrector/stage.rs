@@ -109,7 +109,8 @@ impl StageJoin {
         services
             .retry_until_success(activity, || services.change_correction(revision, commit.clone()))
             .await?;
-        let (until, differing_key_count) = (format_time(end_ms), keys.len());
+        let until = format_time(end_ms);
+        let differing_key_count = keys.len();
         tracing::debug!(revision, until, differing_key_count, elapsed = ?self.started_at.elapsed(), "joined a stage");
         Ok(JoinedFlows {
             difference,
@@ -251,7 +252,8 @@ impl StageJoin {
 
     /// Returns the distinct pairs of a slice and a key that has records of `scope` in it.
     async fn list_keys(&self, time_ms: Range<u64>, scope: ReadScope) -> Result<Vec<(u64, KeyHash)>> {
-        let (mut reader, mut keys) = (LogReader::start(&self.job, time_ms, scope), Vec::new());
+        let mut reader = LogReader::start(&self.job, time_ms, scope);
+        let mut keys = Vec::new();
         while let Some(step) = reader.read_step().await? {
             let mut added = Vec::from_iter(
                 step.changed
@@ -268,7 +270,8 @@ impl StageJoin {
 
     /// Returns the state at the start of the stage without the correction. With `filter`, it has only its `keys`.
     async fn load_counted_state(&mut self, keys: &[KeyHash], filter: Option<&StoredFilter>) -> Result<Joiner> {
-        let (job, start_ms) = (self.job.clone(), self.job.stage.plan.time_ms.start);
+        let job = self.job.clone();
+        let start_ms = self.job.stage.plan.time_ms.start;
         if job.correction.is_expired() {
             return Ok(self.create_joiner(start_ms));
         }
@@ -325,10 +328,8 @@ impl StageJoin {
         input.append(step.changed[side].clone());
         let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.plan.time_ms), joiner, input).await;
         let join = move || joiner.process_input(input, end_ms, &policy).map(|()| joiner);
-        let (joiner, max_bytes) = (
-            services.run_computation(revision, join).await?,
-            self.job.get_budget_bytes() / 2,
-        );
+        let joiner = services.run_computation(revision, join).await?;
+        let max_bytes = self.job.get_budget_bytes() / 2;
         if joiner.memory_bytes() > max_bytes {
             Err(QuotaExceeded(max_bytes).into())
         } else {
@@ -337,7 +338,8 @@ impl StageJoin {
     }
 
     async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<StoredFilter> {
-        let (writer, rewritten_keys) = (Self::new(self.job.clone()), keys.to_vec());
+        let writer = Self::new(self.job.clone());
+        let rewritten_keys = keys.to_vec();
         self.filter_writers.push(spawn_task(async move {
             loop {
                 sleep(FILTER_REWRITE_INTERVAL).await;
@@ -368,7 +370,9 @@ impl StageJoin {
         &self,
         mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
     ) -> Result<Vec<Part>> {
-        let (services, revision, mut parts) = (&self.job.services, self.job.correction.revision, Vec::new());
+        let services = &self.job.services;
+        let revision = self.job.correction.revision;
+        let mut parts = Vec::new();
         let purpose = BlobPurpose {
             revision,
             time_ms: self.job.stage.plan.time_ms.end,

@@ -92,7 +92,9 @@ mod tests {
 
     #[test]
     fn limit_halves_on_an_excess_and_doubles_once_per_later_checkpoint() {
-        let (mut limit, pending, loaded) = (PartitionLimit::NONE, (0..100).into(), (90..200).into());
+        let mut limit = PartitionLimit::NONE;
+        let pending = (0..100).into();
+        let loaded = (90..200).into();
         limit.record_excess(100, 60_000);
         limit.record_excess(50, 30_000);
         limit.record_spare_capacity(60_000);

@@ -51,7 +51,8 @@ pub(super) async fn commit_output(
         revision,
         time_ms: output.time_ms,
     };
-    let (mut parts, mut transfer_time) = (Vec::new(), Duration::ZERO);
+    let mut parts = Vec::new();
+    let mut transfer_time = Duration::ZERO;
     let mut may_wait = output.kind == OutputKind::LiveFlows;
     loop {
         if may_wait && is_report_due(&services.control.get_state()) {

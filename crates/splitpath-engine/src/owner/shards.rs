@@ -31,7 +31,8 @@ impl Shards {
                  joiner,
                  is_at_span_start,
              }| {
-                let (time_ms, end_ms) = (joiner.time_ms(), task.time_ms.end);
+                let time_ms = joiner.time_ms();
+                let end_ms = task.time_ms.end;
                 if time_ms < end_ms && *is_at_span_start && !joiner.partitions().is_subset(&task.partitions) {
                     joiner.retain(&task.partitions);
                 }

@@ -28,7 +28,8 @@ impl OwnerTask {
         shards: impl Iterator<Item = (u64, &'a PartitionSet)>,
         is_uploading: bool,
     ) -> OwnerAction {
-        let (mut missing, mut is_behind) = (self.partitions.clone(), false);
+        let mut missing = self.partitions.clone();
+        let mut is_behind = false;
         for (time_ms, partitions) in shards.filter(|(_, partitions)| !partitions.is_disjoint(&self.partitions)) {
             missing = missing.difference(partitions);
             is_behind |= time_ms < self.time_ms.end;

@@ -85,10 +85,8 @@ impl InheritedSession {
         let Some((settled, newest)) = sequence.get_settled().zip(sequence.get_newest()) else {
             return false;
         };
-        let (is_older, is_newer) = (
-            message.time.unix_ms < settled.time.unix_ms,
-            message.time.unix_ms > newest.time.unix_ms,
-        );
+        let is_older = message.time.unix_ms < settled.time.unix_ms;
+        let is_newer = message.time.unix_ms > newest.time.unix_ms;
         let has_saved_number = sequence.contains_number(message.sequence);
         let Some(anchor) = self.anchor else {
             return is_older || !is_newer && has_saved_number;
@@ -165,14 +163,12 @@ impl AnchorSearch {
             let Some((exporter, newest)) = entry.transport.zip(entry.session.sequence.get_newest()) else {
                 continue;
             };
-            let (key, received_ms) = (
-                SenderKey {
-                    version,
-                    domain,
-                    exporter,
-                },
-                entry.session.profile.last_received_ms,
-            );
+            let key = SenderKey {
+                version,
+                domain,
+                exporter,
+            };
+            let received_ms = entry.session.profile.last_received_ms;
             let anchor = Anchor {
                 key,
                 digest: MessageDigest::default(),

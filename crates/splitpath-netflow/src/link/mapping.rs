@@ -281,10 +281,8 @@ impl LinkOptions {
             .iter()
             .take_while(|mapping| mapping.index == interface.index)
         {
-            let (exporters, vlans) = (
-                mapping.exporter.zip(interface.exporter),
-                mapping.vlan.zip(interface.vlan),
-            );
+            let exporters = mapping.exporter.zip(interface.exporter);
+            let vlans = mapping.vlan.zip(interface.vlan);
             if exporters.is_some_and(|(mapped, stated)| Address::from(mapped) != stated)
                 || vlans.is_some_and(|(mapped, stated)| mapped != stated)
             {

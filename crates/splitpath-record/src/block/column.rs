@@ -88,7 +88,8 @@ impl ColumnBuffer {
             }
         };
         self.0[value_count..value_count.next_multiple_of(CHUNK_VALUE_COUNT)].fill(0);
-        let (packer, mut packed) = (BitPacker4x::new(), [0; MAX_CHUNK_BYTES]);
+        let packer = BitPacker4x::new();
+        let mut packed = [0; MAX_CHUNK_BYTES];
         for first_index in (0..value_count).step_by(CHUNK_VALUE_COUNT) {
             let chunk = &self.0[first_index..first_index + CHUNK_VALUE_COUNT];
             let any_bits = chunk.iter().fold(0, |bits, value| bits | value);

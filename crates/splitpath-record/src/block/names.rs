@@ -44,7 +44,8 @@ impl PaddedName {
         self.groups[0] = [0; _];
         self.groups[0][0] = name.len() as u8;
         // Three overlapping parts cover the name without a branch on its length.
-        let (last_offset, mut hash) = (name.len() - PART_BYTES, 0);
+        let last_offset = name.len() - PART_BYTES;
+        let mut hash = 0;
         for (offset, seed) in [0, last_offset / 2, last_offset].into_iter().zip(PART_SEEDS) {
             let part = name[offset..].first_chunk().expect("the part lies in the name");
             self.groups[0][1 + offset..][..PART_BYTES].copy_from_slice(part);
@@ -147,7 +148,9 @@ impl NameDictionary {
         {
             return candidate;
         }
-        let (index, offset, length) = (self.name_count(), self.encoded.len(), name.get_stored_length());
+        let index = self.name_count();
+        let offset = self.encoded.len();
+        let length = name.get_stored_length();
         let (slot_index, hash_tag) = NameIndexCache::locate_name(name);
         table.0[slot_index] = hash_tag | index & NAME_INDEX_MASK;
         self.offsets.push(offset as u32);

@@ -57,7 +57,8 @@ fn describe_file(prefix: Prefix, record_count: u64, time_ms: Range<u64>) -> File
 
 /// Returns the files that `position` lists, if it has a released format. `watermark_ms` is the tap's.
 pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Vec<FileSummary>> {
-    let (mut files, mut unidentified_until_ms) = (Vec::new(), 0);
+    let mut files = Vec::new();
+    let mut unidentified_until_ms = 0;
     if position.starts_with(COMMAND_TAG) {
         let position: CommandPosition = decode_position(COMMAND_TAG, position)?;
         for SavedFile {

@@ -57,7 +57,8 @@ mod tests {
 
     #[test]
     fn each_step_is_counted_once_and_holds_until_the_clock_returns() {
-        let (mut clock, mut quality) = (LiveClock::new(), SourceQuality::default());
+        let mut clock = LiveClock::new();
+        let mut quality = SourceQuality::default();
         let agreements = [0, 3_600_000, 3_600_000, 0, -60_000]
             .map(|step_ms| clock.check_agreement(clock.get_time_ms().saturating_add_signed(step_ms), &mut quality));
         assert_eq!(

@@ -219,7 +219,8 @@ impl Source for DirectorySource {
         );
         let quiet_duration = self.last_file_at.elapsed();
         if quiet_duration > Duration::from_millis(self.options.max_delay_ms) && !self.sender.has_unread_files() {
-            let (path, seconds) = (self.directory.path.display(), quiet_duration.as_secs());
+            let path = self.directory.path.display();
+            let seconds = quiet_duration.as_secs();
             let text =
                 format!("{path} has received no file for {seconds} s, which exceeds --max-delay; check its exporter");
             diagnostics.alarms.push((AlarmKind::QuietExporter, text));

@@ -157,7 +157,8 @@ impl Intake {
             max_bytes >= MIN_SPOOL_BYTES,
             "the spool limit must be at least {MIN_SPOOL_BYTES} bytes, got {max_bytes}"
         );
-        let (mut segment_lengths, started_ms) = (directory.recover_segments()?, host.get_wall_time_ms());
+        let mut segment_lengths = directory.recover_segments()?;
+        let started_ms = host.get_wall_time_ms();
         recover_staged_frames(&directory, &mut segment_lengths)?;
         let min_run_id = segment_lengths
             .last_key_value()
@@ -239,7 +240,8 @@ impl Intake {
 
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
-        let (mut buffer, started_ms) = (self.buffer.lock(), self.clock.get_time_ms());
+        let mut buffer = self.buffer.lock();
+        let started_ms = self.clock.get_time_ms();
         while buffer.get_size_bytes() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
             let now_ms = self.clock.get_time_ms();

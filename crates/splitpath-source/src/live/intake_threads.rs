@@ -66,7 +66,9 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
 }
 
 fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool, sync_interval: Duration) {
-    let (intake, mut watermark_at, mut synced_at) = (&receivers.intake, Instant::now(), Instant::now());
+    let intake = &receivers.intake;
+    let mut watermark_at = Instant::now();
+    let mut synced_at = Instant::now();
     loop {
         let is_filling = |buffer: &mut _| !intake.is_group_full(buffer) && receivers.get_drained_ms().is_some();
         intake

@@ -239,8 +239,12 @@ impl GroupMembership {
         builder: &mut BatchBuilder,
         max_record_count: usize,
     ) -> Result<Option<SourceProgress>> {
-        let (group, piece_limit) = (&self.group, builder.record_count().saturating_add(max_record_count));
-        let (mut record_count, mut step_count, mut defects, mut may_wait) = (0, 0, Defects::default(), true);
+        let group = &self.group;
+        let piece_limit = builder.record_count().saturating_add(max_record_count);
+        let mut record_count = 0;
+        let mut step_count = 0;
+        let mut defects = Defects::default();
+        let mut may_wait = true;
         let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
             if self.next_step.is_none() {

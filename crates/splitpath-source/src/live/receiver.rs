@@ -96,7 +96,8 @@ impl Receiver {
             Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&timeout)))? > 0)
         };
         self.intake.wait_for_buffer_space();
-        let (now_ms, stopped_ms) = (self.intake.clock.get_time_ms(), self.intake.stopped_ms.get());
+        let now_ms = self.intake.clock.get_time_ms();
+        let stopped_ms = self.intake.stopped_ms.get();
         let is_buffer_full = || self.intake.buffer.lock().get_size_bytes() as u64 >= MAX_SEGMENT_BYTES;
         if stopped_ms.is_none_or(|time_ms| now_ms < time_ms + STOP_TIMEOUT_MS && !is_buffer_full())
             && is_readable(Duration::ZERO)?

@@ -51,7 +51,8 @@ impl RejectFile {
     }
 
     fn append_lines(&self, descriptions: &[DefectDescription]) -> io::Result<()> {
-        let (time, mut lines) = (format_time(read_wall_clock_ms()), Vec::new());
+        let time = format_time(read_wall_clock_ms());
+        let mut lines = Vec::new();
         for description in descriptions {
             serde_json::to_writer(
                 &mut lines,

@@ -196,7 +196,8 @@ impl SpoolSource {
 
     fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SpoolSegmentId>> {
         // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
-        let (position, segments) = (SpoolPosition::decode(position)?, self.spool.intake.list_segments());
+        let position = SpoolPosition::decode(position)?;
+        let segments = self.spool.intake.list_segments();
         Ok(segments
             .into_keys()
             .rfind(|&segment| position.covers_segment(segment, 1)))

@@ -44,7 +44,8 @@ impl SpoolWriter {
             started_ms,
             ..
         } = &*intake;
-        let (collector, mappings) = (options.to_collector_settings(), options.decode.link.mappings().to_vec());
+        let collector = options.to_collector_settings();
+        let mappings = options.decode.link.mappings().to_vec();
         let entry = SpoolEntry::Start(RunSettings {
             collector,
             mappings,
@@ -85,7 +86,8 @@ impl SpoolWriter {
 
     /// States that all input that arrived before `drained_ms` is buffered, which advances the watermark.
     pub fn append_drained_time(&mut self, drained_ms: u64) {
-        let (intake, mut quality) = (&self.intake, SourceQuality::default());
+        let intake = &self.intake;
+        let mut quality = SourceQuality::default();
         if self.clock.check_agreement(intake.host.get_wall_time_ms(), &mut quality) {
             intake.append_entry(&SpoolEntry::Drained(drained_ms), &[]);
             if Some(intake.options.compute_watermark_ms(drained_ms)) == intake.options.until_ms {
@@ -165,10 +167,8 @@ impl SpoolWriter {
             ..
         } = &*self.intake;
         if !self.intake.is_stopping() {
-            let (used_bytes, max_bytes) = (
-                synced.lock().segment_lengths.values().sum::<u64>(),
-                options.max_spool_bytes,
-            );
+            let used_bytes = synced.lock().segment_lengths.values().sum::<u64>();
+            let max_bytes = options.max_spool_bytes;
             ensure!(used_bytes < max_bytes, "it has reached its limit of {max_bytes} bytes");
             let reserved_bytes = RESERVED_DISK_BYTES.min(max_bytes);
             ensure!(

@@ -35,13 +35,16 @@ fn load_group(window: &[u8; 64], offset: usize, length: usize) -> Option<u32> {
 fn parse_ipv4(field: TextField) -> Option<u128> {
     /// The smallest octet of each length, which excludes leading zeros.
     const MIN_OCTETS: [u32; 5] = [0, 0, 10, 100, 256];
-    let (window, text) = (field.load_window::<64>()?, field.load_window::<16>()?);
+    let window = field.load_window::<64>()?;
+    let text = field.load_window::<16>()?;
     let length_mask = build_low_mask(field.length);
     let dots = match_byte(text, b'.') & length_mask;
     if dots | match_range(text, b'0', b'9') & length_mask != length_mask {
         return None;
     }
-    let (mut ends, mut offset, mut address) = (dots | 1 << field.length, 0, 0xffff_u64);
+    let mut ends = dots | 1 << field.length;
+    let mut offset = 0;
+    let mut address = 0xffff_u64;
     for _ in 0..4 {
         let length = ends.trailing_zeros() as usize - offset;
         let digits = load_group(window, offset, length)? >> 8 & 0x0f_0f0f;
@@ -59,14 +62,18 @@ fn parse_ipv4(field: TextField) -> Option<u128> {
 /// The fast path for hexadecimal groups, with at most one `::` between two of them.
 #[inline(never)]
 fn parse_ipv6(field: TextField) -> Option<u128> {
-    let (window, text) = (field.load_window::<64>()?, field.load_window::<48>()?);
+    let window = field.load_window::<64>()?;
+    let text = field.load_window::<48>()?;
     let length_mask = build_low_mask(field.length);
     let colons = match_byte(text, b':') & length_mask;
     if colons | (match_range(text, b'0', b'9') | match_range(text, b'a', b'f')) & length_mask != length_mask {
         return None;
     }
-    let (mut ends, mut offset) = (colons | 1 << field.length, 0);
-    let (mut groups, mut group_count, mut groups_before_gap) = (0u128, 0, None);
+    let mut ends = colons | 1 << field.length;
+    let mut offset = 0;
+    let mut groups = 0u128;
+    let mut group_count = 0;
+    let mut groups_before_gap = None;
     while ends != 0 {
         let length = ends.trailing_zeros() as usize - offset;
         if let Some(characters) = load_group(window, offset, length) {

@@ -119,7 +119,8 @@ impl CsvDecoder {
             Err(_) if !has_line => return Ok(0),
             Err(error) => return Err(self.reject_line(input, &error)),
         };
-        let (line_number, length) = (self.line_number, row.length);
+        let line_number = self.line_number;
+        let length = row.length;
         self.line_number += row.line_count;
         if !has_address(row) {
             let first_field = row.get_field(0).trim_whitespace();

@@ -169,7 +169,8 @@ impl RowSplitter {
             if is_row_end {
                 let line_count = 1 + memchr_iter(self.terminator, &self.unquoted_text).count();
                 self.unquoted_text.extend_from_slice(TextField::EMPTY.tail);
-                let (field_offsets, length) = (&self.field_offsets[..field_index + 2], input.len() - rest.len());
+                let field_offsets = &self.field_offsets[..field_index + 2];
+                let length = input.len() - rest.len();
                 return Ok(Some(CsvRow {
                     text: &self.unquoted_text,
                     field_offsets,

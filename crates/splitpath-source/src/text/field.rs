@@ -55,7 +55,8 @@ impl<'a> TextField<'a> {
 /// Packs up to 7 bytes and a terminating 1 into a word, which is distinct for distinct values.
 #[inline(always)]
 pub(super) const fn pack_keyword(text: &[u8]) -> u64 {
-    let (mut word, mut index) = (1, text.len());
+    let mut word = 1;
+    let mut index = text.len();
     while index > 0 {
         index -= 1;
         word = word << 8 | text[index] as u64;

@@ -60,7 +60,8 @@ impl JsonDecoder {
             Err(ObjectError::Syntax { offset, expected }) => return self.reject_line(input, offset, expected),
         };
         let terminator_length = usize::from(input.get(object.length) == Some(&b'\n'));
-        let (line_number, length) = (self.line_number, object.length + terminator_length);
+        let line_number = self.line_number;
+        let length = object.length + terminator_length;
         self.line_number += object.newline_count + terminator_length;
         parse_object(&mut self.parser, &mut self.nfdump, &object)
             .map(|()| length)

@@ -95,7 +95,8 @@ impl ObjectSplitter {
     /// Splits the object at the front of `input`.
     pub fn split_object<'a>(&'a mut self, input: &'a [u8]) -> Result<Object<'a>, ObjectError> {
         self.values.fill(ValueLocation::Absent);
-        let (mut offset, mut newline_count) = (0, 0);
+        let mut offset = 0;
+        let mut newline_count = 0;
         for member_index in 0..MAX_MEMBER_COUNT {
             let rest = &input[offset..];
             let known = self
@@ -117,7 +118,8 @@ impl ObjectSplitter {
                 (None, _) => self.parse_prefix(input, offset, member_index)?,
             };
             newline_count += prefix.newline_count;
-            let (value_offset, column) = (offset + prefix.text.len(), prefix.column);
+            let value_offset = offset + prefix.text.len();
+            let column = prefix.column;
             offset = self.read_value(input, value_offset, column, &mut newline_count)?;
         }
         Err(ObjectError::Syntax {
@@ -150,7 +152,8 @@ impl ObjectSplitter {
         if member_index == self.prefixes.len() {
             self.prefixes.push(Vec::new());
         }
-        let (variants, text) = (&mut self.prefixes[member_index], input[start..end].to_vec());
+        let variants = &mut self.prefixes[member_index];
+        let text = input[start..end].to_vec();
         variants.truncate(MAX_PREFIX_VARIANT_COUNT - 1);
         variants.insert(
             0,

@@ -45,9 +45,11 @@ fn describe_lost_blobs(
     start_ms: u64,
     first_record_ms: u64,
 ) -> Vec<ReportedLoss> {
-    let (processing, settings) = (&state.processing, &state.settings.join);
+    let processing = &state.processing;
+    let settings = &state.settings.join;
     let checkpoint = &processing.live.checkpoints[&start_ms];
-    let (time, open_from_ms) = (format_time(start_ms), get_closed_until_ms(start_ms, settings));
+    let time = format_time(start_ms);
+    let open_from_ms = get_closed_until_ms(start_ms, settings);
     let mut notes = Vec::new();
     let closed_hours = processing
         .live

@@ -33,7 +33,8 @@ struct ReadBatchHeader {
 define_rpc!(ReadBatchHeader => BatchHeader, method = 234, lane = Bulk, access = Node);
 
 pub(super) fn register_handlers(storage: &Storage, router: &Router) {
-    let (count_storage, header_storage) = (storage.clone(), storage.clone());
+    let count_storage = storage.clone();
+    let header_storage = storage.clone();
     router.register_handler(move |request| count_storage.clone().serve_byte_count(request));
     router.register_handler(
         move |Request {
@@ -87,7 +88,8 @@ struct LostRange {
 impl LostRange {
     /// Returns the event times at which the reports may lack records of these batches.
     fn get_missing_time_ms(&self, counted: &CountedInput) -> Range<u64> {
-        let (before, after) = (&self.previous.totals, &self.totals);
+        let before = &self.previous.totals;
+        let after = &self.totals;
         if after.byte_count == before.byte_count {
             return 0..0;
         }
@@ -109,7 +111,8 @@ impl LostRange {
 
 /// `is_frozen`: the published hours stay as they are, instead of being recomputed from the checkpoint at `start_ms`.
 fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_frozen: bool) -> CountedInput {
-    let (processing, tap) = (&state.processing, &state.streams.taps[&stream.tap]);
+    let processing = &state.processing;
+    let tap = &state.streams.taps[&stream.tap];
     let mut batch_count = processing.live.checkpoints[&start_ms]
         .position
         .get(&stream)

@@ -101,12 +101,14 @@ fn hedges_twice_within_half_a_second() {
 
 #[test]
 fn hedge_keeps_the_copies_in_two_zones() {
-    let (now, mut destinations) = (Instant::now(), list_destinations(&[1, 2, 3, 4]));
+    let now = Instant::now();
+    let mut destinations = list_destinations(&[1, 2, 3, 4]);
     destinations
         .iter_mut()
         .for_each(|destination| destination.zone = Some((destination.node % 2).to_string()));
     let mut window = create_window_with(&destinations, now);
-    let (requests, later) = (send_batch(&mut window, 0, now), now + HEDGE_DELAY);
+    let requests = send_batch(&mut window, 0, now);
+    let later = now + HEDGE_DELAY;
     let hedges = window.take_requests(later);
     assert_eq!(count_batches_by_node(&hedges), [(3, 1), (4, 1)]);
     for request in [&requests[0], &hedges[0]] {

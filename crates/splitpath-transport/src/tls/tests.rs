@@ -48,7 +48,8 @@ async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
         (&[2], &[4, 3], 3, INCOMPATIBLE),
     ];
     for (client_versions, node_versions, cluster_version, expected) in cases {
-        let (listener, router) = (bind_listener("127.0.0.1:0").await.unwrap(), Router::default());
+        let listener = bind_listener("127.0.0.1:0").await.unwrap();
+        let router = Router::default();
         let address = listener.local_addr().unwrap().to_string();
         router.get_version_gate().set_cluster_version(cluster_version);
         tokio::spawn(serve_requests(listener, create_credential(&pem, node_versions), router));

@@ -24,10 +24,8 @@ pub fn get_row<'a>(hour: &'a Value, label: &str) -> &'a Value {
 fn activation_labels_new_flows_and_reclassification_does_what_its_dry_run_showed() {
     let trace = TestTrace::generate("--taps 2 --rate 5 --duration 3h");
     let cluster = TestCluster::start(3, &trace.taps, &trace.get_rules_path());
-    let (catch_all_path, second_hour) = (
-        cluster.directory.path().join("new.toml"),
-        format_time(START_MS + HOUR_MS),
-    );
+    let catch_all_path = cluster.directory.path().join("new.toml");
+    let second_hour = format_time(START_MS + HOUR_MS);
     fs::write(&catch_all_path, CATCH_ALL_RULES).unwrap();
     expect_success(
         cluster

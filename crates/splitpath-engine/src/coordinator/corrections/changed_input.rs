@@ -40,10 +40,8 @@ impl Coordinator {
         });
         let mut indexes = indexes.buffered(CONCURRENT_INDEX_READ_COUNT);
         while let Some((parts, selection)) = indexes.next().await {
-            let (tap, statuses) = (
-                selection.stream.tap,
-                BlockStatuses::new(processing, Some(correction), selection.stream, selection.sequences),
-            );
+            let tap = selection.stream.tap;
+            let statuses = BlockStatuses::new(processing, Some(correction), selection.stream, selection.sequences);
             for (part, index) in parts {
                 for (slice_ms, extent) in index {
                     let is_masked = processing
@@ -69,10 +67,8 @@ impl Coordinator {
                 time_ms: processing.live.get_floor().0..u64::MAX,
                 ..late.blocks.clone()
             };
-            let (parts, mut later) = (
-                self.fetch_divided_index(state, retained, BUCKET_MS).await,
-                SliceExtent::default(),
-            );
+            let parts = self.fetch_divided_index(state, retained, BUCKET_MS).await;
+            let mut later = SliceExtent::default();
             parts
                 .into_iter()
                 .flat_map(|(_, index)| index.into_values())

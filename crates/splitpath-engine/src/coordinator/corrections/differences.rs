@@ -84,10 +84,8 @@ impl<'a> DifferenceReader<'a> {
             .filter(|result| from_ms < result.end_ms && result.end_ms <= until_ms);
         let blobs: Vec<_> = results.flat_map(|result| result.totals.clone()).collect();
         if !blobs.is_empty() {
-            let (totals, mut added) = (
-                sum_totals(self.services, blobs).await?,
-                std::mem::take(&mut self.differences.added),
-            );
+            let totals = sum_totals(self.services, blobs).await?;
+            let mut added = std::mem::take(&mut self.differences.added);
             let add_totals = move || {
                 added.add_totals(&totals);
                 added

@@ -30,7 +30,8 @@ pub(in crate::coordinator) fn describe_correction(
 
 /// Returns the joined share of the log that the changes span.
 pub(super) fn get_completed_fraction(state: &ClusterState, correction: &Correction, inventories: &Inventories) -> f64 {
-    let (live, joined_until_ms) = (&state.processing.live, correction.get_joined_until_ms());
+    let live = &state.processing.live;
+    let joined_until_ms = correction.get_joined_until_ms();
     let (stage_ms, stage_fraction) = match &correction.phase {
         CorrectionPhase::Publishing => return 1.0,
         CorrectionPhase::Planning { .. } => (joined_until_ms..joined_until_ms, 0.0),

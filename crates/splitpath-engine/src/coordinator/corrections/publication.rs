@@ -38,7 +38,9 @@ struct SumsEditor<'a> {
 impl Coordinator {
     pub(super) async fn publish_correction(&self, revision: u64, changes: &ChangedInput) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
-        let (services, state, started_at) = (&*self.services, &self.services.control.get_state(), Instant::now());
+        let services = &*self.services;
+        let state = &self.services.control.get_state();
+        let started_at = Instant::now();
         let correction = state
             .processing
             .find_correction(revision)
@@ -76,13 +78,15 @@ impl Coordinator {
         services
             .change_correction(revision, CorrectionChange::Publish(Box::new(sums)))
             .await??;
-        let (reason, stage_count) = (&correction.reason, correction.results.len());
+        let reason = &correction.reason;
+        let stage_count = correction.results.len();
         tracing::info!(reason, stage_count, elapsed = ?started_at.elapsed(), "published a correction");
         Ok(())
     }
 
     pub(in crate::coordinator) async fn get_dry_run(self: Arc<Self>, id: u64) -> Result<DryRunResult> {
-        let (services, state) = (&*self.services, self.services.control.fetch_state().await?);
+        let services = &*self.services;
+        let state = self.services.control.fetch_state().await?;
         let Some(dry_run) = state.processing.find_dry_run(id) else {
             return Ok(DryRunResult::Discarded);
         };
@@ -93,7 +97,8 @@ impl Coordinator {
                 &self.inventories.borrow(),
             )));
         }
-        let (changes, mut diffs) = (ChangedInput::default(), Vec::new());
+        let changes = ChangedInput::default();
+        let mut diffs = Vec::new();
         let mut reader = DifferenceReader::new(services, dry_run, &changes, 0);
         for time_ms in BTreeSet::from_iter(
             dry_run
@@ -148,7 +153,9 @@ fn take_published_hours(state: &ClusterState, differences: &mut HourDifferences,
 impl SumsEditor<'_> {
     /// Each checkpoint gets the differences of the input before it, so that a replay from it gives the corrected hours.
     async fn add_differences(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
-        let (state, live, settings) = (self.state, &self.state.processing.live, &self.state.settings.join);
+        let state = self.state;
+        let live = &self.state.processing.live;
+        let settings = &self.state.settings.join;
         let mut times_ms: BTreeSet<_> = live
             .checkpoints
             .range(self.correction.time_ms.start + 1..)
@@ -172,22 +179,18 @@ impl SumsEditor<'_> {
                 .get(&time_ms)
                 .filter(|_| time_ms <= live.summed_until_ms)
             {
-                let (location, hours_ms) = (
-                    SumsLocation::Checkpoint { time_ms },
-                    get_closed_until_ms(time_ms, settings)..u64::MAX,
-                );
+                let location = SumsLocation::Checkpoint { time_ms };
+                let hours_ms = get_closed_until_ms(time_ms, settings)..u64::MAX;
                 self.correct_sums((location, &checkpoint.open_hours), &reader.differences, hours_ms)
                     .await?;
             }
         }
         let mut from_ms = state.archive.published_until_ms;
         for hours in &live.closed_hours {
-            let (location, hours_ms) = (
-                SumsLocation::ClosedHours {
-                    until_ms: hours.until_ms,
-                },
-                from_ms..hours.until_ms,
-            );
+            let location = SumsLocation::ClosedHours {
+                until_ms: hours.until_ms,
+            };
+            let hours_ms = from_ms..hours.until_ms;
             self.correct_sums((location, &hours.sums), &reader.differences, hours_ms)
                 .await?;
             from_ms = hours.until_ms;
@@ -202,11 +205,9 @@ impl SumsEditor<'_> {
 
     /// The masks come first, because the added records were saved after them.
     async fn add_expired_records(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
-        let (services, processing, published_until_ms) = (
-            self.services,
-            &self.state.processing,
-            self.state.archive.published_until_ms,
-        );
+        let services = self.services;
+        let processing = &self.state.processing;
+        let published_until_ms = self.state.archive.published_until_ms;
         reader.advance_to(u64::MAX).await?;
         let mut differences = reader.differences;
         let settings = &self.state.settings.join;

@@ -96,7 +96,8 @@ pub(super) fn plan_stage(
     let live = &state.processing.live;
     let settings = &state.settings.join;
     let max_key_count = get_max_filtered_key_count(state, config);
-    let (joined_until_ms, patch) = (correction.get_joined_until_ms(), correction.get_last_patch());
+    let joined_until_ms = correction.get_joined_until_ms();
+    let patch = correction.get_last_patch();
     let changes = list_changes(state, correction, record_counts);
     if correction.is_expired() {
         let time_ms = changes.first()?.0.start..changes.last()?.0.end + settings.get_lookahead_ms();
@@ -168,7 +169,8 @@ fn list_changes(
     correction: &Correction,
     record_counts: &BTreeMap<u64, u64>,
 ) -> Vec<(Range<u64>, u64)> {
-    let (applied, from_ms) = (&state.processing.rules.applied, correction.get_joined_until_ms());
+    let applied = &state.processing.rules.applied;
+    let from_ms = correction.get_joined_until_ms();
     let Some(policies) = correction.get_new_policies(applied) else {
         return record_counts
             .range(from_ms..)
@@ -188,7 +190,8 @@ pub(super) fn choose_holders(
     start_ms: u64,
     inventories: &Inventories,
 ) -> BTreeMap<StreamId, NodeId> {
-    let (mut loads, (_, checkpoint)) = (BTreeMap::new(), state.processing.live.find_checkpoint(start_ms));
+    let mut loads = BTreeMap::new();
+    let (_, checkpoint) = state.processing.live.find_checkpoint(start_ms);
     let holders = state
         .processing
         .planned_batch_counts
@@ -213,10 +216,8 @@ mod tests {
 
     /// Runs the only correction of `fixture`. Its stages leave the key lists of `key_bytes`, and then none.
     fn list_stages(mut fixture: StateFixture, record_counts: &[(u64, u64)], key_bytes: &[u64]) -> Vec<StagePlan> {
-        let (id, record_counts) = (
-            fixture.state.processing.corrections[0].id,
-            record_counts.iter().copied().collect(),
-        );
+        let id = fixture.state.processing.corrections[0].id;
+        let record_counts = record_counts.iter().copied().collect();
         let mut plans = Vec::new();
         while let Some(plan) = plan_stage(
             &fixture.state,

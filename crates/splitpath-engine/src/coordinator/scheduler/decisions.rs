@@ -120,7 +120,8 @@ impl Scheduler {
     }
 
     pub fn choose_command(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<ProcessingCommand> {
-        let (processing, revision) = (&state.processing, state.processing.live.revision);
+        let processing = &state.processing;
+        let revision = state.processing.live.revision;
         if processing.live.spans.front().is_some_and(|span| span.is_ended) {
             self.busy_at = conditions.now;
         }
@@ -229,10 +230,8 @@ impl Scheduler {
                 is_urgent(late) || takes_previous_hour && late.blocks.time_ms.start + HOUR_MS >= closed_until_ms
             });
         }
-        let (is_idle, requested) = (
-            list_running(state).next().is_none(),
-            find_requested_change(state).map(|(_, scope)| scope),
-        );
+        let is_idle = list_running(state).next().is_none();
+        let requested = find_requested_change(state).map(|(_, scope)| scope);
         // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
         if requested == Some(CorrectionScope::Withdrawals) {
             return requested.filter(|_| is_idle);
@@ -295,7 +294,8 @@ impl Scheduler {
     }
 
     fn choose_expired(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<CorrectionScope> {
-        let (processing, queued) = (&state.processing, Vec::from_iter(list_queued(state, true)));
+        let processing = &state.processing;
+        let queued = Vec::from_iter(list_queued(state, true));
         let has_masks = processing
             .withdrawals
             .entries
@@ -326,7 +326,8 @@ impl Scheduler {
     ///
     /// Event time alone would expire everything at a final watermark years ahead, and wall time alone at a clock step.
     fn find_expired_until_ms(&self, state: &ClusterState, conditions: &Conditions) -> u64 {
-        let (live, retention_ms) = (&state.processing.live, self.config.retention_ms);
+        let live = &state.processing.live;
+        let retention_ms = self.config.retention_ms;
         let expired = live.list_usable_checkpoints().rfind(|(time_ms, checkpoint)| {
             checkpoint.wall_time_ms + retention_ms <= conditions.wall_time_ms
                 && time_ms + retention_ms <= live.ready_until_ms

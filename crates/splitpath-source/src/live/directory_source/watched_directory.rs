@@ -138,7 +138,8 @@ impl WatchedDirectory {
             return Ok(());
         }
         let preferred_path = destination.join(file.path.file_name().unwrap_or_default());
-        let (mut path, mut copy_number) = (preferred_path.clone(), 0);
+        let mut path = preferred_path.clone();
+        let mut copy_number = 0;
         while path.try_exists()? {
             copy_number += 1;
             path = preferred_path.with_added_extension(copy_number.to_string());

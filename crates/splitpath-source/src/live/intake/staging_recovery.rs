@@ -76,7 +76,8 @@ fn count_written_frames(
     segment_lengths: &BTreeMap<SpoolSegmentId, u64>,
 ) -> io::Result<Option<u64>> {
     for (&segment, &length) in segment_lengths.range(SpoolSegmentId { run_id, index: 0 }..).rev() {
-        let (mut reader, mut result) = (SpoolSegmentReader::open(directory, segment)?, None);
+        let mut reader = SpoolSegmentReader::open(directory, segment)?;
+        let mut result = None;
         reader.synced_length = length;
         while let Some(SpoolFrame { entry, .. }) = reader.read_frame()? {
             match entry {
