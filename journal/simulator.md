@@ -151,6 +151,7 @@ Later runs found these:
 | Blobs stayed without a second copy on full disks | Each repeated IPFIX file had added sessions to the stored exporter state. Equal ones are now removed. The totals alone still exceeded a budget of 65 KiB, so seeds with such files get their size added to it |
 | A resent file counted bytes twice | The predecessors of its first total were in an earlier file, which was saved. Such a file is now refused |
 | A correction took over 170 s | A node joined between the starts of two owners, so they chose different step sizes and shared no chunk. Each request for a new chunk ended its owner's absence, and the next reservation timed out again. Only a shared chunk ends it now. The holder still hashes such a stage once per step size |
+| **Stall.** After the loss of a zone, two full nodes had a batch, which the tap never declared saved | The tap checked its copies only after an acknowledgement. It had both before it left the lost zone, and the nodes refused all later batches. It now checks after a failure too |
 
 ## Files with running totals
 

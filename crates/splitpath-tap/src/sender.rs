@@ -30,7 +30,7 @@ struct CompletedAppend {
     response: Result<AppendResponse, RpcError>,
 }
 
-/// The steps of an acknowledged request.
+/// The steps of a request. All the time of a failed one counts as `transfer`.
 struct AppendTiming {
     node: NodeId,
     sent_at: Instant,
@@ -82,9 +82,10 @@ impl Sender {
             tokio::select! {
                 biased;
                 Some(append) = responses.next() => {
-                    if let Some(timing) = self.record_response(append)? {
-                        self.drop_saved_batches(&timing, &mut summary);
-                    }
+                    let timing = self.record_response(append)?;
+                    // Also after a failure: earlier copies may suffice since the zones changed, and full nodes refuse
+                    // further batches until they learn that.
+                    self.drop_saved_batches(&timing, &mut summary);
                 }
                 pending = input.recv(), if is_input_open && !is_full => match pending {
                     Some(pending) => self.add_batch(pending),
@@ -134,7 +135,7 @@ impl Sender {
         window.push_batch(pending);
     }
 
-    fn record_response(&self, append: CompletedAppend) -> Result<Option<AppendTiming>> {
+    fn record_response(&self, append: CompletedAppend) -> Result<AppendTiming> {
         let CompletedAppend {
             request_id,
             node,
@@ -157,19 +158,25 @@ impl Sender {
                         synced_until,
                     });
                 }
-                Ok(Some(AppendTiming {
+                Ok(AppendTiming {
                     node,
                     sent_at,
                     transfer: sent_at.elapsed().saturating_sub(node_duration),
                     node_queue: node_duration.saturating_sub(disk.write + disk.sync),
                     disk,
-                }))
+                })
             }
             Ok(AppendResponse::Fenced) => Err(FencedError(self.stream).into()),
             Err(error @ (RpcError::Denied(_) | RpcError::Permanent(_))) => Err(error.into()),
             Err(error) => {
                 window.record_failure(request_id, &error, Instant::now());
-                Ok(None)
+                Ok(AppendTiming {
+                    node,
+                    sent_at,
+                    transfer: sent_at.elapsed(),
+                    node_queue: Duration::ZERO,
+                    disk: DiskDurations::default(),
+                })
             }
         }
     }
