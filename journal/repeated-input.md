@@ -208,8 +208,14 @@ the second row, the comparison's own functions take 0.55 s on the nodes and 0.25
 
 A live tap knew only the files before its start. It now long-polls a node for changes, and acknowledges the version in its
 position. A command waits for that after its commit, and compares the live batches in between with its own. Holding the
-live batches while the ledger is locked would need no mark, but would make saving wait for a file. If the command is
-killed and never run again, those batches are not checked.
+live batches while the ledger is locked would need no mark, but would make saving wait for a file.
+
+A killed command never makes that comparison, so the live tap makes it too, after each release of the lock. It seals a holder
+that is silent for 30 s. Its position has the last checked version, and the number of batches that were saved before it last
+found the ledger unlocked, so a restart continues the check. Saving pauses meanwhile; that is not measured, and only digests of
+recent batches within the files' times are read. A failed check is retried within two minutes. If the live tap stops too, the
+mark waits for its next run or the next command for that file. Provisional marks in the command's batches would cover that,
+but live input can have any time, so every backfill would be published as partial first.
 
 The position also lists the intervals with liftable marks, so that a withdrawn one is not retracted. Removing the
 intervals from the coverage monitor was rejected: it forgets a silence that continues.

@@ -166,6 +166,9 @@ pub struct LedgerStatus {
     pub ledger: Arc<Ledger>,
     /// The slices of each retained stream, by epoch.
     pub stream_times_ms: BTreeMap<u32, Range<u64>>,
+    /// The retained streams of files that were sent beside a live tap.
+    pub supplement_epochs: SequenceSet,
+    pub lock_holder_epoch: Option<u32>,
 }
 
 impl LedgerStatus {
@@ -199,6 +202,10 @@ pub trait LedgerStore: Send + Sync {
 
     /// Returns the status if another process has changed the ledger since the last call, or since the run's start.
     fn take_changed_status(&self) -> Option<LedgerStatus>;
+
+    /// Returns the latest version in which the ledger was found unlocked, and the number of this stream's batches that were
+    /// saved before that. Later holders of the lock compare their files with those batches.
+    fn get_last_unlocked_version(&self) -> Option<(u64, u64)>;
 
     /// For a supplement, waits for the live tap's next request to a node, and returns the epoch and the saved position of
     /// its stream, or `None` once no such tap can save. Later queries read that stream up to that position.

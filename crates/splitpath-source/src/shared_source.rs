@@ -107,6 +107,10 @@ impl Source for SharedPositionSource {
         }
         if let Some(check) = &mut self.live_check {
             check.follow_ledger()?;
+            if check.schedule_concurrent_check() {
+                progress.is_awaiting_save = true;
+                progress.is_finished = false;
+            }
             self.positions
                 .insert(SourceKind::LiveSample, check.encode_position(builder));
         }

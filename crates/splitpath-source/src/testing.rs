@@ -36,6 +36,7 @@ impl StoredLedger {
             ledger_version: self.version,
             ledger: Arc::new(self.ledger.clone()),
             stream_times_ms: self.stream_times_ms.clone(),
+            ..LedgerStatus::default()
         };
         self.run_start.status.clone()
     }
@@ -121,6 +122,10 @@ impl LedgerStore for MemoryLedger {
     fn take_changed_status(&self) -> Option<LedgerStatus> {
         let stored = &mut *self.0.lock();
         (*stored.run_start.status.ledger != stored.ledger).then(|| stored.update_status())
+    }
+
+    fn get_last_unlocked_version(&self) -> Option<(u64, u64)> {
+        None
     }
 
     fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>> {

@@ -16,19 +16,22 @@ use splitpath_control::state::streams::{StreamKind, StreamStatus, StreamsCommand
 use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::{
     BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery, RunStart, SavedPieces,
-    SavedPrefix, StreamId, TapId,
+    SavedPrefix, SequenceSet, StreamId, TapId,
 };
 use splitpath_runtime::get_limits;
 use splitpath_storage::protocol::{LEDGER_WAIT_TIMEOUT, ReadLedgerBlob, WaitForLedgerChange, WriteLedgerBlob};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 const BLOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the pause between two rounds of a watched directory, so that a waiting process gets the lock.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(40);
 const POLLS_PER_STATE_READ: u64 = 6;
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A live tap seals the stream of a lock holder that sends no request for this long.
+const HOLDER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Waits until no process of `tap` is sending files, and returns the version of its ledger.
 /// Seals the stream of a process that has stopped while it held the lock.
@@ -55,6 +58,23 @@ pub async fn wait_for_ledger(client: &ControlClient, tap: TapId) -> Result<u64> 
             biased;
             result = wait_for_release => result?,
             () = wait_for_silence => drop(seal_stream(client, state.clone(), holder).await?),
+        }
+    }
+}
+
+/// Seals `holder` once its writer has stopped, which releases the lock and shows all of its batches.
+async fn seal_silent_holder(client: &ControlClient, holder: StreamId) {
+    let mut silent_since = Instant::now();
+    loop {
+        tokio::time::sleep(FOLLOW_RETRY_DELAY).await;
+        if let Ok(state) = client.fetch_state().await
+            && let WriterStatus::Silent = wait_for_writer(client, &state, holder).await
+        {
+            if silent_since.elapsed() >= HOLDER_SILENCE_TIMEOUT && seal_stream(client, state, holder).await.is_ok() {
+                return;
+            }
+        } else {
+            silent_since = Instant::now();
         }
     }
 }
@@ -98,27 +118,63 @@ impl RequestSlot {
 pub(crate) struct LedgerFollower {
     is_requested: Notify,
     changed_status: Mutex<Option<LedgerStatus>>,
+    /// See [`LedgerStore::get_last_unlocked_version`].
+    last_unlocked_version: Mutex<Option<(u64, u64)>>,
 }
 
 impl LedgerFollower {
     /// `status` is the one that the source knows.
-    pub async fn follow_ledger(&self, client: &ControlClient, tap: TapId, status: LedgerStatus) {
-        let mut request = WaitForLedgerChange {
-            tap,
-            change_count: (status.ledger_version, status.ledger.count_withdrawals()),
-        };
+    pub async fn follow_ledger(
+        &self,
+        client: &ControlClient,
+        tap: TapId,
+        mut status: LedgerStatus,
+        saved_prefix: watch::Receiver<SavedPrefix>,
+    ) {
         self.is_requested.notified().await;
-        for poll_index in 1_u64.. {
+        loop {
+            let request = WaitForLedgerChange {
+                tap,
+                change_count: (status.ledger_version, status.ledger.count_withdrawals()),
+            };
+            let holder = status.lock_holder_epoch.map(|epoch| StreamId { tap, epoch });
+            let watch_holder = async {
+                OptionFuture::from(holder.map(|holder| seal_silent_holder(client, holder))).await;
+                std::future::pending().await
+            };
+            status = tokio::select! {
+                biased;
+                changed = self.wait_for_change(client, request, &saved_prefix) => changed,
+                never = watch_holder => never,
+            };
+            *self.changed_status.lock() = Some(status.clone());
+        }
+    }
+
+    async fn wait_for_change(
+        &self,
+        client: &ControlClient,
+        request: WaitForLedgerChange,
+        saved_prefix: &watch::Receiver<SavedPrefix>,
+    ) -> LedgerStatus {
+        let mut poll_count = 0_u64;
+        loop {
+            poll_count += 1;
             let response = client.call_any(&request, LEDGER_WAIT_TIMEOUT + BLOB_TIMEOUT).await;
+            let batch_count = saved_prefix.borrow().batch_count;
             // A node that is cut off from the leader sees no change.
-            if (!matches!(response, Ok(false)) || poll_index.is_multiple_of(POLLS_PER_STATE_READ))
+            if (!matches!(response, Ok(false)) || poll_count.is_multiple_of(POLLS_PER_STATE_READ))
                 && let Ok(state) = client.fetch_state().await
-                && let Some(registration) = state.streams.taps.get(&tap)
-                && registration.ledger.count_changes() != request.change_count
+                && let Some(registration) = state.streams.taps.get(&request.tap)
             {
-                request.change_count = registration.ledger.count_changes();
-                *self.changed_status.lock() = Some(describe_ledger(&state, tap));
-            } else if !matches!(response, Ok(false)) {
+                if registration.ledger.lock_holder.is_none() {
+                    *self.last_unlocked_version.lock() = Some((registration.ledger.version, batch_count));
+                }
+                if registration.ledger.count_changes() != request.change_count {
+                    return describe_ledger(&state, request.tap);
+                }
+            }
+            if !matches!(response, Ok(false)) {
                 tokio::time::sleep(FOLLOW_RETRY_DELAY).await;
             }
         }
@@ -157,7 +213,16 @@ fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus {
         stream_times_ms: streams
             .map(|(stream, entry)| (stream.epoch, entry.saved_prefix.totals.time_ms.clone()))
             .collect(),
+        supplement_epochs: collect_epochs(state, tap, StreamKind::Supplement),
+        lock_holder_epoch: ledger.lock_holder.map(|holder| holder.epoch),
     }
+}
+
+fn collect_epochs(state: &ClusterState, tap: TapId, kind: StreamKind) -> SequenceSet {
+    let streams = state.streams.list_streams(tap).filter(|(_, entry)| entry.kind == kind);
+    streams
+        .map(|(stream, _)| stream.epoch.into()..u64::from(stream.epoch) + 1)
+        .collect()
 }
 
 /// Describes the tap of `stream`, which has `kind`, as of `state`.
@@ -167,15 +232,12 @@ pub(crate) fn describe_run_start(
     kind: StreamKind,
     position: Bytes,
 ) -> RunStart {
-    let live_streams = (state.streams.list_streams(stream.tap)).filter(|(_, entry)| entry.kind == StreamKind::Live);
     RunStart {
         epoch: stream.epoch,
         position,
         is_supplement: kind == StreamKind::Supplement,
         status: describe_ledger(state, stream.tap),
-        live_epochs: live_streams
-            .map(|(stream, _)| stream.epoch.into()..u64::from(stream.epoch) + 1)
-            .collect(),
+        live_epochs: collect_epochs(state, stream.tap, StreamKind::Live),
     }
 }
 
@@ -187,6 +249,10 @@ impl LedgerStore for ClusterLedgerStore {
     fn take_changed_status(&self) -> Option<LedgerStatus> {
         self.follower.is_requested.notify_one();
         self.follower.changed_status.lock().take()
+    }
+
+    fn get_last_unlocked_version(&self) -> Option<(u64, u64)> {
+        *self.follower.last_unlocked_version.lock()
     }
 
     fn wait_for_live_position(&self) -> LedgerRequest<Option<(u32, Bytes)>> {

@@ -75,7 +75,7 @@ pub async fn run_tap(
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
     let requests = RequestSlot::default();
     let follower = Arc::new(LedgerFollower::default());
-    let follow_ledger = follower.follow_ledger(&client, stream.tap, run_start.status.clone());
+    let follow_ledger = follower.follow_ledger(&client, stream.tap, run_start.status.clone(), prefix_receiver.clone());
     source.attach_ledger(Arc::new(ClusterLedgerStore {
         client: client.clone(),
         stream,

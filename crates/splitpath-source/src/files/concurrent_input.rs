@@ -1,7 +1,8 @@
 //! Finds the records that a live tap has saved while a file with the same records was sent beside it.
 //!
 //! The file was compared with the live batches that were saved before it, and the live tap compares its input with the
-//! file once it has read the ledger that lists it. Only the batches in between are left.
+//! file once it has read the ledger that lists it. Only the batches in between are left. The command checks them before
+//! it exits. The live tap does so too, because the command may have been interrupted.
 
 use super::live_history::LiveHistory;
 use super::matcher::PieceMatcher;
@@ -31,12 +32,32 @@ pub(super) async fn find_duplicated_intervals(
     let end_epoch = start.live_epochs.get_bounds().end;
     live_epochs.insert_range(end_epoch.saturating_sub(1)..end_epoch);
     let file_epochs = SequenceSet::from(0..u64::MAX).difference(&live_epochs);
-    let mut live_query = PieceQuery::new(PieceFilter::new(
-        TimeFilter::from_intervals(&time_ms),
+    let live_query = create_live_query(&time_ms, live_epochs, compared_counts);
+    compare_streams(store, live_query, file_epochs).await
+}
+
+/// Selects the pieces in the intervals of `time_ms`, after the first `compared_counts` batches of the streams `epochs`.
+pub(super) fn create_live_query(
+    time_ms: &SequenceSet,
+    epochs: SequenceSet,
+    compared_counts: BTreeMap<u32, u64>,
+) -> PieceQuery {
+    let mut query = PieceQuery::new(PieceFilter::new(
+        TimeFilter::from_intervals(time_ms),
         CandidateFilter::default(),
     ));
-    live_query.epochs = live_epochs;
-    live_query.known.batch_counts = compared_counts;
+    query.epochs = epochs;
+    query.known.batch_counts = compared_counts;
+    query
+}
+
+/// Returns the intervals in which the streams `file_epochs` have a piece that `live_query` selects too.
+pub(super) async fn compare_streams(
+    store: Arc<dyn LedgerStore>,
+    live_query: PieceQuery,
+    file_epochs: SequenceSet,
+) -> Result<SequenceSet> {
+    let has_timeout = live_query.has_timeout;
     let mut live_query = Some(live_query);
     let mut duplicated_ms = SequenceSet::default();
     let mut matches = Vec::new();
@@ -46,6 +67,7 @@ pub(super) async fn find_duplicated_intervals(
         let pieces = Vec::from_iter(live.batches.into_iter().flat_map(|batch| batch.pieces));
         let mut file_query = (!pieces.is_empty()).then(|| PieceQuery {
             epochs: file_epochs.clone(),
+            has_timeout,
             ..PieceQuery::new(PieceFilter::new(
                 TimeFilter::default(),
                 CandidateFilter::new(pieces.iter()),

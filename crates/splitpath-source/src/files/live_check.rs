@@ -2,8 +2,9 @@
 //!
 //! A batch is compared with the log only if it shares a slice with such records.
 
+use super::concurrent_input::{compare_streams, create_live_query};
 use super::ledger::LedgerRound;
-use super::live_history::LiveHistory;
+use super::live_history::{LiveHistory, VerifiedInput};
 use super::matcher::{MatchedPiece, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
 use super::repeated_pieces::RepeatedPieces;
@@ -21,6 +22,17 @@ use std::sync::Arc;
 /// The pieces that are saved, and the time in which others may repeat saved records.
 type Decision = (RepeatedPieces, SequenceSet);
 
+/// The search for records that both this tap and a concurrent command have saved.
+enum ConcurrentCheck {
+    Idle,
+    /// Begins once the batches so far are saved.
+    AwaitingSave,
+    /// Has the version of the ledger, and returns the intervals to mark.
+    Running(u64, Task<Result<SequenceSet>>),
+    /// Begins again once `get_last_unlocked_version` returns another value.
+    Failed(Option<(u64, u64)>),
+}
+
 pub(crate) struct LiveCheck {
     store: Arc<dyn LedgerStore>,
     /// With the latest ledger and streams.
@@ -34,6 +46,7 @@ pub(crate) struct LiveCheck {
     /// Includes the slices of all records that the input can repeat.
     compared_ms: SequenceSet,
     pending_batch: Option<(RecordBuffer, Task<Decision>)>,
+    concurrent_check: ConcurrentCheck,
 }
 
 impl LiveCheck {
@@ -55,6 +68,7 @@ impl LiveCheck {
             own_batch_count: 0,
             compared_ms: SequenceSet::default(),
             pending_batch: None,
+            concurrent_check: ConcurrentCheck::Idle,
         };
         check.update_compared_times()?;
         Ok(check)
@@ -75,6 +89,83 @@ impl LiveCheck {
         self.history.apply_ledger(&status);
         self.start.status = status;
         self.update_compared_times()
+    }
+
+    /// Schedules a check after each release of the ledger's lock. Returns whether the batches so far, with the current one,
+    /// must be saved before the next call.
+    pub fn schedule_concurrent_check(&mut self) -> bool {
+        let RunStart { epoch, ref status, .. } = self.start;
+        let ledger_version = status.ledger_version;
+        let verified = self.history.verified.get_or_insert(VerifiedInput {
+            ledger_version,
+            epoch,
+            sequence: 0,
+        });
+        let last_unlocked = self.store.get_last_unlocked_version();
+        if let Some((_, batch_count)) = last_unlocked.filter(|&(version, _)| version == verified.ledger_version) {
+            verified.epoch = epoch;
+            verified.sequence = batch_count;
+        }
+        let is_saved = match self.concurrent_check {
+            ConcurrentCheck::Running(..) => return false,
+            ConcurrentCheck::Failed(failed_at) if failed_at == last_unlocked => return false,
+            ConcurrentCheck::Idle | ConcurrentCheck::Failed(_) => false,
+            ConcurrentCheck::AwaitingSave => true,
+        };
+        self.concurrent_check = ConcurrentCheck::Idle;
+        if verified.ledger_version == ledger_version || status.lock_holder_epoch.is_some() {
+            return false;
+        }
+        let file_times_ms = status.get_stream_times_ms(&status.supplement_epochs);
+        let shared_ms = file_times_ms.intersection(&self.history.entries[0].summary.time_ms);
+        if shared_ms.is_empty() {
+            verified.ledger_version = ledger_version;
+        } else if is_saved {
+            let epochs = self
+                .history
+                .epochs
+                .intersection(&(verified.epoch.into()..u64::MAX).into());
+            let query = PieceQuery {
+                has_timeout: true,
+                ..create_live_query(&shared_ms, epochs, [(verified.epoch, verified.sequence)].into())
+            };
+            let task = Task::new(compare_streams(
+                self.store.clone(),
+                query,
+                status.supplement_epochs.clone(),
+            ));
+            self.concurrent_check = ConcurrentCheck::Running(ledger_version, task);
+        } else {
+            self.concurrent_check = ConcurrentCheck::AwaitingSave;
+        }
+        matches!(self.concurrent_check, ConcurrentCheck::AwaitingSave)
+    }
+
+    /// Returns the intervals to mark, or `None` while a request is outstanding.
+    fn poll_concurrent_check(&mut self) -> Option<SequenceSet> {
+        let (ConcurrentCheck::Running(version, task), Some(verified)) =
+            (&mut self.concurrent_check, &mut self.history.verified)
+        else {
+            return Some(SequenceSet::default());
+        };
+        match task.poll_result()? {
+            Ok(duplicated_ms) => {
+                if !duplicated_ms.is_empty() {
+                    tracing::warn!(
+                        "a concurrent command has saved received records too, so their intervals are marked as partial; \
+                         withdraw them, and send the files again"
+                    );
+                }
+                verified.ledger_version = *version;
+                self.concurrent_check = ConcurrentCheck::Idle;
+                Some(duplicated_ms)
+            }
+            Err(error) => {
+                tracing::warn!("{error:#}; the comparison with a concurrent command's files will be retried");
+                self.concurrent_check = ConcurrentCheck::Failed(self.store.get_last_unlocked_version());
+                Some(SequenceSet::default())
+            }
+        }
     }
 
     fn get_compared_epochs(&self) -> SequenceSet {
@@ -102,8 +193,14 @@ impl LiveCheck {
     /// See [`Source::check_batch`](splitpath_record::Source::check_batch).
     pub fn check_batch(&mut self, builder: &mut BatchBuilder) {
         if self.pending_batch.is_none() {
+            let Some(duplicated_ms) = self.poll_concurrent_check() else {
+                return;
+            };
             self.history.marks.add_batch(builder);
             self.history.marks.limit_retractions(builder);
+            for time_ms in duplicated_ms.ranges() {
+                builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
+            }
             let slices_ms = builder.get_slices_ms();
             if slices_ms.is_disjoint(&self.compared_ms) {
                 return;

@@ -6,11 +6,22 @@ use crate::position_encoding::encode_position;
 use crate::shared_position::{SourceKind, decode_shared_position};
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use splitpath_record::time::MIN_TIME_MS;
 use splitpath_record::{BatchBuilder, Ledger, LedgerStatus, RunStart, SequenceSet};
 
 /// Begins a list of entries, which is all that 0.2.0 reads or writes. The other fields follow it.
 const LIVE_POSITION_TAG: &[u8] = b"R\x01";
+
+/// How far live input was checked for the records of files that were sent beside it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct VerifiedInput {
+    /// The files up to this version of the ledger are checked.
+    pub ledger_version: u64,
+    /// Later files were compared with all live batches before this one.
+    pub epoch: u32,
+    pub sequence: u64,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct LiveHistory {
@@ -20,6 +31,7 @@ pub(super) struct LiveHistory {
     /// Later input is compared with the files of this version of the ledger. `None` if the writer does not follow it.
     pub ledger_version: Option<u64>,
     pub marks: LiveMarks,
+    pub verified: Option<VerifiedInput>,
 }
 
 impl LiveHistory {
@@ -33,12 +45,13 @@ impl LiveHistory {
         let (entries, rest) =
             postcard::take_from_bytes(content.context("the tap's saved position has a later version")?)?;
         let (epochs, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let (ledger_version, marks) = postcard::from_bytes(rest).unwrap_or_default();
+        let ((ledger_version, marks), rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         Ok(Some(Self {
             entries,
             epochs,
             ledger_version,
             marks,
+            verified: postcard::from_bytes(rest).unwrap_or_default(),
         }))
     }
 
@@ -111,7 +124,7 @@ impl LiveHistory {
         marks.add_batch(builder);
         encode_position(
             LIVE_POSITION_TAG,
-            &(&self.entries, &self.epochs, self.ledger_version, marks),
+            &(&self.entries, &self.epochs, self.ledger_version, marks, self.verified),
         )
     }
 }

@@ -179,6 +179,19 @@ fn lost_end_of_a_stream_with_late_records_marks_their_hours() {
 }
 
 #[test]
+fn lost_live_backfill_over_a_day_old_marks_hours_without_other_records() {
+    let cluster = start_cluster(7);
+    // No batch is counted before `east` has a watermark, so only the tap's own commit has the times of these records.
+    let records = encode_records([HOUR + 2], 2000);
+    drop(start_live_tap(&cluster, &records, 2 * HOUR + 600, "--home-node node-5"));
+    destroy_site(&cluster);
+    retry_command(&cluster, "release-lost-data --confirm");
+    send_file(&cluster, "east", &encode_records([2 * HOUR + 1], 100), 3, "");
+    send_file(&cluster, "west", &encode_records([], 0), 3, "");
+    assert!(has_loss_note(&wait_for_hour(&cluster, 1, 0)));
+}
+
+#[test]
 fn files_of_published_hours_are_recognised_after_the_loss_of_batches_with_late_records() {
     let cluster = start_cluster(3);
     send_file(

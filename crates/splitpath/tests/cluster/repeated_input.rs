@@ -158,15 +158,32 @@ fn a_running_live_tap_leaves_out_the_records_of_a_file_that_was_sent_beside_it()
 
 #[test]
 fn records_that_a_live_tap_saves_while_their_file_is_sent_are_marked() {
-    check_concurrent_repeats(false);
+    check_concurrent_repeats(CommandOutcome::Completed);
 }
 
 #[test]
 fn records_that_a_live_tap_saves_after_their_command_was_killed_are_marked_by_the_next_command() {
-    check_concurrent_repeats(true);
+    check_concurrent_repeats(CommandOutcome::KilledAndRepeated);
 }
 
-fn check_concurrent_repeats(is_command_killed: bool) {
+#[test]
+fn a_live_tap_marks_the_records_that_a_killed_command_has_saved_too() {
+    check_concurrent_repeats(CommandOutcome::Killed);
+}
+
+#[test]
+fn a_restarted_live_tap_marks_the_records_that_a_killed_command_has_saved_too() {
+    check_concurrent_repeats(CommandOutcome::KilledWithLiveTap);
+}
+
+enum CommandOutcome {
+    Completed,
+    Killed,
+    KilledAndRepeated,
+    KilledWithLiveTap,
+}
+
+fn check_concurrent_repeats(outcome: CommandOutcome) {
     let (trace, cluster) = start_cluster();
     let tap = &trace.taps[0];
     let text = fs::read_to_string(trace.get_tap_path(tap)).unwrap();
@@ -201,14 +218,25 @@ fn check_concurrent_repeats(is_command_killed: bool) {
     )
     .unwrap();
     wait_for_counter("/bytes", 1 << 50);
-    if is_command_killed {
-        file_tap.send_signal(Signal::KILL);
-        expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
-    } else {
-        file_tap.send_signal(Signal::CONT);
-        file_tap.wait_for_success();
+    let is_completed = matches!(outcome, CommandOutcome::Completed);
+    file_tap.send_signal(if is_completed { Signal::CONT } else { Signal::KILL });
+    match outcome {
+        CommandOutcome::Completed => {
+            file_tap.wait_for_success();
+        }
+        CommandOutcome::Killed => {}
+        CommandOutcome::KilledAndRepeated => {
+            expect_success(cluster.build_tap_command(tap, "").arg(trace.get_tap_path(tap)));
+        }
+        CommandOutcome::KilledWithLiveTap => {
+            live.send_signal(Signal::KILL);
+            live.0.wait().unwrap();
+            let mut command = cluster.build_tap_command(tap, "--stdin");
+            live = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::null()));
+        }
     }
     wait_for_counter("/source_quality/loss_marks", 1);
+    assert_eq!(live.0.try_wait().unwrap(), None);
 }
 
 #[test]
