@@ -157,6 +157,27 @@ fn find_counted_input(state: &ClusterState, stream: StreamId, start_ms: u64, is_
     }
 }
 
+/// Returns the event times at which the published hours are known to have every record of the batches `sequences`.
+///
+/// A block of a planned batch in a published hour is either counted there or queued as a late block. The running totals
+/// cannot show this, since they do not say which batches had the late blocks.
+fn find_published_times_ms(state: &ClusterState, stream: StreamId, sequences: &Range<u64>) -> SequenceSet {
+    let processing = &state.processing;
+    if sequences.end > processing.get_planned_batch_count(stream) {
+        return SequenceSet::default();
+    }
+    let sequences = SequenceSet::from(sequences.clone());
+    let uncounted_ms: SequenceSet = processing
+        .list_uncounted_blocks()
+        .filter(|late| late.blocks.stream == stream && !late.blocks.sequences.is_disjoint(&sequences))
+        .map(|late| late.slices_ms.clone())
+        .collect();
+    let until_ms = processing
+        .republished_from_ms
+        .unwrap_or(state.archive.published_until_ms);
+    SequenceSet::from(0..until_ms).difference(&uncounted_ms)
+}
+
 impl Storage {
     /// Returns one note for each range of time that may lack records of the batches `lost`, or one without a time.
     pub(super) async fn describe_lost_batches(
@@ -188,7 +209,11 @@ impl Storage {
             .iter()
             .map(|range| self.read_lost_range(state, inventories, stream, range));
         let ranges = try_join_all(ranges).await?;
-        let times_ms: SequenceSet = ranges.iter().map(|range| range.get_missing_time_ms(&counted)).collect();
+        let mut times_ms = SequenceSet::default();
+        for (range, sequences) in ranges.iter().zip(needed.ranges()) {
+            let missing_ms = SequenceSet::from(range.get_missing_time_ms(&counted));
+            times_ms = times_ms.union(&missing_ms.difference(&find_published_times_ms(state, stream, sequences)));
+        }
 
         let (batch_count, totals) = find_saved_totals(state, inventories, stream);
         let position = checkpoint.position.get(&stream).cloned().unwrap_or_default();
@@ -345,6 +370,35 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_control::state::processing::LateBlocks;
+
+    #[test]
+    fn published_times_exclude_unplanned_batches_queued_blocks_and_uncorrected_hours() {
+        let stream = StreamId { tap: 0, epoch: 0 };
+        let mut state = ClusterState::default();
+        state.archive.published_until_ms = 100;
+        state.processing.planned_batch_counts.insert(stream, 7);
+        state.processing.late_blocks = vec![LateBlocks {
+            blocks: BlockSelection {
+                stream,
+                sequences: (5..6).into(),
+                time_ms: 0..100,
+            },
+            slices_ms: 20..30,
+            is_expired: false,
+            withheld_hour_ms: None,
+            queued_at_ms: 0..=0,
+        }]
+        .into();
+        assert_eq!(find_published_times_ms(&state, stream, &(0..5)), (0..100).into());
+        assert_eq!(
+            find_published_times_ms(&state, stream, &(0..7)).ranges(),
+            [0..20, 30..100]
+        );
+        assert!(find_published_times_ms(&state, stream, &(0..8)).is_empty());
+        state.processing.republished_from_ms = Some(50);
+        assert_eq!(find_published_times_ms(&state, stream, &(0..5)), (0..50).into());
+    }
 
     #[test]
     fn missing_time_covers_only_what_the_lost_batches_can_hold() {

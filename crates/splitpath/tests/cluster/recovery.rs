@@ -82,6 +82,20 @@ fn destroy_site(cluster: &TestCluster) {
     retry_command(cluster, "nodes remove --force node-5 node-6 node-7");
 }
 
+/// Takes a backup of three nodes, destroys them, restores the backup and releases the lost data.
+fn restore_new_backup(cluster: &TestCluster) {
+    let path = cluster.directory.path().join("backup.tar.gz");
+    expect_success(cluster.build_command("backup").arg(&path));
+    destroy_nodes(cluster, &[1, 2, 3]);
+    expect_success(
+        build_command("restore --config")
+            .arg(cluster.directory.path().join("node-2.toml"))
+            .arg(path),
+    );
+    expect_success(&mut cluster.build_up_command(3));
+    retry_command(cluster, "release-lost-data --confirm");
+}
+
 /// Returns the latest version of the hour `hour_index` once it has `expected_bytes`.
 fn wait_for_hour(cluster: &TestCluster, hour_index: u64, expected_bytes: u64) -> Value {
     let hour = splitpath_record::time::format_time((START + hour_index * HOUR) * 1000);
@@ -210,21 +224,38 @@ fn files_of_published_hours_are_recognised_after_the_loss_of_batches_with_late_r
         send_file(&cluster, "west", records, *hour_count, "");
         wait_for_hour(&cluster, hour_count - 1, *expected_bytes);
     }
-    let path = cluster.directory.path().join("backup.tar.gz");
-    expect_success(cluster.build_command("backup").arg(&path));
-    destroy_nodes(&cluster, &[1, 2, 3]);
-    expect_success(
-        build_command("restore --config")
-            .arg(cluster.directory.path().join("node-2.toml"))
-            .arg(path),
-    );
-    expect_success(&mut cluster.build_up_command(3));
-    retry_command(&cluster, "release-lost-data --confirm");
+    restore_new_backup(&cluster);
     for (records, ..) in &files {
         send_file(&cluster, "west", records, 2, "");
     }
     wait_for_status(&cluster, |status| status["is_caught_up"] == true);
     assert!(!has_loss_note(&wait_for_hour(&cluster, 0, 2105)));
+}
+
+#[test]
+fn counted_late_batch_gets_no_mark_when_later_batches_of_its_stream_are_lost() {
+    let cluster = start_cluster(3);
+    send_file(&cluster, "east", &encode_records([1], 100), 1, "");
+    let files = [(encode_records([700], 2000), 2100), (encode_records([800], 5), 2105)];
+    for (records, expected_bytes) in &files {
+        send_file(&cluster, "west", records, 1, "");
+        wait_for_hour(&cluster, 0, *expected_bytes);
+    }
+    let unpublished_records = encode_records([HOUR + 900], 7);
+    send_file(&cluster, "west", &unpublished_records, 2, "");
+    send_file(&cluster, "west", &encode_records([], 0), 3, "");
+    wait_for_status(&cluster, |status| status["is_caught_up"] == true);
+    let first_hour = wait_for_hour(&cluster, 0, 2105);
+
+    restore_new_backup(&cluster);
+    for (records, _) in &files {
+        send_file(&cluster, "west", records, 3, "");
+    }
+    send_file(&cluster, "west", &unpublished_records, 3, "");
+    send_file(&cluster, "east", &encode_records([], 0), 2, "");
+    assert!(has_loss_note(&wait_for_hour(&cluster, 1, 7)));
+    wait_for_status(&cluster, |status| status["is_caught_up"] == true);
+    assert_eq!(wait_for_hour(&cluster, 0, 2105), first_hour);
 }
 
 #[test]
