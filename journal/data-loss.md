@@ -37,3 +37,20 @@ Seed 2162 destroyed a tap with all its nodes after the first step was planned. N
 started at 0, and such a note gives no version to an hour without records. The note of the later seal began only where
 planning had arrived by then. The hour between them was closed as empty, without a mark. A release now estimates the start
 as a seal and a restore do: a day before the oldest checkpoint was written.
+
+## Late records that a published hour already counts
+After a restore no header survives, so a stream's totals say only that some batch had late blocks. If any batch followed the
+last publication, even an empty one, the release marked the late records' interval, and their file was then refused.
+
+| option | result |
+|---|---|
+| compare the position's `consumed_bytes` with the stream's bytes | steps do not read the blocks that a correction counts, and one unprocessed record defeats it |
+| use the late queue (chosen) | a planned batch's block in a published hour is either counted or queued, so only the queued slices keep their marks |
+
+A range that ends with unplanned batches keeps the wider marks: nothing says which of its batches had the late blocks.
+
+## Lifting the marks of a restore or a release
+Not done. A tap may save files A and B after a backup and send only A after the restore. The restored state then equals that
+of a cluster where B never existed, so no rule can lift the mark in one case and keep it in the other. Of a lost live batch,
+only byte totals and time bounds remain, which other records can match. A release of file batches whose ledger survives
+might allow a proof, but a note does not record which files it stands for.
