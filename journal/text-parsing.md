@@ -50,6 +50,9 @@ in one vector. Nanoseconds per record on 600,000 rows, before and after each cha
 | the same, with all members and spaces | first pass | 380, 475, 308 | 208, 223, 172 |
 | quotes are removed in a loop without conditions | both passes of fully quoted CSV | 586, 492, 476 | 513, 428, 412 |
 
+A whole replay of those files, beside 0.2.0 with AVX-512, then took 0.97, 0.86 and 0.87 CPU-seconds against 0.97, 0.91 and 0.87
+for JSON Lines, and 0.83, 0.86 and 0.99 against 0.81, 0.77 and 0.83 for quoted CSV. That includes starting two nodes.
+
 A member still takes about 11 ns, in both passes. The next step is to compare a column of members at once where all lines have one layout.
 
 ## What did not help
