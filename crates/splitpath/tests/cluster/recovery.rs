@@ -6,7 +6,7 @@ use serde_json::Value;
 use std::fs;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// 2024-01-01T00:00:00Z. All times are in seconds.
 const START: u64 = 1_704_067_200;
@@ -194,12 +194,14 @@ fn lost_end_of_a_stream_with_late_records_marks_their_hours() {
 
 #[test]
 fn lost_live_backfill_over_a_day_old_marks_hours_without_other_records() {
-    let cluster = start_cluster(7);
+    let cluster = start_cluster(3);
     // No batch is counted before `east` has a watermark, so only the tap's own commit has the times of these records.
     let records = encode_records([HOUR + 2], 2000);
-    drop(start_live_tap(&cluster, &records, 2 * HOUR + 600, "--home-node node-5"));
-    destroy_site(&cluster);
-    retry_command(&cluster, "release-lost-data --confirm");
+    let tap = start_live_tap(&cluster, &records, 2 * HOUR + 600, "");
+    // That commit follows within 10 s.
+    std::thread::sleep(Duration::from_secs(12));
+    drop(tap);
+    restore_new_backup(&cluster);
     send_file(&cluster, "east", &encode_records([2 * HOUR + 1], 100), 3, "");
     send_file(&cluster, "west", &encode_records([], 0), 3, "");
     assert!(has_loss_note(&wait_for_hour(&cluster, 1, 0)));
