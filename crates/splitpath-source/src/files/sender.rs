@@ -70,6 +70,8 @@ struct ScannedFile {
     times: Option<Arc<FileTimes>>,
     /// Its scan has collected no candidates, because those of the files before it took all the memory.
     lacks_candidates: bool,
+    /// `times` presume running totals of an earlier file, which the current exporter state may not have taken.
+    has_stale_times: bool,
     /// The earliest start of this file and all later ones, once all are scanned.
     unread_from_ms: u64,
 }
@@ -271,6 +273,7 @@ impl FileSender {
                     version,
                     times,
                     lacks_candidates,
+                    has_stale_times: false,
                     unread_from_ms,
                 });
                 self.remove_current_file();
@@ -299,6 +302,7 @@ impl FileSender {
         let mut state = ScanState::new(round);
         for file in &mut self.files {
             file.lacks_candidates = false;
+            file.has_stale_times = false;
             if let Ok(times) = state.scan_file(&file.version, &self.read_options) {
                 file.times = Some(times);
             }
@@ -312,6 +316,10 @@ impl FileSender {
         let mut round = self.round.take().expect("a round has begun");
         if self.files[0].lacks_candidates {
             self.collect_candidates(&round);
+        } else if self.files[0].has_stale_times
+            && let Ok(times) = ScanState::new(&round).scan_file(&self.files[0].version, &self.read_options)
+        {
+            self.files[0].times = Some(times);
         }
         let path = self.files[0].version.path.clone();
         let mut queue = Vec::new();
@@ -343,11 +351,16 @@ impl FileSender {
             .link
             .extra_link_name()
             .unwrap_or(&self.options.tap_name);
-        if let Some(message) = plan
+        let refusal = plan
             .conflicts
             .format_refusal(link_name)
-            .filter(|_| !self.options.allows_duplicates)
-        {
+            .filter(|_| !self.options.allows_duplicates);
+        if refusal.is_some() || plan.next_current_state.is_some() {
+            for file in &mut self.files {
+                file.has_stale_times = file.times.as_ref().is_some_and(|times| times.has_running_totals);
+            }
+        }
+        if let Some(message) = refusal {
             return Ok(SenderEvent::Refused {
                 file: version.clone(),
                 message,

@@ -98,6 +98,22 @@ fn lost_totals_are_sent_again_although_their_ledger_page_is_lost_too() {
 }
 
 #[test]
+fn overlapping_old_files_add_nothing_after_the_loss_of_the_ledger() {
+    let mut fixture = FileFixture::new(100);
+    fixture.send_file(encode_export(0..5));
+    fixture.ledger.access_ledger(|ledger| {
+        ledger.content.pages[0].entries = None;
+        ledger.content.exporter_state = None;
+    });
+    let mut exporter = TestExporter::new(10, HOUR_START_MS);
+    exporter.export_seconds += 360;
+    fixture.send_file(exporter.encode_record_templates());
+    let paths = [5, 4].map(|end| fixture.write_file(&format!("until-{end}"), encode_export(0..end)));
+    assert!(fixture.run_batches(&paths, usize::MAX).unwrap());
+    assert_minutes_saved(&mut fixture, 0..5);
+}
+
+#[test]
 fn withdrawn_totals_need_the_files_with_their_predecessors() {
     for is_retained in [true, false] {
         let mut fixture = FileFixture::new(100);
