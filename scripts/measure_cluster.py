@@ -46,7 +46,7 @@ def prepare_site(options: argparse.Namespace) -> None:
     site: Path = options.site
     taps = run_command(options.binary, "bench", "prepare", "--output-dir", site, *options.traffic).strip().split(",")
     home_nodes = options.nodes[options.nodes_without_tap :]
-    tap_nodes = {tap: home_nodes[index % len(home_nodes)] for index, tap in enumerate(taps)}
+    tap_nodes = {tap: home_nodes[index * len(home_nodes) // len(taps)] for index, tap in enumerate(taps)}
     command = [options.binary, "provision", "--output-dir", site, "--rules", site / "rules.toml", "--data-dir=data"]
     command += ["--taps", ",".join(f"{tap}@{node}" for tap, node in tap_nodes.items())]
     nodes = [*options.nodes, *dict(options.add)]
@@ -56,7 +56,7 @@ def prepare_site(options: argparse.Namespace) -> None:
         path.write_text(path.read_text().replace("[engine]", "\n".join(["[engine]", *options.engine])))
     for path in site.glob("hosts/*/tap-*.toml") if options.tap_hosts else []:
         path.write_text(re.sub(r"(?m)^home_node =.*$", "", path.read_text()))
-    tap_hosts = options.tap_hosts or list(map(get_host, home_nodes))
+    tap_hosts = options.tap_hosts or list(map(get_host, tap_nodes.values()))
     cores = {node: list(map(get_host, nodes[:index])).count(get_host(node)) for index, node in enumerate(nodes)}
     cores |= {tap: cores[node] for tap, node in tap_nodes.items() if not options.tap_hosts}
     plan = {
