@@ -134,4 +134,5 @@ compared with the ground truth**. A run of 320 s with the same kills and less la
 The correction read old batches whose second copies had since moved to other nodes. An owner that misses asks the coordinator for the holders, and
 all 235 did that for many streams at once. The leader's core was saturated, `status` did not answer, and 218,000 reads failed in 26 s. We infer
 that the lookups timed out after 3 s and were repeated. So the replacement for the search through all members was itself an amplifier. A node
-now sends one lookup at a time, and keeps its result for 60 s while it names a holder. That passed 100 simulator seeds, but has not run at 240 nodes.
+now sends one lookup at a time, and keeps its result for 60 s while it names a holder. `large-corrections.md` has the cause of the misses, and
+`cluster-delays.md` the later runs, with the causes of what this entry leaves open.

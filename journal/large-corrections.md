@@ -46,6 +46,9 @@ only, taps were patched to move their second copies every 40 s at this small loa
 A profiler took half of the leader's core in the middle run. In the last one the machines ran out of memory in the third correction, at
 390 MB per node. All owners were restarted, and the report was exact.
 
+The last two columns therefore had gaps, but no copies outside the eligible set. The run at full size had both (`cluster-delays.md`): six corrections finished
+in 19 to 70 s each, no read failed, and all 311 lookups fell into the 22 s after six nodes were killed. Planning a stage took at most 4.8 s.
+
 **Wrong guess:** that many small nodes alone would show the stall. Until the leader was slowed, the owners' own cores limited their requests.
 
 ## Building a version
