@@ -85,7 +85,7 @@ Nanoseconds in nodes, from second 210 to 330, before any failure or correction.
 | saving and Raft | 170 | 120 |
 | all | 750 | 1,320 |
 
-The ratio is **1.76**. It was 1.86 and 1.47 in two later quiet periods. Both figures fell from about 1,300 and 1,800, but their difference did not. Two thirds of it is the main thread: ten times as
+The ratio is **1.76**. It was 1.86 and 1.47 in two later quiet periods. The earlier 1.4 compared whole runs with different inputs and machines. Two thirds of the difference is the main thread: ten times as
 many requests, each with a tenth of the bytes. The rest fits frames of 1,000 flows and totals of 235 taps, which take 5 MB per commit.
 
 Tried: routing in two levels, which gained nothing (`two-level-routing.md`), and one response per prefetched read instead of two, which is in this run and was not measured alone. Next: one request
