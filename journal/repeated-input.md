@@ -233,3 +233,10 @@ intervals from the coverage monitor was rejected: it forgets a silence that cont
 ### Size
 
 The same files now have 5,645 lines, against a goal of 2,900. Each fault needed more knowledge, and none a smaller mechanism.
+
+## A patch is a whole file
+
+Seed 401 of the differential test sent an unchanged file of four records again after its withdrawal, and it was refused. A later,
+larger file had one late record with the key and times of one of them, and that was all which it had saved in the slices read. It
+thus looked like a patch. A patch must now be a file with no more records than the input replaces. The price: a patch that corrects
+fewer than 16 records in each of several originals no longer stops one of those originals from being sent again.

@@ -284,7 +284,7 @@ async fn compare_records(
         matcher.add_to_summary(&mut summary);
     }
     let mut conflicts = Conflicts::default();
-    summary.add_conflicts(new_count, new_count < records.len() as u64, &mut conflicts);
+    summary.add_conflicts(new_count, |_, _| new_count < records.len() as u64, &mut conflicts);
     let expired_ms = shared_ms.clone().take_before(retained_from_ms);
     conflicts.add_times(
         RefusalCause::UnidentifiedRecords,

@@ -230,11 +230,11 @@ impl RepeatCheck {
     fn is_edited_copy(&self, status: &EntryStatus, file_ms: &SequenceSet) -> bool {
         let entry = &status.entry.summary;
         if self.equal_count == 0 {
+            // An unchanged copy has no equal record either, if all were lost or withdrawn.
             return entry.record_count >= MIN_SIMILAR_COUNT
                 && self.tally.digests_from_ms == 0
                 && (entry.record_count, entry.half_sum) == (self.tally.record_count, self.tally.half_sum)
-// An unchanged copy has no equal record either, if all were lost or withdrawn.
-&& self.count_shared_records(&status.entry) < entry.record_count;
+                && self.count_shared_records(&status.entry) < entry.record_count;
         } else if status.intact_ms != entry.time_ms || !entry.time_ms.is_subset(file_ms) {
             return false;
         }
@@ -259,7 +259,16 @@ impl RepeatCheck {
         };
         // The records that were not read are new.
         let new_count = times.record_count.saturating_sub(self.equal_count);
-        summary.add_conflicts(new_count, is_resent, &mut self.conflicts);
+        // A few late records of a larger file can have the keys and times of this one by chance.
+        let has_patch_file = |similar_count, intervals_ms: &SequenceSet| {
+            is_resent
+                && self.statuses.iter().any(|status| {
+                    status.prefix_count.is_none()
+                        && (1..=similar_count).contains(&status.entry.summary.record_count)
+                        && !status.counted_ms.is_disjoint(intervals_ms)
+                })
+        };
+        summary.add_conflicts(new_count, has_patch_file, &mut self.conflicts);
         let time_unit_ms = self.tally.get_time_unit_ms();
         for (&index, (distance_ms, conflicts)) in &self.near_entries {
             let entry_unit_ms = self.statuses[index].entry.summary.time_unit_ms;

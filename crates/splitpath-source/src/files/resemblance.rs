@@ -4,7 +4,7 @@
 
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};
-use splitpath_record::BatchPieces;
+use splitpath_record::{BatchPieces, SequenceSet};
 use std::collections::BTreeMap;
 
 /// By chance, at most 1/e of the new records have the end of exactly one saved record, whatever their key's rate.
@@ -56,14 +56,16 @@ impl BatchEvidence {
         conflicts.add_time(cause, start_ms);
     }
 
-    /// `is_resent` says that the input was saved before.
-    fn is_other_version(&self, is_resent: bool) -> bool {
+    fn is_other_version(&self, is_whole_patch: impl Fn(&SequenceSet) -> bool) -> bool {
         let similar = &self.resemblances;
         let unequal_count = self.total_count.saturating_sub(self.equal_count);
         let is_all_replaced = similar.count_pieces(|cause, _| cause != FurtherCopies) >= unequal_count.max(1);
         let has_identified_piece = similar.count_pieces(|_, is_hot| !is_hot) > 0;
         let is_same_delivery = self.equal_count > 0 && (has_identified_piece || is_all_replaced);
-        let is_patch = is_resent && self.follows_withdrawal && has_identified_piece && is_all_replaced;
+        let is_patch = self.follows_withdrawal
+            && has_identified_piece
+            && is_all_replaced
+            && similar.0.values().any(|(_, found)| is_whole_patch(&found.intervals_ms));
         let has_cause = |expected| similar.count_pieces(|cause, _| cause == expected) > 0;
         has_cause(RunningTotals)
             || is_same_delivery
@@ -94,15 +96,28 @@ impl MatchSummary {
     }
 
     /// Adds the intervals of all similar pieces to `conflicts` if the input, which has `new_count` new records, is a
-    /// version of saved input. `is_resent` says that the input was saved before.
-    pub fn add_conflicts(&self, new_count: u64, is_resent: bool, conflicts: &mut Conflicts) {
+    /// version of saved input. `may_be_patch` says whether that number of similar pieces, in those intervals, can be a
+    /// patch that followed an earlier delivery of the input.
+    pub fn add_conflicts(
+        &self,
+        new_count: u64,
+        may_be_patch: impl Fn(u64, &SequenceSet) -> bool,
+        conflicts: &mut Conflicts,
+    ) {
         let mut all = Resemblances::default();
         for (&key, (count, found)) in self.0.values().flat_map(|evidence| &evidence.resemblances.0) {
             let sum = all.0.entry(key).or_default();
             sum.0 += count;
             sum.1.add_conflicts(found);
         }
-        if all.exceeds_chance(new_count) || self.0.values().any(|evidence| evidence.is_other_version(is_resent)) {
+        let similar_count = all.count_pieces(|_, _| true);
+        let is_whole_patch = |intervals_ms: &SequenceSet| may_be_patch(similar_count, intervals_ms);
+        if all.exceeds_chance(new_count)
+            || self
+                .0
+                .values()
+                .any(|evidence| evidence.is_other_version(is_whole_patch))
+        {
             all.0.values().for_each(|(_, found)| conflicts.add_conflicts(found));
         }
     }
