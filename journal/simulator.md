@@ -123,7 +123,7 @@ behind an environment variable. The search skips the seeds without the needed fe
 
 ## Cost
 
-10,000 seeds take about 60 CPU-minutes. A temporary generator with only joins, old disks, restarts and partitions ran for
+10,000 seeds take about two CPU-hours. A temporary generator with only joins, old disks, restarts and partitions ran for
 a further 90 CPU-minutes after the joint configuration fix, without a failure.
 
 Raft snapshots begin after 1,024 entries, which no seed reached. Filling the log with an empty `MarkDown` took about a third
@@ -152,6 +152,11 @@ Later runs found these:
 | A resent file counted bytes twice | The predecessors of its first total were in an earlier file, which was saved. Such a file is now refused |
 | A correction took over 170 s | A node joined between the starts of two owners, so they chose different step sizes and shared no chunk. Each request for a new chunk ended its owner's absence, and the next reservation timed out again. Only a shared chunk ends it now. The holder still hashes such a stage once per step size |
 | **Stall.** After the loss of a zone, two full nodes had a batch, which the tap never declared saved | The tap checked its copies only after an acknowledgement. It had both before it left the lost zone, and the nodes refused all later batches. It now checks after a failure too |
+| **Silent double count.** A resent IPFIX file counted twice after the loss of the ledger's blobs | A command scans its files ahead, and presumed that the exporter state takes each one. It had not taken an old file, so an overlapping one looked empty and was not compared. A file after a resent or refused one is now scanned again |
+
+On 8794b84, all of the seeds 0 to 9,999 and 20,000 to 21,499 pass. In 1,249 of the former, a tap sends all its files with running
+totals again: in 183 after a withdrawal, in 103 after a restore, and in 310 after a takeover. The last two faults above came from
+the seeds 10,162 and 11,151, after the lower ones had passed. So new ranges probably still find a fault in every few thousand seeds.
 
 ## Files with running totals
 
