@@ -109,8 +109,9 @@ SCENARIOS = {
             *step_clock(10, 30, 1, 7200),
             *step_clock(20, 40, 2, -7200),
             *fill_disk(45, 65, 0, 1, 2),
-            *interrupt_processes(115, 235, CLIENT, "pause", STDIN_TAP),
-            *repeat_on_gateways(230, "saturate_cpu 35"),
+            # Shedding needs a backlog of several slices, and the live watermarks are 90 s behind.
+            *interrupt_processes(25, 245, CLIENT, "pause", STDIN_TAP),
+            *repeat_on_gateways(240, "saturate_cpu 25"),
             *issue_bill(265, TOTALS_TAP),
             run_command(
                 275, f"records withdraw --tap {LATE_TAP} --from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
@@ -122,7 +123,7 @@ SCENARIOS = {
         ("95-98 s: power loss of 0, 1 and 2", "305-308 s: power loss of 1"),
         has_standbys=False,
         trace_options=STEADY_LATENESS,
-        engine_settings="max_classification_lag_ms = 200",
+        engine_settings="max_classification_lag_ms = 50",
     ),
     "disks": Scenario(
         [
