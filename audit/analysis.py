@@ -9,7 +9,7 @@ from itertools import combinations
 from pathlib import Path
 
 from audit.history import Batch, Command, History, Stream
-from audit.probes import LATE_TAP, PROBE_TAPS, Probes
+from audit.probes import CONTENT_TYPES, LATE_TAP, PROBE_TAPS, Probes
 from audit.router import TOTALS_TAP, Routers
 from audit.totals import (
     HOUR_MS,
@@ -157,6 +157,17 @@ class Audit:
 
     def find_accounted_rounds(self, version: Version) -> set[int]:
         return self.find_included_rounds(version) | self.find_withdrawn_rounds(version)
+
+    def has_restored_labels(self, previous: Version, version: Version) -> bool:
+        """Says whether the shed bytes fell by any amount but that of late rounds which `version` withdraws."""
+        withdrawn_sums = {0}
+        for index in self.find_withdrawn_rounds(version) & self.find_included_rounds(previous):
+            changes = self.probes.late_changes[index][version.hour_ms]
+            # Without their late halves, these flows are one-sided, and those are never shed.
+            byte_count = sum(changes[CounterKey("rows", label, "bytes")] for label in CONTENT_TYPES)
+            withdrawn_sums |= {total + byte_count for total in withdrawn_sums}
+        decrease = previous.shed_bytes - version.shed_bytes
+        return decrease > 0 and decrease not in withdrawn_sums
 
     def count_input_intervals(self, hour_ms: int) -> int:
         start_ms = max(hour_ms, self.schedule.start_ms)

@@ -226,7 +226,7 @@ def check_correction_causes(audit: Audit) -> Iterator[str]:
             "late records": bool(audit.find_included_rounds(version) - audit.find_included_rounds(previous)),
             "records withdrawn": audit.find_withdrawn_rounds(version) != audit.find_withdrawn_rounds(previous),
             "reclassification": version.is_reclassified != previous.is_reclassified,
-            "shed labels restored": version.shed_bytes < previous.shed_bytes,
+            "shed labels restored": audit.has_restored_labels(previous, version),
         }
         causes = [cause for cause, has_changed in changes.items() if has_changed]
         if not causes or not all(cause in version.report["reason"] for cause in causes):

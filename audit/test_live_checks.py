@@ -168,6 +168,10 @@ def replace_reason(history: History) -> None:
     get_report(history)["reason"] = "late records"
 
 
+def restore_labels_without_reason(history: History) -> None:
+    min(history.reports.values(), key=lambda report: report["version"])["taps"][0]["outcomes"]["shed_bytes"] = 1
+
+
 def keep_old_rules(history: History) -> None:
     get_report(history)["rules_digests"].append("old digest")
 
@@ -239,7 +243,7 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
     checks.check_version_chain: [lose_second_version, reuse_lost_version_number],
     checks.check_labels: [keep_undeclared_old_label],
     checks.check_watermarks: [delay_closing_command],
-    checks.check_correction_causes: [replace_reason, publish_unchanged_version],
+    checks.check_correction_causes: [replace_reason, publish_unchanged_version, restore_labels_without_reason],
 }
 
 
