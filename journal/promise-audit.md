@@ -5,7 +5,88 @@ The simulator and the fault harness share one checker, and the same authors wrot
 their reading of a promise would pass both. This audit was made by a model reviewer that wrote none of that code, with
 its own checker ([audit/](../audit/README.md)).
 
-## The third audit: 0.3.0
+## The fourth audit: 0.3.0
+
+### Result
+**The last round, round 3 on the release build of `8794b84`, found one violation** (finding 7): an interval that lacks nothing
+is marked as partial, which blocks a bill. No counter was wrong in its 31 versions and 52,000 reads, apart from the marked
+losses that `restore` causes on purpose. One check was corrected after round 2; see "What went wrong".
+
+| scenario | faults | result of round 3 | version 1, after its watermark was due |
+|---|---|---|---|
+| `takeover` | Machines stopped, killed, paused, cut off, emptied and powered off; 1% late records | exact; nothing saved in 18 s of isolation | 46 s, with the taps' extra delay |
+| `corrections` | All disks full, power loss of all nodes, a silent tap, CPU saturation, a withdrawal, a reclassification; 1% late records | exact; two versions shed, and were restored | 6 s |
+| `disks` | Full disks, also at the close; a slow disk; clock steps of 2 h | exact | 1 s; 17 s in round 1 |
+| `upgrade` | A rolling upgrade from 0.2.0, with an old and a new machine killed | exact | 2 s |
+| `restore` | A standby without running totals takes over; all data is deleted, and a backup restored | all losses marked, nothing counted twice, no number reused, no file refused | 1 s |
+| `rebalance` | 12M records withdrawn and sent again, a node drained and returned, a one-way partition at the close, a node's files corrupted before a reclassification | exact counters, **one false mark** | 21 s |
+| `zone` | Clock steps; a site 80 ms away cut off for 30 s, and destroyed 3 s before the close | exact; saving paused for 3.6 s | **35 s** |
+
+A standby's first save followed within 3 s of a restart, and 6 to 15 s after a failure. The load and the checks were those of the
+third audit, on 30 virtual machines with 3 to 6 cores: 517M flows. New are `rebalance`, and the check that a restore reuses no
+publication number.
+
+### Findings
+Round 1 ran the six older scenarios on `47dbce9`, and found no violation. Round 2 ran `corrections` and `rebalance` on `9734f34`.
+Before and between them, scenarios ran on one machine at 300 to 12,000 flows/s per node, beside two random tests:
+
+- The *delivery model* sends overlapping parts of one trace as files, watched files and standard input, with killed commands and
+  nodes, withdrawals and reclassifications. It compares the result with an independent implementation. On `9734f34`, 24 seeds were exact.
+- The *decoder comparison* sends random IPFIX templates and values to `b970687` and to a later build, and compares all counters. They
+  were equal in 21 seeds of 24 links each, four of them with taps and nodes on emulated processors without AVX-512 or AVX2. Running totals
+  had to be left out, because `05c63d9` changed their handling on purpose.
+
+| | found by | finding | outcome |
+|---|---|---|---|
+| 1 | model | A file's record that equalled a 5-minute piece of a longer saved record was dropped without a mark | fixed in `5c59b32`, retested |
+| 2 | model | On standard input, a new and a repeated record with an equal piece could swap that piece's packets and evidence | fixed in `4b15701`, retested |
+| 3 | local `restore` | An unchanged file was refused for ever as a version of another, so the next hour was never published | not seen since `47dbce9` |
+| 4 | local `corrections` | An hour that was reclassified while open also named the old rules (the third audit's finding 2) | fixed in `6f169e5`, retested |
+| 5 | local `restore` | A published late batch was marked as lost, and its file refused, if its stream had later batches (the third audit's finding 4). Round 1 passed by chance | fixed by `f6d663c`; three later runs passed. It remains, documented, for batches that processing had not seen |
+| 6 | reading | With one arena of the C library, Raft's thread could wait for a lock that a thread of low priority held | changed in `4d972fc`; never observed |
+| 7 | rounds 2, 3 | Send IPFIX files 0 to 3, withdraw them, and send 4, 5, 5 again, and 0 to 6. The bytes are exact, but a sequence gap remains. Without the second 5 there is none | **open**, documented. A second withdrawal and delivery in order lifts the mark |
+| 8 | model | One seed of 24 has an unchanged file refused as a version. Probably two long records of one key have a piece with equal times | open. The contract allows a refusal |
+
+The third audit's finding 6 is gone: a watched directory kept up with 200,000 records/s of which 1% were late.
+
+### What went wrong in the method
+- **Round 1 shed nothing**, so it says nothing about promise 5. The taps' extra delay had shortened the backlog to one slice. The
+  silent tap now stops 90 s earlier, and the lag limit is 50 ms.
+- **The checker was corrected after round 2.** It took any decrease of the shed bytes for restored labels, and printed a violation
+  for a version that only withdrew shed records. The decrease equalled one withdrawn late round to the byte. Exactly such
+  sums are now exempt, and a test shows that a decrease of one byte fails. Round 3 has the same case. No second reviewer has checked this.
+- **`rebalance` passed on one machine**, where it ran twice before the code was frozen. Finding 7 needs a repeated file between the
+  withdrawal and the second delivery, and the scenario first ran at peak load after the freeze.
+- **In `zone`, all active taps were at the surviving site**, so no standby took over across sites. In round 3's `disks`, only one
+  tap was handed over, against four in round 1. Which process becomes active is a race.
+- **Five local runs were void**, because their binary was deleted while they ran.
+
+### The manual
+It was followed on `b970687` in three clusters of Debian 12 containers, each host with its own network namespace and systemd, and
+with the units of the archive. A script played the routers, with the default `--max-delay`.
+
+| step | result |
+|---|---|
+| Installation from a git URL and from the archive; the demo and the examples of reports.md and planning.md | worked, apart from examples that need the reader's own link or file. From a git URL, the compiler lacked a flag for one metric, which the manual now gives |
+| 40 days of history, then live taps; a month's bill | the total equalled an independent computation |
+| Upgrade from 0.2.0 | exact with a standby, and with socket activation. The link with neither lost one datagram, which was marked |
+| Upgrade from 0.1.0 | two links of three lost one datagram, and exactly those were marked |
+| Adding a link, replacing a host, a withdrawal, a restore of a backup of 0.3.0 and of 0.1.0 | worked. The second restore reused a version number, which `d7d491e` has since addressed; not retested |
+| A watched directory | needed a drop-in file and readable files, which the manual now shows |
+
+### Changes since `b970687`
+The diffs of the log writer, the transport's framing, the tap's sender and UDP receiver, the allocator, the stored sums and the
+simulator's checks were read, and the removed assertions listed. The vector code of the decoder and the join was tested as above, and
+only its `unsafe` blocks were read. The simulator now bounds `withdrawn_bytes`, and the samples expect exact marks. It also accepts
+missing bytes of a tap whose file was refused after a loss, which `41e5f4b` limits to the refused records of that tap.
+
+### Not checked
+- Records that are late by many minutes, a withdrawal of live input under load, and `rules activate`.
+- A takeover across sites, adding or removing a node under load, and labels in `restore`.
+- Silent exporters, several links per tap, NetFlow v5 and v9, a real router, `force-quorum` and the dashboard.
+- More than four nodes, the default lag limit in an overload, and runs at peak load longer than six minutes.
+
+## The third audit: repeats and restores
 
 ### Result
 **The last round, round 2 on the release build of `a2a6178`, found four violations** (findings 4 and 6 to 8). All are in the
