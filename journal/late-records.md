@@ -85,7 +85,7 @@ requests and coordination, and 12% was saving: a tap announces every batch that 
 The last one was a stall. An owner stops reading once its two joins agree, and holders with a small cache then waited 5 s for it in nearly
 every stage. We had first suspected the low priority of the threads.
 
-### Results
+### Simultaneous runs
 `--speed 25 --nodes 3 --tap-option=--batch-interval-ms=4000 -- --preset carrier --hot-key-share 0.1 --taps 6 --rate 24000 --start
 2027-01-04T00:25:00Z`, with a `quick` build of `dd9bb98` and the log on tmpfs. The four cases ran at once, three times, at a load average of 70
 to 100. CPU is that of 01:11 to 02:11. To save space, the first three cases kept only 6 minutes of log, and deleting it adds a little to
@@ -106,6 +106,39 @@ waited for it. The added memory is 57 to 93 MiB. With the nodes ordered by CPU t
 With 24 taps, batches of 10 s and 48 times real time, on an idle machine and before the single listing, the first two cases took -5 to -1% CPU
 and +2 to +6% memory, and the third **+40, +53 and +51%** CPU and **+19**, +11 and **+18%** memory. A stream's slice has only 30,000 flows there,
 a sixtieth of a real link's, and each costs every owner two requests.
+
+### Alternating runs
+A release build of `8c6e5f2` with the first options of the simultaneous runs, except `--speed 33` and `--seed`, under `nice -n -10`. Every case kept its whole
+log, 18 GB. The runs are in their order of execution, and all were exact. Simulator seeds and CI shared the 32 Zen 5 vCPUs. The load
+average was sampled every 10 s. The whole hour's delay runs from the last tap's save of the watermark 02:00:30 to the leader's `published` log line.
+
+| seed | case | load average: mean (range) | node CPU-seconds | control's CPU-seconds | largest node, MiB | last watermark to report, s: first 35 minutes; whole hour | versions | corrections started | save p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 101 | none | 96 (34–124) | 69.3 | | 352 | 0.55; 0.27 | 1 | 0 | 32 |
+| 101 | 1 in 100 | 68 (57–89) | 62.9, -9% | | 344, -2% | 0.17; 0.22 | 1 | 0 | 17 |
+| 101 | one tap | 43 (35–61) | 81.6, **+18%** | | 373, +6% | 0.19; 0.39 | 1 | 1 | 19 |
+| 101 | also 1 in 10,000 | 145 (66–207) | 140.1, **+102%** | | 424, **+20%** | 1.68; **5.82** | 4 | 7 | 21 |
+| 102 | also 1 in 10,000 | 119 (88–134) | 128.6, **+45%** | | 436, **+18%** | 4.03; 2.72 | 2 | 5 | 36 |
+| 102 | one tap | 64 (53–82) | 101.9, **+15%** | 102.5 | 368, 0% | 0.15; 0.25 | 1 | 1 | 24 |
+| 102 | 1 in 100 | 49 (38–55) | 77.0, -13% | 79.1 | 356, -4% | 0.22; 0.34 | 1 | 0 | 26 |
+| 102 | none | 59 (49–72) | 88.7 | 91.5 | 369 | 0.42; 0.55 | 1 | 0 | 24 |
+| 103 | 1 in 100 | 114 (58–171) | 88.3, +1% | 86.7 | 357, +1% | 0.24; 0.32 | 1 | 0 | 30 |
+| 103 | none | 174 (147–187) | 87.1 | 89.8 | 354 | 0.54; 0.40 | 1 | 0 | 32 |
+| 103 | also 1 in 10,000 | 85 (50–134) | 116.6, **+34%** | 87.5 | 403, +14% | 1.55; 1.59 | 4 | 7 | 20 |
+| 103 | one tap | 29 (16–48) | 101.6, **+17%** | 103.1 | 358, +1% | 0.18; 0.23 | 1 | 1 | 10 |
+
+Before the measured hour, `status` showed an extra delay of 150 s for every tap with late records, and none for the others. The late tap's
+only correction came at the start of the trace. That tap is one of 6, whereas the target names one of 24.
+
+The first round showed that CPU time drifts between runs by more than the targets, and the guest has no instruction counter. From the sixth run on,
+a control therefore ran at the same time: seed 1, no late records and `--engine retention_ms=15000`. The first one started 36 s after its run.
+The same work took it 79 to 103 s, and its ratio to the case without late records was 1.03 both times. After dividing each run by its control,
+1 in 100 costs +0.5 and **+5.1%**, the late tap +3 and +2%, and the third case **+37%**, near the simultaneous runs.
+
+The late tap's +15 to +18% is thus probably drift. It did appear in all three rounds, however, and the two slowest controls ran beside it.
+Alternating runs on an idle machine would decide that.
+
+One trial at `--speed 32`, of the third case with seed 100 on an earlier build, was exact in three versions, with 117.3 CPU-seconds and 410 MiB.
 
 ### Why +15% is out of reach of a scan
 A node takes about 450 ns per flow at 62,500 flows/s, so the budget is 68 ns. An hour needs 2.1 passes: 87 minutes before the close, 30 at the
