@@ -163,3 +163,10 @@ per node, the close now reads 3.5 GB on each node, which no run has covered.
 
 The queue of late blocks has one entry per tap and slice. With more than 68 steadily late taps, its limit causes further passes, and it
 divides a correction into steps of one slice. One entry per tap with a list of bounds would remove both.
+
+## An open timeout
+
+Differential seeds 401 to 425 gave 99 of 100 cases on `8794b84`. With faults, seed 406 timed out after 180 s with a correction at 27%, while
+the load average was 75 to 190 on 32 cores. The case had passed in 149 s on `f6d663c`, and eight runs at a load near 20 took 105 to 120 s. Corrections run at
+niceness 15, so starvation is the likely cause. The failed run's log shows no progress figures, so a stall is not excluded. Next: log each stage's
+progress, and run that seed beside busy loops.
