@@ -201,8 +201,8 @@ difference in CPU time, relative to one file, so it also has twice the noise of 
 | with prefetches: the probes fell from 0.25 to 0.1 s | 15% (3 to 21) | not measured: the disk filled |
 
 The first row also had a fault of the script: files that are written in small parts are slower to read. In the profile of
-the second row, the comparison's own functions take 0.55 s on the nodes and 0.25 s in the tap, or 8%. **With late records,
-10% is therefore not shown.** Next: repeat it on an idle machine, and hash eight keys at a time.
+the second row, the comparison's own functions take 0.55 s on the nodes and 0.25 s in the tap, or 8%. On an idle machine,
+[the medians](speed-comparison.md#rotated-files) are 4.7% with late records and 1.5% without. Next: hash eight keys at a time.
 
 ### Live taps follow the ledger
 

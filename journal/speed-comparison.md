@@ -2,7 +2,100 @@
 
 [docs/performance.md](../docs/performance.md) has the methods. This entry has every run, in order.
 
-## 0.3.0 (`65c7732`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
+## 0.3.0 (`f6d663c`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
+
+All ran on one idle guest with 32 vCPUs of an AMD EPYC (family 25, no AVX-512). All reports were exact, and nfcapd's packet totals
+equalled the export's. Two later fixes to the comparison of files, `0cd1d67` and `8794b84`, were not timed.
+
+Each run sent its live export twice, with the seeds 27543, 11494 and 29650. 0.3.0 was first in runs 1 and 3, and 0.1.0 in run 2. The page
+cache was filled once beforehand, since a guest's first access to a page is slow.
+
+| live, 300 s | collector | CPU-seconds in taps | in nodes | thousand records per tap CPU-second | thousand flows per CPU-second |
+|---|---|---|---|---|---|
+| router | 0.3.0 | 27.65, 32.07, 23.78 | 21.77, 22.71, 18.68 | 2597, 2239, 3020 | 757, 683, 881 |
+| router | 0.2.0 beside 0.3.0 | 44.01, 50.94, 37.63 | 29.28, 31.42, 25.34 | 1631, 1409, 1908 | 510, 454, 594 |
+| router | nfcapd beside 0.3.0 | 47.05, 55.19, 43.7 | none | 1526, 1301, 1643 | 795, 678, 856 |
+| router | 0.1.0 | 88.25, 71.16, 84.38 | 27.08, 22.81, 26.27 | 813, 1009, 851 | 324, 398, 338 |
+| router | 0.2.0 beside 0.1.0 | 46.12, 38.8, 46.09 | 30.74, 25.97, 29.42 | 1557, 1851, 1558 | 487, 578, 495 |
+| router | nfcapd beside 0.1.0 | 48.81, 41.98, 49.33 | none | 1471, 1710, 1456 | 767, 891, 759 |
+| repeating-router | 0.3.0 | 27.69, 31.88, 23.59 | 21.33, 22.26, 18.57 | 2593, 2252, 3044 | 763, 691, 888 |
+| repeating-router | 0.2.0 beside 0.3.0 | 42.24, 49.36, 36.79 | 28.91, 31.03, 25.35 | 1700, 1455, 1951 | 526, 465, 602 |
+| repeating-router | nfcapd beside 0.3.0 | 49.4, 56.95, 44.09 | none | 1454, 1261, 1628 | 758, 657, 849 |
+| repeating-router | 0.1.0 | 72.59, 59.64, 71.39 | 27.22, 22.34, 26.59 | 989, 1204, 1006 | 375, 456, 382 |
+| repeating-router | 0.2.0 beside 0.1.0 | 44.11, 37.97, 44.52 | 29.39, 26.35, 29.58 | 1628, 1891, 1613 | 509, 582, 505 |
+| repeating-router | nfcapd beside 0.1.0 | 49.88, 42.3, 52.13 | none | 1439, 1697, 1377 | 750, 885, 718 |
+| probe | 0.3.0 | 25.31, 29.45, 21.82 | 22.86, 24.44, 19.86 | 2838, 2438, 3291 | 777, 694, 898 |
+| probe | 0.2.0 beside 0.3.0 | 37.93, 44.36, 32.71 | 31.39, 32.58, 26.74 | 1893, 1619, 2195 | 540, 486, 629 |
+| probe | nfcapd beside 0.3.0 | 31.14, 36.26, 28.22 | none | 2306, 1980, 2545 | 1202, 1032, 1326 |
+| probe | 0.1.0 | 82.4, 67.32, 78.96 | 28.02, 23.59, 27.5 | 871, 1066, 909 | 339, 411, 351 |
+| probe | 0.2.0 beside 0.1.0 | 39.47, 34.5, 40.47 | 32.84, 27.49, 31.98 | 1819, 2081, 1774 | 517, 604, 516 |
+| probe | nfcapd beside 0.1.0 | 30.35, 27.55, 32.89 | none | 2366, 2606, 2183 | 1233, 1358, 1138 |
+
+| replay | program | CPU-seconds | wall seconds | MiB |
+|---|---|---|---|---|
+| CSV | 0.3.0 | 22.5, 25.25, 26.35 | 3.09, 3.65, 4.25 | 258, 249, 278 |
+| CSV | 0.2.0 | 30.69, 36.5, 35.12 | 3.17, 3.77, 3.53 | 267, 270, 289 |
+| CSV | 0.1.0 | 28.62, 33.8, 32.83 | 3.76, 4.57, 4.59 | 263, 291, 287 |
+| CSV | The baseline `5021830`, without TLS | 35.63, 38.69, 39.01 | 3.24, 3.48, 3.69 | 334, 393, 361 |
+| CSV | Flink 2.4.0 | 146.82, 160.52, 180.25 | 13.76, 15.09, 16.73 | 17487, 17466, 17383 |
+| Binary trace | 0.3.0 | 18.36, 20.03, 20.88 | 2.91, 3.23, 3.41 | 267, 266, 236 |
+| Binary trace | 0.2.0 | 21.56, 25.64, 26.49 | 2.82, 3.4, 4.08 | 290, 294, 292 |
+| Binary trace | 0.1.0 | 18.84, 22.01, 22.07 | 3.23, 3.98, 4.02 | 262, 281, 275 |
+
+| mix | ns per flow | of which in nodes | bytes per flow and copy |
+|---|---|---|---|
+| default | 597, 720, 737 | 392, 466, 489 | 24.1, 24.1, 24.1 |
+| regex-rules | 794, 905, 937 | 528, 609, 616 | 26.6, 26.6, 26.6 |
+| one-way-flood | 437, 480, 490 | 294, 325, 331 | 16, 16, 16 |
+| unique-names | 760, 855, 904 | 494, 549, 587 | 32.2, 32.2, 32.2 |
+| port-reuse | 593, 681, 709 | 402, 460, 486 | 22.2, 22.2, 22.2 |
+| hot-keys | 715, 774, 803 | 481, 502, 525 | 27.2, 27.2, 27.2 |
+| mostly-split | 764, 834, 817 | 523, 552, 561 | 30.8, 30.8, 30.8 |
+| long-export | 737, 797, 832 | 513, 550, 559 | 26.3, 26.3, 26.3 |
+| sparse-days | 2501, 2685, 2932 | 1801, 1977, 2129 | 38.5, 38.5, 38.5 |
+
+| save latency, ms | p50 | p99 | worst | report | bytes per flow and copy |
+|---|---|---|---|---|---|
+| 0.3.0 | 5.4, 6, 7.4 | 10.2, 10.2, 15.9 | 10.6, 11.5, 16.4 | 116, 180, 139 | 20.1, 20.1, 20.1 |
+| 0.2.0 | 5.6, 6.8, 6.3 | 11.3, 12.8, 12.8 | 13.4, 13.6, 14.1 | 115, 157, 148 | 20, 20, 20 |
+
+**The host was contended.** The vCPUs together waited 203, 288 and 133 s for it, in runs of 12 minutes. On identical traffic, 0.2.0 was 1.04,
+0.80 and 1.20 times as fast beside 0.3.0 as beside 0.1.0, and nfcapd 1.01, 0.75 and 1.16 times. So the alternating ratios of 0.3.0 to 0.1.0 are
+far apart: 2.22, 1.64 and 2.49. Normalized by 0.2.0, they are 2.13, 2.06 and 2.07. The replays and mixes have no such control.
+
+| ratio of 0.3.0 | target | `65c7732` | `f6d663c` | result |
+|---|---|---|---|---|
+| live IPFIX to 0.2.0, simultaneous | 2.05 | 1.28 | 1.46 | missed |
+| live IPFIX to 0.1.0 | 3 | 1.77, simultaneous | 2.22 alternating, 2.07 normalized | missed |
+| a tap to nfcapd | 2 | 1.46 | 1.56 | missed |
+| CSV to Flink | 8 | 5.91 | 6.36 | missed |
+| CSV to 0.1.0 | 1.5 | 1.24 | 1.30 | missed |
+| binary trace to 0.1.0 | 1.5 | 0.96 | 1.10 | missed |
+| cost of sparse traffic to the default mix | at most 2 | 3.58 | 3.73 | missed |
+
+The other mixes and the stored bytes meet their targets. Save latency is no higher than 0.2.0's in the median, but was higher in run 3.
+[vector-decoding.md](vector-decoding.md), [spool-speed.md](spool-speed.md), [save-cost.md](save-cost.md), [vector-join.md](vector-join.md),
+[text-parsing.md](text-parsing.md) and [traffic-mixes.md](traffic-mixes.md) have the profiles and next steps.
+
+### Rotated files
+
+A `quick` build of `8c6e5f2` ran both cases side by side, in five rounds on each of two idle guests of the same type. The output of the
+first guest's first two rounds was truncated and never read. Times are CPU-seconds of the tap plus those of the nodes.
+
+| guest, round | none late: rotated | concatenated | share | 1% late: rotated | concatenated | share |
+|---|---|---|---|---|---|---|
+| 1, 3 | truncated + 9.51 | 8.74 + 9.38 | 2.7% | truncated + 10.01 | 9.05 + 9.58 | 1.6% |
+| 1, 4 | 9.25 + 9.90 | 8.97 + 9.79 | 4.0% | 8.98 + 10.18 | 8.93 + 9.52 | 7.2% |
+| 1, 5 | 9.12 + 9.87 | 8.97 + 9.68 | 3.5% | 8.83 + 10.01 | 9.13 + 9.37 | 3.6% |
+| 2, 1 | 9.84 + 16.11 | 10.20 + 16.20 | -3.5% | 10.00 + 18.42 | 9.87 + 18.10 | 3.1% |
+| 2, 2 | 9.15 + 9.80 | 9.46 + 9.74 | -2.7% | 9.22 + 10.31 | 9.12 + 9.68 | 7.2% |
+| 2, 3 | 10.21 + 10.72 | 9.45 + 10.30 | **10.7%** | 9.58 + 10.79 | 10.36 + 10.22 | -2.1% |
+| 2, 4 | 9.78 + 9.89 | 9.89 + 9.85 | -0.8% | 11.18 + 10.37 | 9.56 + 10.15 | **15.7%** |
+| 2, 5 | 9.61 + 9.79 | 9.63 + 9.75 | 0.3% | 9.19 + 10.52 | 9.35 + 9.78 | 5.8% |
+
+The medians are 1.5% and 4.7%, against a target of 10%. In both rounds above it, most of the difference is in the tap.
+
+## An earlier build of 0.3.0 (`65c7732`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
 
 All ran on one idle guest with 32 vCPUs of an AMD EPYC (family 25, no AVX-512). All reports were exact, and nfcapd's packet totals
 equalled the export's. Each live export had 37.4M flows in 71.8M records, with a random seed. Fixes after `65c7732` were not timed.
