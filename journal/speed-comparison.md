@@ -5,7 +5,7 @@
 ## 0.3.0 (`f6d663c`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
 
 All ran on one idle guest with 32 vCPUs of an AMD EPYC (family 25, no AVX-512). All reports were exact, and nfcapd's packet totals
-equalled the export's. Two later fixes to the comparison of files, `0cd1d67` and `8794b84`, were not timed.
+equalled the export's. Two later fixes to the comparison of files, `0cd1d67` and `8794b84`, were timed only on another machine.
 
 Each run sent its live export twice, with the seeds 27543, 11494 and 29650. 0.3.0 was first in runs 1 and 3, and 0.1.0 in run 2. The page
 cache was filled once beforehand, since a guest's first access to a page is slow.
@@ -76,6 +76,21 @@ far apart: 2.22, 1.64 and 2.49. Normalized by 0.2.0, they are 2.13, 2.06 and 2.0
 The other mixes and the stored bytes meet their targets. Save latency is no higher than 0.2.0's in the median, but was higher in run 3.
 [vector-decoding.md](vector-decoding.md), [spool-speed.md](spool-speed.md), [save-cost.md](save-cost.md), [vector-join.md](vector-join.md),
 [text-parsing.md](text-parsing.md) and [traffic-mixes.md](traffic-mixes.md) have the profiles and next steps.
+
+### `8794b84` on a busy Zen 5
+
+The code with those two fixes ran three times on a guest with AVX-512, at a load average of 9 to 36. The live collectors received one export of 150 s
+simultaneously, and the replays alternated. All results were exact.
+
+| CPU-seconds | 0.3.0 | 0.1.0 | nfcapd | `5021830` | Flink |
+|---|---|---|---|---|---|
+| router | 26.5, 30.3, 28.6 | 66.3, 77.1, 71.5 | 28.7, 31.1, 29.3 | | |
+| repeating-router | 25.2, 29.5, 26.6 | 54.5, 63.4, 58.9 | 28.6, 30.9, 29.1 | | |
+| probe | 25.5, 29.3, 27.9 | 64.0, 74.1, 68.9 | 18.9, 20.9, 19.4 | | |
+| CSV | 22.5, 22.1, 23.5 | 23.5, 24.0, 25.3 | | 37.7, 38.7, 39.1 | 249, 242, 281 |
+
+Live, that is 2.39, 2.40, 2.39 times 0.1.0, and a tap is 1.69, 1.60, 1.60 times nfcapd. From CSV it is only 1.04 to 1.09 times 0.1.0, whose parser uses
+AVX-512 here. Flink is much slower on this guest than on the idle one, so its ratio of 11 does not show that the target is met.
 
 ### Rotated files
 
