@@ -3,7 +3,7 @@
 - **Found by.** The model tester of the fixes of live taps.
 - **Symptom.** 600,000 bytes for 300,000, and measured behind NAT.
 - **Cause.** The fix of [N245](n245-two-way-copies.md) gave reverse halves their own meter, and only equal flow keys were marked.
-- **Fix.** Halves are compared by their remote endpoint, bytes and times. If the first reverse half of a pair, or its first forward record, is a copy of the other kind, both kinds share one choice. Copies that show only later are marked.
-- **Cost.** A second table of samples, and a flag in each stored choice.
-- **Test.** `faults/live/test_cross_pair_flows.py`.
-- **Still open.** If the tap lacks the original of that first record, as when it starts between the two, the records count twice in partial intervals. A later match can be chance, and a wrong merge would lose half of the traffic.
+- **Fix.** Halves are compared by their remote endpoint, bytes and times, and from 100 kB also by their flow key and rate. If the first reverse half of a pair, or its first forward record, has a copy in the other class, both classes share one choice.
+  That copy may come before or after it, so a tap can start between two meters' records. Other copies are marked, because a later match can be chance, and a wrong merge would lose half of the traffic.
+- **Cost.** Tables of samples, the first record of each class in the stored state, and a flag and a time range in each stored choice. If both classes have counted the same time before the merge, it is partial.
+- **Test.** `faults/live/test_cross_pair_flows.py`, `test_opposite_two_way_meters_count_once_without_first_original` in `faults/known/test_open_meters.py`, and `crates/splitpath-netflow/tests/class_merges.rs`.

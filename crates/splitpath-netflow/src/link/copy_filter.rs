@@ -5,6 +5,8 @@
 //! their own choice, so that they displace none on the link. So have the reverse halves of two-way records, because the
 //! forward records of their pair are those of connections that the other side has begun.
 
+use super::class_merge::MeteredRecord;
+use super::cross_pair_copies::CrossPairDetector;
 use super::findings::LinkFindings;
 use super::held_copies::{HeldCopy, MAX_HELD_BYTES};
 use super::meter_history::METER_TIMEOUT_MS;
@@ -28,7 +30,8 @@ const IS_IPV6: u64 = 1 << 51;
 const IS_FILTERED: u64 = 1 << 52;
 const IS_REVERSE: u64 = 1 << 53;
 const IS_DROPPED: u64 = 1 << 54;
-const CLASS_MASK: u64 = IS_IPV4 | IS_IPV6 | IS_FILTERED | IS_REVERSE | IS_DROPPED;
+const IS_EGRESS_DISCARD: u64 = 1 << 55;
+const CLASS_MASK: u64 = IS_IPV4 | IS_IPV6 | IS_FILTERED | IS_REVERSE | IS_DROPPED | IS_EGRESS_DISCARD;
 const TRAFFIC_CLASSES: [u64; 9] = [
     IS_IPV4,
     IS_IPV6,
@@ -200,6 +203,7 @@ pub(super) struct Meter {
     /// Another tap has already selected its current record.
     pub is_followed: bool,
     pub is_reverse: bool,
+    pub is_dropped: bool,
     pub has_unknown_interface: bool,
 }
 
@@ -249,7 +253,7 @@ impl CopyFilter {
             .map_or(point.into(), |legacy| legacy.schedule.clone());
         key.0 |= if is_ipv6 { IS_IPV6 } else { IS_IPV4 } | (IS_FILTERED * u64::from(is_filtered));
         key.0 |= IS_REVERSE * u64::from(observation.is_reverse);
-        // Discarded packets may reach no egress meter, so they have their own choice. A counted ingress meter has them all.
+        // Discarded packets may reach no egress meter, so each meter has a class of them. A counted ingress meter has them all.
         if observation.is_dropped
             && (point == MeteringPoint::Ingress
                 || self
@@ -261,6 +265,9 @@ impl CopyFilter {
                     == point)
         {
             (key.0, schedule) = (key.0 | IS_DROPPED, point.into());
+            if !is_filtered {
+                key.0 = key.0 & !IS_REVERSE | (IS_EGRESS_DISCARD * u64::from(point == MeteringPoint::Egress));
+            }
         }
         let schedule = self.file_points.find_recent_schedule(key, start_ms).unwrap_or(schedule);
         let entry = self.pairs.entry(key);
@@ -272,6 +279,7 @@ impl CopyFilter {
             is_filtered,
             is_followed: false,
             is_reverse: observation.is_reverse,
+            is_dropped: observation.is_dropped,
             has_unknown_interface: [observation.ingress_interface, observation.egress_interface]
                 .iter()
                 .any(|index| index.unwrap_or(0) == 0)
@@ -279,27 +287,43 @@ impl CopyFilter {
         })
     }
 
-    /// Returns the meter under which the current record of `meter` is selected. A pair's reverse halves and forward records
-    /// share one choice if `find_equal_half` shows that the very first one of the later kind is a copy.
+    /// Returns the meter under which `metered` is selected, or `None` if the other class of its pair has counted it.
     #[inline(always)]
-    pub fn merge_halves(&mut self, mut meter: Meter, find_equal_half: impl FnOnce() -> Option<Meter>) -> Meter {
+    pub fn merge_classes(
+        &mut self,
+        metered: &MeteredRecord,
+        detector: &CrossPairDetector,
+        findings: &mut LinkFindings,
+    ) -> Option<Meter> {
+        let mut meter = metered.meter;
         let index = meter.pair_index as usize;
         let (&key, state) = self.pairs.get_index(index).expect("the meter's pair exists");
-        let other_key = (key.0 ^ IS_REVERSE, key.1, key.2);
-        let is_other = |other: Meter| self.pairs.get_index_of(&other_key) == Some(other.pair_index as usize);
-        if state.schedule.is_merged
-            || state.latest_end_ms == 0
-                && !state.has_copies
-                && !meter.is_filtered
-                && find_equal_half().is_some_and(is_other)
-        {
-            let state = &mut self.pairs[index];
-            (state.schedule.is_merged, state.has_copies) = (true, true);
+        let class_flag = if key.0 & IS_DROPPED == 0 {
+            IS_REVERSE
+        } else {
+            IS_EGRESS_DISCARD
+        };
+        let other_key = (key.0 ^ class_flag, key.1, key.2);
+        if !state.schedule.is_merged && metered.needs_comparison(state) {
+            let other_index = self.pairs.get_index_of(&other_key);
+            let [own, other] = self.pairs.get_disjoint_mut([&key, &other_key]);
+            if metered.compare_classes(
+                own.expect("the meter's pair exists"),
+                other_index.zip(other),
+                detector,
+                findings,
+            ) {
+                return None;
+            }
+        }
+        let state = &self.pairs[index];
+        // A record that has counted before the merge still does when it is sent again.
+        if state.schedule.is_merged && !state.first_records.contains_signature(&metered.create_signature()) {
             let entry = self.pairs.entry(other_key);
             meter.pair_index = entry.index() as u32;
             entry.or_insert_with(|| PairState::new(meter.point.into()));
         }
-        meter
+        Some(meter)
     }
 
     /// Returns false, and changes no state, unless `meter` is the counted one of its pair at `time_ms`.

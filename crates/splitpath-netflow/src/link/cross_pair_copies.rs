@@ -1,50 +1,62 @@
-//! Finds packets that both meters have counted, because their two records belong to different interface pairs.
+//! Finds packets that both meters have counted, because their two records have different choices of meter.
 //!
-//! One meter can state an interface as 0, or have the packets in the reverse half of a record. Such records are mostly
-//! no copies, as for a router's own traffic, so only equal flows are evidence.
+//! One meter can state an interface as 0, have the packets in the reverse half of a record, or report them as discarded
+//! too. Such records are mostly no copies, as for a router's own traffic, so only equal flows are evidence.
 
 use super::copy_filter::Meter;
 use super::findings::LinkFindings;
-use crate::half_map::HalfKey;
-use crate::interim::{encode_directed_key, hash_half};
-use splitpath_record::{Address, Direction, Record};
+use super::record_signature::{MIN_DECISIVE_BYTES, RecordSignature};
+use crate::MeteringPoint;
+use splitpath_record::{Address, Direction, Record, mix_words};
 use std::ops::Range;
 
-const ICMP_PROTOCOLS: [u8; 2] = [1, 58];
 const SAMPLE_COUNT: usize = 1 << 14;
 /// A sample waits this long for the other meter's record. On a busy link, further flows are not sampled meanwhile.
 const SAMPLE_LIFETIME_MS: u64 = 2 * 60_000;
-/// Exceeds the time that a packet spends in a router.
-const MAX_TRANSIT_MS: u64 = 500;
-/// Smaller flows can match by chance, so they are evidence only if about one sample in `MATCH_SCORE` does.
-const MIN_DECISIVE_BYTES: u64 = 100_000;
-const MATCH_SCORE: u32 = 16;
-const MIN_DECISIVE_SCORE: u32 = 16 * MATCH_SCORE;
+/// Matches that can be chance are evidence only if they have about one part in this many of the samples, or of their bytes.
+const MATCH_WEIGHT: u64 = 16;
+/// For the samples and for their bytes.
+const MIN_DECISIVE_SCORES: [u64; 2] = [16 * MATCH_WEIGHT, MIN_DECISIVE_BYTES * MATCH_WEIGHT];
 
 #[derive(Clone, Copy)]
 struct FlowSample {
-    fingerprint: u64,
-    times_ms: [u64; 2],
-    byte_count: u64,
+    signature: RecordSignature,
     meter: Meter,
     /// It has the property for which its table exists.
     is_ambiguous: bool,
 }
 
-impl FlowSample {
-    /// Returns whether both meters have the same packets, unlike those before and after a change of their flow's route,
-    /// or the few of a flow that the router discards.
-    fn is_copy_of(&self, other: &Self) -> bool {
-        let (left_ms, right_ms) = (self.times_ms, other.times_ms);
-        let [left_rate, right_rate] = [self, other]
-            .map(|sample| sample.byte_count as f64 / (sample.times_ms[1] - sample.times_ms[0]).max(1000) as f64);
-        self.fingerprint == other.fingerprint
-            && self.meter.point != other.meter.point
-            && self.meter.pair_index != other.meter.pair_index
-            && (self.is_ambiguous || other.is_ambiguous)
-            && left_rate.max(right_rate) < 1.5 * left_rate.min(right_rate)
-            && (left_ms[0].max(right_ms[0]) + MAX_TRANSIT_MS < left_ms[1].min(right_ms[1])
-                || (0..2).all(|index| left_ms[index].abs_diff(right_ms[index]) <= MAX_TRANSIT_MS))
+/// What the two records of a match in one table share.
+#[derive(Clone, Copy, PartialEq)]
+enum SampleKey {
+    Flow,
+    /// For NAT between the meters.
+    RemoteEndpointAndBytes,
+    /// For NAT between meters with different active timeouts.
+    RemoteEndpoint,
+}
+
+impl SampleKey {
+    fn hash_signature(self, signature: &RecordSignature) -> u64 {
+        match self {
+            Self::Flow => signature.flow_hash,
+            Self::RemoteEndpointAndBytes => mix_words(signature.remote_hash, signature.byte_count),
+            Self::RemoteEndpoint => signature.remote_hash,
+        }
+    }
+
+    fn is_match(self, sample: &FlowSample, other: &FlowSample) -> bool {
+        let (left, right) = (&sample.signature, &other.signature);
+        let is_two_way = |sample: &FlowSample| sample.meter.is_reverse && !sample.meter.has_unknown_interface;
+        sample.meter.point != other.meter.point
+            && sample.meter.pair_index != other.meter.pair_index
+            && (sample.is_ambiguous || other.is_ambiguous)
+            && left.has_equal_rate(right)
+            && match self {
+                Self::RemoteEndpoint => left.count_equal_times(right) == 1,
+                _ if left.is_icmp && (is_two_way(sample) || is_two_way(other)) => left.is_exact_copy(right),
+                _ => true,
+            }
     }
 }
 
@@ -52,108 +64,123 @@ impl FlowSample {
 #[derive(Clone, Default)]
 struct SampleTable {
     samples: Vec<Option<FlowSample>>,
-    score: u32,
+    /// See `MIN_DECISIVE_SCORES`.
+    scores: [u64; 2],
     /// Covers the matches that are not yet marked.
     matched_ms: Option<Range<u64>>,
 }
 
 impl SampleTable {
-    fn find_original(&self, index: usize, sample: &FlowSample) -> Option<FlowSample> {
-        self.samples.get(index)?.filter(|other| sample.is_copy_of(other))
+    fn find_sample(&self, key: SampleKey, signature: &RecordSignature) -> Option<FlowSample> {
+        let hash = key.hash_signature(signature);
+        (self.samples.get(hash as usize % SAMPLE_COUNT)?).filter(|other| key.hash_signature(&other.signature) == hash)
     }
 
-    fn add_sample(&mut self, index: usize, sample: FlowSample, findings: &mut LinkFindings) {
+    fn add_sample(&mut self, key: SampleKey, sample: FlowSample, findings: &mut LinkFindings) {
         self.samples.resize(SAMPLE_COUNT, None);
-        let [start_ms, end_ms] = sample.times_ms;
+        let RecordSignature {
+            times_ms: [start_ms, end_ms],
+            byte_count,
+            ..
+        } = sample.signature;
+        let index = key.hash_signature(&sample.signature) as usize % SAMPLE_COUNT;
+        let previous = self.find_sample(key, &sample.signature);
         let is_kept = |other: FlowSample| {
-            other.fingerprint != sample.fingerprint
-                && other.times_ms[1].abs_diff(end_ms) < SAMPLE_LIFETIME_MS
+            other.signature.times_ms[1].abs_diff(end_ms) < SAMPLE_LIFETIME_MS
                 && (other.is_ambiguous || !sample.is_ambiguous)
         };
-        if self.find_original(index, &sample).is_some() {
-            self.score = (self.score + MATCH_SCORE).min(4 * MIN_DECISIVE_SCORE);
-            let earlier_ms = self.matched_ms.take().unwrap_or(start_ms..end_ms);
-            let matched_ms = earlier_ms.start.min(start_ms)..earlier_ms.end.max(end_ms);
-            if end_ms.abs_diff(earlier_ms.end) > SAMPLE_LIFETIME_MS {
-                (self.score, self.matched_ms) = (MATCH_SCORE, Some(start_ms..end_ms));
-            } else if self.score < MIN_DECISIVE_SCORE {
-                self.matched_ms = Some(matched_ms);
-            } else {
-                findings.add_mark(matched_ms);
-            }
-            if sample.byte_count >= MIN_DECISIVE_BYTES {
+        // Many flows share a remote endpoint, so the size of one such match proves nothing.
+        let identifies_flow = key != SampleKey::RemoteEndpoint;
+        let weights = [1, byte_count * u64::from(identifies_flow)];
+        if let Some(original) = previous.filter(|other| key.is_match(&sample, other)) {
+            self.add_match(start_ms..end_ms, weights, findings);
+            // A router's own flow never has the key of a forwarded one.
+            let lacks_input =
+                |meter: Meter| meter.has_unknown_interface && meter.point == MeteringPoint::Egress && !meter.is_reverse;
+            if weights[1] >= MIN_DECISIVE_BYTES
+                || key == SampleKey::Flow && (lacks_input(sample.meter) || lacks_input(original.meter))
+            {
                 findings.add_mark(start_ms..end_ms);
             }
-        } else if self.samples[index].is_some_and(is_kept) {
+            if !identifies_flow {
+                return;
+            }
+        } else if previous.is_none() && self.samples[index].is_some_and(is_kept) {
             return;
-        } else {
-            self.score = self.score.saturating_sub(sample.is_ambiguous.into());
-            self.matched_ms.take_if(|_| self.score == 0);
+        } else if sample.is_ambiguous {
+            self.scores = [0, 1].map(|index| self.scores[index].saturating_sub(weights[index]));
+            self.matched_ms.take_if(|_| self.scores == [0; 2]);
         }
         self.samples[index] = Some(sample);
+    }
+
+    fn add_match(&mut self, time_ms: Range<u64>, weights: [u64; 2], findings: &mut LinkFindings) {
+        let is_recent = |earlier_ms: &Range<u64>| time_ms.end.abs_diff(earlier_ms.end) <= SAMPLE_LIFETIME_MS;
+        if self.matched_ms.take_if(|earlier_ms| !is_recent(earlier_ms)).is_some() {
+            self.scores = [0; 2];
+        }
+        self.scores = [0, 1].map(|index| {
+            (weights[index].saturating_mul(MATCH_WEIGHT))
+                .saturating_add(self.scores[index])
+                .min(4 * MIN_DECISIVE_SCORES[index])
+        });
+        let earlier_ms = self.matched_ms.take().unwrap_or(time_ms.clone());
+        let matched_ms = earlier_ms.start.min(time_ms.start)..earlier_ms.end.max(time_ms.end);
+        if (0..2).any(|index| self.scores[index] >= MIN_DECISIVE_SCORES[index]) {
+            findings.add_mark(matched_ms);
+        } else {
+            self.matched_ms = Some(matched_ms);
+        }
     }
 }
 
 #[derive(Clone, Default)]
 pub(super) struct CrossPairDetector {
-    flow_keys: SampleTable,
-    reverse_halves: SampleTable,
+    /// One for each `SampleKey`.
+    tables: [SampleTable; 3],
+    /// Like `tables`, for discarded packets alone. They are no copies of their flow's forwarded ones.
+    discard_tables: [SampleTable; 3],
+    has_reverse_halves: bool,
 }
 
-fn hash_flow(record: &Record, exporter: Option<Address>, seed: u64) -> HalfKey {
-    let mut key = [0; _];
-    encode_directed_key(record, &mut key);
-    let seed = seed << 2 | record.direction as u64;
-    hash_half(
-        &key,
-        xxhash_rust::xxh3::xxh3_64_with_seed(&exporter.unwrap_or_default().0, seed),
-    )
-}
-
-/// Also returns its index in the table.
-fn create_sample(
-    record: &Record,
-    [fingerprint, hash]: HalfKey,
-    meter: Meter,
-    is_ambiguous: bool,
-) -> (usize, FlowSample) {
-    let sample = FlowSample {
-        fingerprint,
-        times_ms: [record.start_ms, record.end_ms],
-        byte_count: record.byte_count,
-        meter,
-        is_ambiguous,
-    };
-    (hash as usize % SAMPLE_COUNT, sample)
-}
-
-/// Identifies a half by its bytes and its endpoint beyond the link, which NAT does not change. Returns `None` for equal
-/// ports, which two connections from opposite sides can share.
-fn create_half_sample(record: &Record, exporter: Option<Address>, meter: Meter) -> Option<(usize, FlowSample)> {
-    let remote = if record.direction == Direction::In {
-        record.source
-    } else {
-        record.destination
-    };
-    let remote_record = Record {
-        source: remote,
-        destination: remote,
-        ..*record
-    };
-    let key = hash_flow(&remote_record, exporter, record.byte_count);
-    (record.source.port != record.destination.port).then(|| create_sample(record, key, meter, meter.is_reverse))
+fn add_remote_samples(tables: &mut [SampleTable; 3], sample: FlowSample, findings: &mut LinkFindings) {
+    for (key, min_byte_count) in [
+        (SampleKey::RemoteEndpointAndBytes, 0),
+        (SampleKey::RemoteEndpoint, MIN_DECISIVE_BYTES),
+    ] {
+        if !sample.signature.has_equal_ports() && sample.signature.byte_count >= min_byte_count {
+            tables[key as usize].add_sample(key, sample, findings);
+        }
+    }
 }
 
 impl CrossPairDetector {
     /// Must precede the forward halves of the first two-way records.
     pub fn enable_reverse_halves(&mut self) {
-        self.reverse_halves.samples.resize(SAMPLE_COUNT, None);
+        self.has_reverse_halves = true;
     }
 
-    /// Returns the meter of a counted half with the packets of `record`, if one of the two is a reverse half.
-    pub fn find_equal_half(&self, record: &Record, exporter: Option<Address>, meter: Meter) -> Option<Meter> {
-        let (index, sample) = create_half_sample(record, exporter, meter)?;
-        let original = self.reverse_halves.find_original(index, &sample)?;
+    /// Returns the sampled records of the pair `pair_index` that resemble `signature`, which `meter` has reported.
+    pub fn iter_candidates(
+        &self,
+        signature: RecordSignature,
+        meter: Meter,
+        pair_index: usize,
+    ) -> impl Iterator<Item = RecordSignature> {
+        let tables = if meter.is_dropped {
+            &self.discard_tables
+        } else {
+            &self.tables
+        };
+        [SampleKey::Flow, SampleKey::RemoteEndpointAndBytes]
+            .into_iter()
+            .filter_map(move |key| tables[key as usize].find_sample(key, &signature))
+            .filter(move |sample| sample.meter.pair_index as usize == pair_index)
+            .map(|sample| sample.signature)
+    }
+
+    /// Returns whether a sampled half has the remote endpoint and the bytes of `record`, in the opposite direction.
+    pub fn has_symmetric_half(&self, record: &Record, exporter: Option<Address>) -> bool {
         let opposite_half = Record {
             source: record.destination,
             destination: record.source,
@@ -163,11 +190,8 @@ impl CrossPairDetector {
             },
             ..*record
         };
-        // If requests and replies have equal sizes, distinct connections from opposite sides have equal halves.
-        let (opposite_index, opposite) = create_half_sample(&opposite_half, exporter, meter)?;
-        let is_symmetric =
-            self.reverse_halves.samples[opposite_index].is_some_and(|other| other.fingerprint == opposite.fingerprint);
-        (!is_symmetric || sample.byte_count >= MIN_DECISIVE_BYTES).then_some(original.meter)
+        let key = SampleKey::RemoteEndpointAndBytes;
+        (self.tables[key as usize].find_sample(key, &RecordSignature::new(&opposite_half, exporter))).is_some()
     }
 
     /// Takes a counted record with its direction, and marks it if the other meter's record of its flow was counted too.
@@ -179,17 +203,28 @@ impl CrossPairDetector {
         meter: Meter,
         findings: &mut LinkFindings,
     ) {
-        // Two hosts that ping each other have two connections with one key.
-        let is_ambiguous =
-            meter.has_unknown_interface || meter.is_reverse && !ICMP_PROTOCOLS.contains(&record.protocol);
-        if is_ambiguous || !self.flow_keys.samples.is_empty() {
-            let (index, sample) = create_sample(record, hash_flow(record, exporter, 0), meter, is_ambiguous);
-            self.flow_keys.add_sample(index, sample, findings);
+        self.has_reverse_halves |= meter.is_reverse;
+        let flows = &mut self.tables[SampleKey::Flow as usize];
+        let samples_flows = meter.has_unknown_interface || self.has_reverse_halves || !flows.samples.is_empty();
+        if !samples_flows && !meter.is_dropped {
+            return;
         }
-        if (meter.is_reverse || !self.reverse_halves.samples.is_empty())
-            && let Some((index, sample)) = create_half_sample(record, exporter, meter)
-        {
-            self.reverse_halves.add_sample(index, sample, findings);
+        let signature = RecordSignature::new(record, exporter);
+        let create_sample = |is_ambiguous| FlowSample {
+            signature,
+            meter,
+            is_ambiguous,
+        };
+        if samples_flows {
+            let sample = create_sample(meter.has_unknown_interface || meter.is_reverse);
+            flows.add_sample(SampleKey::Flow, sample, findings);
+        }
+        if self.has_reverse_halves {
+            add_remote_samples(&mut self.tables, create_sample(meter.is_reverse), findings);
+        }
+        if meter.is_dropped {
+            self.discard_tables[SampleKey::Flow as usize].add_sample(SampleKey::Flow, create_sample(true), findings);
+            add_remote_samples(&mut self.discard_tables, create_sample(true), findings);
         }
     }
 }

@@ -105,6 +105,10 @@ pub(super) struct MeterHistory {
 }
 
 impl MeterHistory {
+    pub fn get_counted_times(&self) -> &SequenceSet {
+        &self.counted_ms
+    }
+
     pub fn get_start_ms(&self) -> Option<u64> {
         Some(self.counted_ms.ranges().first()?.start)
     }

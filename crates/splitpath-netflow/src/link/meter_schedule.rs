@@ -14,9 +14,12 @@ pub(super) struct MeterSchedule {
     /// The record ends for which the other point is counted.
     #[serde(with = "splitpath_record::since_v4")]
     other_ms: SequenceSet,
-    /// The pair's reverse halves and forward records are copies of each other, so the schedule of the other kind applies.
+    /// The records are copies of those of the pair's other class, whose schedule applies. See `class_merge`.
     #[serde(with = "splitpath_record::since_v4")]
     pub is_merged: bool,
+    /// Covers the records that the other class had counted before it was merged into this one.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub premerge_ms: Range<u64>,
 }
 
 impl From<MeteringPoint> for MeterSchedule {
@@ -25,6 +28,7 @@ impl From<MeteringPoint> for MeterSchedule {
             latest_point,
             other_ms: SequenceSet::default(),
             is_merged: false,
+            premerge_ms: 0..0,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! `--interface`: selects the records of one link from an export of many interfaces, and gives them a direction.
 
 mod activity;
+mod class_merge;
 mod copy_filter;
 mod cross_pair_copies;
 mod findings;
@@ -10,6 +11,7 @@ mod meter_history;
 mod meter_schedule;
 mod missing_files;
 mod pair_state;
+mod record_signature;
 mod routes;
 mod selector;
 mod subscriber_prefixes;

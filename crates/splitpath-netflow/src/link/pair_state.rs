@@ -4,6 +4,7 @@
 //! counted records is assigned to the other meter when that has reported alone in it for a timeout. The times around
 //! each change of the meter are marked.
 
+use super::class_merge::FirstRecords;
 use super::copy_filter::Meter;
 use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
@@ -84,6 +85,8 @@ pub(super) struct PairState {
     may_hold_copies: bool,
     #[serde(with = "splitpath_record::since_v4")]
     pub translation: TranslationDetector,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub first_records: FirstRecords,
 }
 
 impl PairState {
@@ -98,6 +101,7 @@ impl PairState {
             history_status: HistoryStatus::Local,
             may_hold_copies: false,
             translation: TranslationDetector::default(),
+            first_records: FirstRecords::default(),
         }
     }
 
@@ -264,6 +268,7 @@ impl PairState {
         if self.history_status != HistoryStatus::Inherited {
             self.initialize_history();
             (self.history_status, self.unmatched) = (HistoryStatus::Interrupted, None);
+            self.first_records.is_truncated |= self.latest_end_ms > 0;
             self.discard_held_copies();
         }
     }
