@@ -157,6 +157,12 @@ impl Metadata {
         }
     }
 
+    /// Removes the announced and presumed rates of this domain.
+    pub fn clear_rates(&mut self) {
+        self.is_sampling_announced &= self.sampling.0.is_empty();
+        (self.sampling, self.meter_rates, self.previous_sampling) = <_>::default();
+    }
+
     /// Replaces all announced rates by 1.
     pub fn reset_rates(&mut self, process: &mut ProcessMetadata) {
         for SamplingTable(rates, exporter_rates) in [&mut self.sampling, &mut process.sampling] {

@@ -70,7 +70,9 @@ impl Collector {
         let entry = &self.sessions.entries[index];
         entry.transport.is_none()
             && entry.session.sequence.measure_distance(message) > Some(0)
-            && self.file_gaps.find_range_end(message).is_some()
+            && (self.file_gaps.find_range_end(message).is_some()
+                || (entry.session.sequence.get_newest())
+                    .is_some_and(|newest| self.file_announcements.is_in_other_sequence(message, newest)))
     }
 
     /// Adds the session that a file's `message` begins. If an earlier file had that message, the session gets the

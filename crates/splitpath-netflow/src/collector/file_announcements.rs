@@ -4,11 +4,12 @@
 
 use crate::message::ExportMessage;
 use crate::metadata::ProcessMetadata;
-use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable};
-use crate::sequence::MessageSummary;
+use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable, limit_unscaled_period};
+use crate::sequence::{MessageSummary, digest_content};
 use crate::session::Session;
 use crate::session_table::SessionKey;
 use crate::template::TemplateDefinition;
+use crate::warning::Warning;
 use crate::{Collector, Defect, DefectKind, DomainTemplates, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
@@ -41,6 +42,8 @@ struct Segment {
     is_announced: bool,
     /// The event times of the records that have depended on `value` while `is_announced` was false.
     counted_ms: Option<Range<u64>>,
+    /// Another link has decoded these messages, so this one lacks their marks.
+    is_adopted: bool,
 }
 
 /// One session's messages in the current file, and their latest segments by id. These get their `last` when they end.
@@ -63,6 +66,12 @@ pub(crate) struct FileAnnouncements {
     process_rates: SamplingTable,
     #[serde(skip)]
     outdated_keys: BTreeSet<SessionKey>,
+    /// The export time of the latest of `process_rates`.
+    #[serde(skip)]
+    process_rates_ms: u64,
+    /// The sessions whose records another link has marked, because their rate was announced too late.
+    #[serde(skip)]
+    late_sampling_keys: BTreeSet<SessionKey>,
 }
 
 impl SamplingTable {
@@ -112,6 +121,10 @@ impl Announcement {
             Self::Rates(rates) | Self::ProcessRates(rates) => Some(rates),
             Self::Template(_) => None,
         }
+    }
+
+    fn is_sampled(&self) -> bool {
+        (self.get_rates()).is_some_and(|rates| rates.0.values().any(|rate| !rate.is_exact()))
     }
 
     fn has_same_effect(&self, applied: &Self) -> bool {
@@ -185,6 +198,7 @@ impl Segment {
         if self.last.precedes(next.last) {
             self.last = next.last;
         }
+        self.is_adopted |= next.is_adopted;
         if !self.is_announced {
             self.add_counted_times(next.counted_ms);
         } else if next.counted_ms.is_some() && !self.value.has_same_effect(&next.value) {
@@ -229,6 +243,7 @@ impl OpenSegments {
             value,
             is_announced,
             counted_ms: None,
+            is_adopted: false,
         };
         let last = self.last;
         self.segments.insert(id, segment).map(|ended| Segment { last, ..ended })
@@ -262,6 +277,16 @@ fn join_segments(segments: &mut Vec<Segment>, output: &mut dyn Output) {
     }
 }
 
+/// Of `segments` that end before the same number, removes those that another one follows with only an announcement.
+fn remove_superseded_segments(segments: Vec<&Segment>) -> Vec<&Segment> {
+    let is_followed_by =
+        |segment: &Segment, next: &Segment| segment.is_followed_by(next.first.sequence, next.first.time.unix_ms);
+    let is_latest = |segment: &&Segment| {
+        !(segments.iter()).any(|next| is_followed_by(segment, next) && !is_followed_by(next, segment))
+    };
+    segments.iter().copied().filter(is_latest).collect()
+}
+
 fn push_segment(segments: &mut Vec<Segment>, segment: Segment) {
     segments.drain(..segments.len().saturating_sub(MAX_SEGMENT_COUNT - 1));
     segments.push(segment);
@@ -272,11 +297,63 @@ impl FileAnnouncements {
         self.open_sessions.get_or_insert_default();
     }
 
-    /// Returns the export time of the earliest known announcement of a sampling rate.
-    pub fn find_first_rates_ms(&self) -> Option<u64> {
-        let segments = self.segments.values().flatten();
-        let announced = segments.filter(|segment| segment.is_announced && segment.value.get_rates().is_some());
-        announced.map(|segment| segment.first.time.unix_ms).min()
+    /// Prepares the segments for a link that has counted none of their records.
+    pub fn adopt_segments(&mut self) {
+        for segment in self.segments.values_mut().flatten() {
+            (segment.counted_ms, segment.is_adopted) = (None, true);
+        }
+    }
+
+    fn iter_rate_segments(&self, domain: u32) -> impl Iterator<Item = &Segment> + Clone {
+        self.segments.get(&(domain, RATES_ID)).into_iter().flatten()
+    }
+
+    /// Returns whether `message` was decoded before, in another sequence than that of `previous`.
+    pub fn is_in_other_sequence(&self, message: &ExportMessage, previous: MessageSummary) -> bool {
+        self.iter_rate_segments(message.domain).any(|segment| {
+            segment.contains_message(message.sequence, message.time.unix_ms)
+                && previous.time.unix_ms <= segment.first.time.unix_ms
+                && !segment.first.precedes(previous)
+                && !previous.precedes(segment.first)
+        })
+    }
+
+    /// Returns the first message of each segment of `domain` with an announced rate other than 1.
+    fn iter_sampling_starts(&self, domain: u32) -> impl Iterator<Item = MessageSummary> + Clone {
+        (self.iter_rate_segments(domain))
+            .filter(|segment| segment.is_announced && segment.value.is_sampled())
+            .map(|segment| segment.first)
+    }
+
+    /// Returns the segment that includes `message`, or else directly precedes it, if that was decoded without any rate.
+    fn find_unscaled_segment(&self, message: &ExportMessage) -> Option<&Segment> {
+        let (sequence, export_ms, digest) = (message.sequence, message.time.unix_ms, digest_content(message));
+        let segments = self.iter_rate_segments(message.domain);
+        let mut found = Vec::from_iter(
+            (segments.clone())
+                .filter(|segment| segment.first.digest == digest || segment.contains_message(sequence, export_ms)),
+        );
+        if found.is_empty() {
+            found.extend(segments.filter(|segment| {
+                segment.is_followed_by(sequence, export_ms) && !self.may_be_outdated(segment, export_ms)
+            }));
+        }
+        let is_unscaled = |segment: &&Segment| segment.value == Announcement::Rates(SamplingTable::default());
+        found.first().copied().filter(|_| found.iter().all(is_unscaled))
+    }
+
+    /// Returns whether a rate that the sequence of the unscaled `segment` has announced later can apply at `export_ms`.
+    fn has_late_sampling(&self, domain: u32, segment: &Segment, export_ms: u64) -> bool {
+        limit_unscaled_period(segment.first.time.unix_ms..segment.last.time.unix_ms).start <= export_ms
+            && self
+                .iter_sampling_starts(domain)
+                .any(|start| segment.last.precedes(start))
+    }
+
+    /// Returns whether `domain` has announced sampling, but only after `last` and in other sequences.
+    fn has_only_later_rates(&self, domain: u32, last: MessageSummary) -> bool {
+        let mut starts = self.iter_sampling_starts(domain).peekable();
+        starts.peek().is_some() && starts.all(|start| start.time.unix_ms >= last.time.unix_ms && !last.precedes(start))
     }
 
     /// For a late file, returns the latest rates of `domain` by `export_ms`, unless another exporter has had others then.
@@ -346,6 +423,19 @@ impl Collector {
         {
             session.metadata.replace_presumed_rates(rates);
         }
+        if let Some(segment) = announcements.find_unscaled_segment(message) {
+            let has_late_sampling = announcements.has_late_sampling(key.domain, segment, message.time.unix_ms);
+            // Records that this link has marked get the late rate when they are sent again.
+            if (segment.is_adopted || !has_late_sampling) && session.sequence.measure_distance(message) != Some(0) {
+                session.metadata.clear_rates();
+                let table = &mut self.sessions.processes.entry(key.process_id).or_default().sampling;
+                let replaced = std::mem::replace(table, announcements.process_rates.clone());
+                table.copy_rates(&replaced, |scope| !scope.may_cover_domain(key.domain));
+            }
+            if segment.is_adopted && has_late_sampling {
+                announcements.late_sampling_keys.insert(key);
+            }
+        }
         for (&(_, id), segments) in announcements
             .segments
             .range((message.domain, 0)..=(message.domain, u16::MAX))
@@ -357,6 +447,7 @@ impl Collector {
             };
             // Several segments with different values are those of several exporters.
             let found = select_segments(Segment::is_followed_by)
+                .map(remove_superseded_segments)
                 .or_else(|| select_segments(Segment::contains_message))
                 .filter(|found| {
                     found
@@ -398,6 +489,8 @@ impl Collector {
             open_sessions,
             process_rates,
             outdated_keys,
+            process_rates_ms,
+            ..
         } = &mut self.file_announcements;
         let session = &self.sessions.entries.get(&key)?.session;
         let process = &self.sessions.processes[&key.process_id];
@@ -406,7 +499,14 @@ impl Collector {
             process_rates.copy_rates(own_rates, |scope| {
                 process.sampling.0.get(&scope) == own_rates.0.get(&scope)
             });
-            outdated_keys.extend(open_sessions.as_ref()?.keys().filter(|_| !process_rates.0.is_empty()));
+            *process_rates_ms = message.time.unix_ms;
+            let siblings = self
+                .sessions
+                .entries
+                .keys()
+                .filter(|other| other.process_id == key.process_id);
+            outdated_keys
+                .extend((open_sessions.as_ref()?.keys().chain(siblings)).filter(|_| !process_rates.0.is_empty()));
         }
         let summary = session.sequence.get_newest()?;
         let open = open_sessions.as_mut()?.entry(key).or_insert(OpenSegments {
@@ -468,15 +568,78 @@ impl Collector {
         Some(())
     }
 
+    /// Marks the records of the file that has ended, or notes them in its findings, if their rate is in doubt.
+    fn check_unannounced_rates(&mut self, output: &mut dyn Output) {
+        let late_sampling_keys = std::mem::take(&mut self.file_announcements.late_sampling_keys);
+        let announcements = &self.file_announcements;
+        for (key, open) in announcements.open_sessions.iter().flatten() {
+            let segment = open.segments.get(&RATES_ID);
+            if late_sampling_keys.contains(key)
+                && let time_ms @ Some(_) = segment.and_then(|segment| segment.counted_ms.clone())
+            {
+                output.report_defect(&Defect {
+                    kind: DefectKind::Loss(&SourceQuality::new_mark()),
+                    cause: Warning::LateSampling.get_description(),
+                    content: &[],
+                    time_ms,
+                });
+            }
+            if let Some(session) = self.sessions.entries.get(key).map(|entry| &entry.session)
+                && segment.is_none_or(|segment| !segment.is_announced)
+                && announcements.has_only_later_rates(key.domain, open.last)
+            {
+                let process = &self.sessions.processes[&key.process_id];
+                let mut warnings = session.profile.iter_active_warnings(open.first.time.unix_ms);
+                self.interim_table.file_findings.has_later_rates |= warnings
+                    .any(|warning| warning == Warning::UnknownSampling)
+                    && Announcement::from_session(session, process, key.domain, RATES_ID)
+                        .is_some_and(|rates| rates.is_sampled());
+            }
+        }
+    }
+
+    /// Lists the rates that other domains have announced since a session's last message, for its next number.
+    fn add_trailing_rates(&mut self, output: &mut dyn Output) {
+        let announcements = &mut self.file_announcements;
+        let process_rates = std::mem::take(&mut announcements.process_rates);
+        for key in std::mem::take(&mut announcements.outdated_keys) {
+            let Some(session) = self.sessions.entries.get(&key).map(|entry| &entry.session) else {
+                continue;
+            };
+            let process = &self.sessions.processes[&key.process_id];
+            if let Some(Announcement::ProcessRates(mut rates)) =
+                Announcement::from_session(session, process, key.domain, RATES_ID)
+                && let Some(mut next) = session.sequence.get_newest()
+                && next.time.unix_ms <= announcements.process_rates_ms
+            {
+                rates.copy_rates(&process_rates, |scope| scope.may_cover_domain(key.domain));
+                next.sequence = next.sequence.wrapping_add(std::mem::take(&mut next.counts.flow_count));
+                (next.time.unix_ms, next.digest) = (announcements.process_rates_ms, <_>::default());
+                let segment = Segment {
+                    first: next,
+                    last: next,
+                    value: Announcement::ProcessRates(rates),
+                    is_announced: true,
+                    counted_ms: None,
+                    is_adopted: false,
+                };
+                let segments = announcements.segments.entry((key.domain, RATES_ID)).or_default();
+                if !segments.iter().any(|known| known.is_continued_by(&segment)) {
+                    push_segment(segments, segment);
+                    join_segments(segments, output);
+                }
+            }
+        }
+    }
+
     /// Joins the segments of the file that has ended with those of the other files.
     pub(super) fn join_announcements(&mut self, output: &mut dyn Output) {
+        self.check_unannounced_rates(output);
         let FileAnnouncements {
             segments,
             open_sessions,
-            process_rates,
-            outdated_keys,
+            ..
         } = &mut self.file_announcements;
-        (*process_rates, *outdated_keys) = <_>::default();
         for (key, mut open) in open_sessions.take().unwrap_or_default() {
             if let Some(entry) = self.sessions.entries.get(&key) {
                 for &id in entry.session.templates.keys().chain([&RATES_ID]) {
@@ -500,6 +663,8 @@ impl Collector {
                 join_segments(segments, output);
             }
         }
+        self.add_trailing_rates(output);
+        let segments = &mut self.file_announcements.segments;
         let count_items = |segments: &Vec<Segment>| {
             segments
                 .iter()

@@ -190,7 +190,7 @@ pub(super) async fn plan_file(
         return Ok(plan);
     }
 
-    if times.findings.lacks_rates_of(&round.live_sampled_domains) {
+    if times.findings.has_later_rates || times.findings.lacks_rates_of(&round.live_sampled_domains) {
         plan.conflicts.add_times(RefusalCause::UnknownSampling, &times.time_ms);
     }
     let copied_ms = find_saved_copies(version, times, options, state, round).await?;

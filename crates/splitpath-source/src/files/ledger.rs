@@ -5,7 +5,6 @@ use super::file_times::FileTimes;
 use super::legacy::list_legacy_files;
 use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
-use super::reader::FileVersion;
 use crate::defects::{CollectorOutput, Defects};
 use crate::live::spool_position::decode_link_state;
 use crate::position_encoding::{decode_position, encode_position};
@@ -319,7 +318,7 @@ impl LedgerRound {
     }
 
     /// Starts a link without an exporter state from the `encoded` one of another link.
-    pub fn adopt_sibling_state(&mut self, encoded: &[u8], first_file: &FileVersion) -> Result<()> {
+    pub fn adopt_sibling_state(&mut self, encoded: &[u8]) -> Result<()> {
         if !self.ledger.content.has_exporter_state() && !encoded.is_empty() {
             let sibling =
                 ExporterStates::decode(encoded).context("cannot decode the exporter state of another link")?;
@@ -328,11 +327,9 @@ impl LedgerRound {
                 defects: &mut Defects::default(),
                 source: &"",
             };
-            self.exporter_states.current.adopt_sessions(
-                sibling.current,
-                first_file.read_first_export_ms(),
-                &mut output,
-            );
+            self.exporter_states
+                .current
+                .adopt_sessions(sibling.current, &mut output);
         }
         Ok(())
     }

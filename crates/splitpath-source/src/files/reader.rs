@@ -70,6 +70,13 @@ impl FileVersion {
         }
     }
 
+    /// Returns a value that is equal for file names that differ only in their digits.
+    pub fn compute_series_id(&self) -> u64 {
+        let mut name = self.path.file_name().unwrap_or_default().as_encoded_bytes().to_vec();
+        name.retain(|byte| !byte.is_ascii_digit());
+        xxhash_rust::xxh3::xxh3_64(&name)
+    }
+
     pub fn is_current(&self) -> bool {
         Self::read_metadata(&self.path).is_ok_and(|current| current == *self)
     }
@@ -83,9 +90,12 @@ pub(crate) struct ReadOptions {
 }
 
 impl ReadOptions {
-    /// Returns a value that differs between options. If it changes with a release, the log identifies the records.
+    /// Returns a value that differs between options that can give other records. If it changes with a release, the log
+    /// identifies the records.
     pub fn compute_digest(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(format!("{:?}", self.decode).as_bytes())
+        let mut decode = self.decode.clone();
+        decode.link.coverage = <_>::default();
+        xxhash_rust::xxh3::xxh3_64(format!("{decode:?}").as_bytes())
     }
 }
 

@@ -35,8 +35,8 @@ pub(super) enum RefusalCause {
     )]
     RunningTotals,
     #[error(
-        "it has records without a sampling rate, although their exporter has announced one to the live tap. First send the \
-         files since the last announcement, or give --sampling-interval"
+        "it has records without a sampling rate, although their exporter has announced one to the live tap or in a later file. \
+         First send the files since the last announcement, or give --sampling-interval"
     )]
     UnknownSampling,
     #[error("it has ingress and egress copies of the same packets, and the live tap has saved the other ones")]

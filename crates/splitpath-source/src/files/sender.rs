@@ -104,7 +104,7 @@ struct ScannedFile {
     times: Option<Arc<FileTimes>>,
     /// Its scan has collected no candidates, because those of the files before it took all the memory.
     lacks_candidates: bool,
-    /// `times` presume running totals of an earlier file, which the current exporter state may not have taken.
+    /// `times` presume running totals or a session of an earlier file, which the current exporter state may not have taken.
     has_stale_times: bool,
     /// An earlier round of this run has committed a part of it.
     is_interrupted: bool,
@@ -377,7 +377,7 @@ impl FileSender {
     fn scan_file(&mut self, version: FileVersion) -> Result<SenderEvent> {
         let round = self.round.as_mut().expect("a round has begun");
         if self.files.is_empty() && round.read_file_count == 0 {
-            round.adopt_sibling_state(&self.options.sibling_exporter_state, &version)?;
+            round.adopt_sibling_state(&self.options.sibling_exporter_state)?;
         }
         let state = self.scan_state.get_or_insert_with(|| ScanState::new(round));
         let lacks_candidates = state.is_full();
@@ -498,7 +498,8 @@ impl FileSender {
         let latest_row_ms = round.exporter_states.current.get_latest_row_ms();
         if self.read_options.is_live
             && version.length == 0
-            && version.path.extension() == Some("json".as_ref())
+            && (version.path.extension() == Some("json".as_ref())
+                || (round.exporter_states.current.row_series_ids).contains(&version.compute_series_id()))
             && latest_row_ms > round.get_entry_times_ms().get_bounds().end.saturating_sub(HOUR_MS)
         {
             let cause = "the file is refused: it has a length of 0, but follows files of nfdump, which are never empty";
@@ -525,8 +526,10 @@ impl FileSender {
             .or(needs_skipped_file.then(|| DEPENDENT_FILE_MESSAGE.to_owned()))
             .filter(|_| !self.options.allows_duplicates);
         if refusal.is_some() || plan.is_archive || plan.next_current_state.is_some() {
+            let has_later_rates = (self.files[0].times.as_ref()).is_some_and(|times| times.findings.has_later_rates);
             for file in &mut self.files {
-                file.has_stale_times = file.times.as_ref().is_some_and(|times| times.has_running_totals);
+                file.has_stale_times |=
+                    has_later_rates || file.times.as_ref().is_some_and(|times| times.has_running_totals);
             }
         }
         if plan.is_archive {
@@ -632,6 +635,9 @@ impl FileSender {
         file.reader.records.swap_collector(state);
         if let Some(previous_state) = previous_state {
             state.keep_reported_gaps(previous_state, output);
+        }
+        if version.length > 0 {
+            state.add_row_series(version.compute_series_id());
         }
         self.diagnostics.exporters = state
             .link_selector
