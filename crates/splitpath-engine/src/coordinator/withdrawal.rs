@@ -10,7 +10,6 @@ use splitpath_archive::VersionSelection;
 use splitpath_control::state::processing::{
     BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
 };
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_control::{ClusterState, Command, ControlError, Rejection, RequestId};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{SequenceSet, StreamId, TapCounters, TapId};
@@ -255,31 +254,34 @@ impl Coordinator {
         let mut batch_counts = BTreeMap::new();
         for (stream_id, stream) in state.streams.list_streams(tap) {
             let members = &state.membership.members;
-            let removed_count = stream
-                .eligible
-                .iter()
-                .filter(|node| !members.contains_key(node))
-                .count();
+            let has_former_member = stream.eligible.iter().any(|node| !members.contains_key(node));
             // Repair may have copied the batches of a former member to any node.
             let nodes = (state.membership.select_nodes(|member| !member.profile.is_vote_only))
-                .filter(|node| !stream.has_known_end() && (removed_count > 0 || stream.eligible.contains(node)));
+                .filter(|node| !stream.has_known_end() && (has_former_member || stream.eligible.contains(node)));
             let polls = nodes.map(async |node| {
                 let request = PollNode {
                     node,
                     known_version: None,
                 };
                 let (report, _) = self.services.call_node(node, &request, INVENTORY_TIMEOUT).await.ok()?;
-                Some(report.inventory.streams.get(&stream_id).cloned().unwrap_or_default())
+                Some((
+                    node,
+                    report.inventory.streams.get(&stream_id).cloned().unwrap_or_default(),
+                ))
             });
             let inventories = join_all(Vec::from_iter(polls)).await;
             let missing_count = inventories.iter().filter(|inventory| inventory.is_none()).count();
+            let inventories = BTreeMap::from_iter(inventories.into_iter().flatten());
+            // Repair only adds copies, so either node that acknowledged a batch still has it.
+            let covers_every_pair =
+                (stream.list_copy_pairs()).all(|pair| pair.iter().any(|node| inventories.contains_key(node)));
             ensure!(
-                missing_count == 0 || missing_count + removed_count < COPY_COUNT,
+                missing_count == 0 || covers_every_pair,
                 "{missing_count} nodes that may store stream {stream_id} do not respond; start or remove them"
             );
             let mut saved_count = stream.saved_prefix.batch_count;
             let mut held = SequenceSet::default();
-            for inventory in inventories.into_iter().flatten() {
+            for inventory in inventories.into_values() {
                 saved_count = saved_count.max(inventory.saved_count);
                 held = held.union(&inventory.held);
             }
