@@ -3,9 +3,9 @@
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::retry::retry_operation;
 use crate::seal::seal_previous_streams;
-use anyhow::{Result, bail};
-use splitpath_control::state::streams::{StreamKind, StreamsCommand, Tap};
-use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
+use anyhow::{Context, Result, bail};
+use splitpath_control::state::streams::{StreamKind, StreamsCommand};
+use splitpath_control::state::tap_changes::{TapChange, TapChangeKind, repeat_scheduled_retirements};
 use splitpath_control::{ClusterState, Command, ControlClient};
 use splitpath_record::TapId;
 use std::sync::Arc;
@@ -17,7 +17,24 @@ const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
     let state = client.fetch_state().await?;
     let tap = state.streams.find_tap(name).map(|tap_id| &state.streams.taps[&tap_id]);
-    propose_change(client, name, tap, change).await
+    let mut changes = tap.map(|tap| tap.changes.clone()).unwrap_or_default();
+    propose_change(client, name, &changes, change).await?;
+    // Before cluster version 4, the state machine does not repeat the scheduled retirements itself.
+    if state.cluster_version < 4 && changes.last() != Some(&change) {
+        changes.push(change);
+        let stored_count = changes.len();
+        repeat_scheduled_retirements(&mut changes);
+        for index in stored_count..changes.len() {
+            let (stored, remaining) = changes.split_at(index);
+            propose_change(client, name, stored, remaining[0])
+                .await
+                .with_context(|| {
+                    let schedule = Vec::from_iter(remaining.iter().map(TapChange::to_string)).join(", ");
+                    format!("tap {name} is {change}, but these changes must be scheduled again: {schedule}")
+                })?;
+        }
+    }
+    Ok(())
 }
 
 /// Seals all streams of the tap `name`. Returns a state that shows this, and the tap's id.
@@ -68,12 +85,11 @@ pub async fn retire_tap_now(client: &ControlClient, name: &str) -> Result<TapCha
         kind: TapChangeKind::Retired,
         time_ms,
     };
-    propose_change(client, name, Some(tap), change).await?;
+    propose_change(client, name, &tap.changes, change).await?;
     Ok(change)
 }
 
-async fn propose_change(client: &ControlClient, name: &str, tap: Option<&Tap>, change: TapChange) -> Result<()> {
-    let changes = tap.map_or(&[][..], |tap| &tap.changes);
+async fn propose_change(client: &ControlClient, name: &str, changes: &[TapChange], change: TapChange) -> Result<()> {
     if changes.last() != Some(&change) {
         let command = StreamsCommand::ChangeTap {
             name: name.to_owned(),

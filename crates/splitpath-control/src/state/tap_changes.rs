@@ -46,7 +46,7 @@ pub(super) fn find_inactive_periods(changes: &[TapChange]) -> Timeline<bool> {
 }
 
 /// If the last of `changes` is a restoration, repeats the later retirements that it would otherwise cancel.
-pub(super) fn repeat_scheduled_retirements(changes: &mut Vec<TapChange>) {
+pub fn repeat_scheduled_retirements(changes: &mut Vec<TapChange>) {
     let Some((&last, earlier)) = changes
         .split_last()
         .filter(|(last, _)| last.kind == TapChangeKind::Restored)
