@@ -201,6 +201,7 @@ fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Diges
     let rules = &mut processing.rules;
     let replaced_schedule = match rules.replaced_schedule.take() {
         replaced if is_retroactive => replaced.or_else(|| Some(rules.schedule.clone())),
+        replaced if state.cluster_version >= 4 && change.mode == RuleChangeMode::Reclassify => replaced,
         replaced => replaced.map(|schedule| change.apply_to_schedule(&schedule, digest)),
     };
     rules.change_count += 1;
