@@ -1,10 +1,12 @@
-//! Passes a tap's requests on to the leader, if the tap reaches only other nodes.
+//! Passes a client's requests on to the leader, if the client reaches only other nodes.
 
 use crate::Command;
 use crate::leader::diagnostics::DiagnosticsReport;
 use crate::leader::handlers::{audit_command, authorize_command, create_redirection};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState};
 use crate::service::ControlService;
+use crate::state::credentials::CredentialsCommand;
+use crate::state::processing::ProcessingCommand;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{Access, Lane, Peer, Request, Router, Rpc};
 use std::sync::Arc;
@@ -31,13 +33,26 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
         peer.authorize_tap(&report.tap).is_ok()
     });
     register_handler(service, router, |service, peer, Propose(command)| {
-        let is_allowed = matches!(command, Command::Streams(command) if command.get_authorized_tap().is_some())
-            && authorize_command(peer, command, &service.state.borrow()).is_ok();
+        let state = service.state.borrow().clone();
+        let is_allowed = tolerates_delay(command) && authorize_command(peer, command, &state).is_ok();
         if is_allowed {
-            audit_command(service, peer, command);
+            audit_command(service, &state, peer, command);
         }
         is_allowed
     });
+}
+
+/// Returns whether `command` cannot undo a later one. A node that is paused can forward it at any later time.
+fn tolerates_delay(command: &Command) -> bool {
+    match command {
+        Command::Streams(command) => command.get_authorized_tap().is_some(),
+        Command::Request(_)
+        | Command::Credentials(CredentialsCommand::Revoke { .. })
+        | Command::Processing(
+            ProcessingCommand::DiscardDryRun { .. } | ProcessingCommand::CancelCorrectionInSteps { .. },
+        ) => true,
+        _ => false,
+    }
 }
 
 /// The leader sees this node's credential, so `is_allowed` must make its checks and audit entries. Other requests are

@@ -71,7 +71,7 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
             let version = state.version;
             return Ok(Ok(ApplyOutcome { version, result }));
         }
-        audit_command(&service, &request.peer, &command);
+        audit_command(&service, &service.get_applied_state(), &request.peer, &command);
         let outcome = write_command(&service, &command).await;
         if let (Some(names), Ok(ApplyOutcome { result: Ok(()), .. })) = (&mut request_guard, &outcome) {
             names.record_command(&command);
@@ -133,10 +133,10 @@ async fn wait_for_budget(service: &ControlService, command: &Command) -> Result<
     result
 }
 
-/// Records an administrator's `command`, unless it repeats a request that can no longer take effect.
-pub fn audit_command(service: &ControlService, peer: &Peer, command: &Command) {
+/// Records an administrator's `command`, unless it repeats a request that has ended in `state`.
+pub fn audit_command(service: &ControlService, state: &ClusterState, peer: &Peer, command: &Command) {
     let audited_command = || match command {
-        Command::Request(request) if !request.is_open(&service.get_applied_state()) => None,
+        Command::Request(request) if request.has_ended(state) => None,
         Command::Request(request) => request.decode_command().ok().flatten(),
         // Only the commit of a cancellation changes a result.
         Command::Processing(ProcessingCommand::CancelCorrectionInSteps { step, .. })

@@ -91,8 +91,9 @@ impl RequestCommand {
         })
     }
 
-    pub(crate) fn is_open(&self, state: &ClusterState) -> bool {
-        state.requests.get_status(self.id) == RequestStatus::Open
+    /// `state` may be older than the one from which the client took the index.
+    pub(crate) fn has_ended(&self, state: &ClusterState) -> bool {
+        self.id.index < state.requests.get_next_index(self.id.topic)
     }
 
     /// Returns `None` for an abort.
