@@ -5,6 +5,7 @@
 - **Cause.** Each version of a correction stored the reasons of all its withdrawals.
 - **Fix.** A version names only those of its hour. A page also ends at 8 MiB of reasons and notes, and a withdrawal is refused
   while the pending ones would write over 24 MiB of them.
-- **Cost.** Such a withdrawal must be repeated after the correction. An oversized publication that 0.3.0 has written stays: read
-  its hours with `versions list`, and pass its number as `--since`.
+  The reasons that 0.3.0 has written stay, and 97 MB of them broke `report`. Its pages now count reasons and notes, and any query's
+  response above the transport's limit is compressed, which covers `versions list` and the feed.
+- **Cost.** Such a withdrawal must be repeated after the correction.
 - **Test.** `faults/operations/test_withdrawal_reasons.py`.

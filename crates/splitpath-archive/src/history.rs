@@ -72,7 +72,7 @@ impl Archive {
         versions.sort_by_key(|(number, _)| *number);
         let mut text_bytes = 0;
         let last = versions.iter().zip(1..).find(|((_, header), version_count)| {
-            text_bytes += header.reason.len() + header.notes.iter().map(String::len).sum::<usize>();
+            text_bytes += header.count_text_bytes();
             *version_count == FEED_PAGE_VERSION_COUNT || text_bytes >= FEED_PAGE_TEXT_BYTES
         });
         let next_since = last.map_or(newest, |((number, _), _)| *number);

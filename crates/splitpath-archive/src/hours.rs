@@ -12,7 +12,7 @@ use splitpath_runtime::get_limits;
 use crate::Archive;
 use crate::catalog::{ArchivedVersion, check_publication_number};
 
-/// Upper estimate of the encoded size of the fields that a report takes from its header.
+/// Upper estimate of the encoded size of the fields that a report takes from its header, without its reason and notes.
 const HEADER_BYTES: u64 = 1024;
 
 /// Which versions of an hour to return.
@@ -231,6 +231,7 @@ fn count_page_versions(versions: &[Arc<ArchivedVersion>], may_divide_hour: bool)
             return index;
         }
         page_bytes += HEADER_BYTES
+            + header.count_text_bytes() as u64
             + header
                 .find_section(SectionKind::Summary)
                 .map_or(0, |section| section.length);

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::PublicationId;
 use splitpath_record::{NodeId, with_schema_version};
 use splitpath_report::range::QueryError;
-use splitpath_runtime::{Access, ClusterVersion, Lane, Rpc, SUPPORTED_CLUSTER_VERSIONS, define_rpc};
+use splitpath_runtime::{Access, ClusterVersion, Lane, Rpc, SUPPORTED_CLUSTER_VERSIONS, define_rpc, get_limits};
 
 use crate::{ArchiveQuery, Verification, VerifyArchive};
 
@@ -55,25 +55,34 @@ pub struct BodyVersion {
     /// `None` from a peer of cluster version 2.
     #[serde(with = "splitpath_record::since_v3")]
     version: Option<ClusterVersion>,
+    #[serde(with = "splitpath_record::since_v4")]
+    is_compressed: bool,
 }
 
 impl BodyVersion {
     pub const NEWEST: Self = Self {
         version: Some(*SUPPORTED_CLUSTER_VERSIONS.end()),
+        is_compressed: false,
     };
 
     /// Encodes `output` for the client that sent this version.
+    ///
+    /// A body above the transport's limit is compressed. Release 0.3.0 repeated the reasons of all pending withdrawals in
+    /// each version of a publication, and a page of the feed must hold them all.
     pub fn encode_body(self, output: &impl Serialize) -> anyhow::Result<(Self, Vec<u8>)> {
         let version = self.version.min(Self::NEWEST.version);
-        Ok((
-            Self { version },
-            with_schema_version(version.unwrap_or(2), || postcard::to_vec(output))?,
-        ))
+        let mut body = with_schema_version(version.unwrap_or(2), || postcard::to_vec(output))?;
+        let is_compressed = version >= Some(4) && body.len() > get_limits().max_body_bytes;
+        if is_compressed {
+            body = zstd::encode_all(&body[..], zstd::DEFAULT_COMPRESSION_LEVEL)?;
+        }
+        Ok((Self { version, is_compressed }, body))
     }
 
     pub fn decode_body<T: DeserializeOwned>(self, body: &[u8]) -> anyhow::Result<T> {
+        let decompressed = self.is_compressed.then(|| zstd::decode_all(body)).transpose()?;
         Ok(with_schema_version(self.version.unwrap_or(2), || {
-            postcard::from_bytes_exact(body)
+            postcard::from_bytes_exact(decompressed.as_deref().unwrap_or(body))
         })?)
     }
 }

@@ -78,6 +78,11 @@ impl VersionHeader {
         self.source_quality.estimated_bytes > 0
     }
 
+    /// Returns the size of the reason and the notes.
+    pub fn count_text_bytes(&self) -> usize {
+        self.reason.len() + self.notes.iter().map(String::len).sum::<usize>()
+    }
+
     pub fn get_body_length(&self) -> u64 {
         self.sections.iter().map(|section| section.length).sum()
     }
