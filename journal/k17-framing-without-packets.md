@@ -6,10 +6,10 @@
 
 **Cause.** A missing packet count is 0.
 
-**Fix.** A draft or adjustment with framing is refused if over 0.1% of its bytes are in intervals without packets. Issued bills are still shown.
+**Fix.** A draft or adjustment with framing is refused if over 0.1% of its bytes are in intervals without packets. Issued bills are still shown. At first the check used the sums of a group, so one link with packet counts hid another without them. It now applies to each link before the sum.
 
-**Cost.** Such a contract needs packet counts or `--framing-bytes 0`. Records without packets that share their interval and direction with counted ones are not detected, because reports hold only the sums.
+**Cost.** Such a contract needs packet counts or `--framing-bytes 0`. Records without packets that share their link, interval and direction with counted ones are not detected, because reports hold only the sums.
 
 **What remains.** Two records of one cell with 1,000 bytes each and 2 and 0 packets give the same report as two with 1 packet each. The first pair needs a refusal and the second a bill, so no rule on published reports can fix this. For new data, a further counter through the join, the summaries and the reports could; it was not attempted.
 
-**Test.** test_framing_bytes_are_billed_or_reported_as_ineffective in faults/known/test_known_decoding.py.
+**Test.** test_framing_bytes_are_billed_or_reported_as_ineffective in faults/known/test_known_decoding.py, and faults/planning/test_mixed_packet_counts.py, whose case `same_direction` still fails.

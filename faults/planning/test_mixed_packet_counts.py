@@ -16,3 +16,16 @@ def test_records_without_packet_counts_are_refused_beside_counted_ones(cluster, 
     cluster.run_command("contracts", "set", "a", "--currency", "USD", "--price", 100, "--framing-bytes", 38)
     result = cluster.run_command("bills", "show", "a", "--month", format_time(START)[:7], check=False)
     assert "packet count" in result.stderr
+
+
+@pytest.mark.parametrize("packet_count", [0, 200_000], ids=["without_packets", "control"])
+def test_group_is_refused_if_one_member_lacks_packet_counts(cluster, packet_count):
+    cluster.start_nodes("a", "b")
+    for name, packets in (("a", 200_000), ("b", packet_count)):
+        records = build_rate_records(START, [1] * 12, direction="in", packets=packets)
+        cluster.send_file("flows.csv", encode_csv(records), name=name)
+    cluster.publish_hours()
+    cluster.run_command("links", "set-group", "transit", "a", "b")
+    cluster.run_command("contracts", "set", "transit", "--currency", "USD", "--price", 100, "--framing-bytes", 38)
+    result = cluster.run_command("bills", "show", "transit", "--month", format_time(START)[:7], check=packet_count > 0)
+    assert ("packet count" in result.stderr) == (packet_count == 0)

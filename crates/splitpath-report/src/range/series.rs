@@ -110,6 +110,8 @@ pub struct LinkSeries {
     /// Indexed by the discriminant of a [`Direction`].
     bytes: [Series; 3],
     packets: [Series; 3],
+    /// The bytes of the added links in the intervals and directions in which they have no packet count.
+    bytes_without_packets: i128,
 }
 
 /// One interval of a [`LinkSeries`].
@@ -168,6 +170,10 @@ impl LinkSeries {
         let sums = self.bytes.iter_mut().chain(&mut self.packets);
         sums.zip(other.bytes.iter().chain(&other.packets))
             .for_each(|(sum, added)| sum.add_series(added, indexes.clone()));
+        for (bytes, packets) in other.bytes.iter().zip(&other.packets) {
+            let uncounted = indexes.clone().filter(|&index| packets.get_value(index) == 0);
+            self.bytes_without_packets += uncounted.map(|index| bytes.get_value(index)).sum::<i128>();
+        }
         indexes.for_each(|index| self.coverage[index] = self.coverage[index].max(other.coverage[index]));
     }
 
@@ -185,16 +191,9 @@ impl LinkSeries {
         self.coverage[index] != SampleCoverage::Inactive || self.get_interval_bytes(index) != [0; 3]
     }
 
-    /// Whether more than 0.1% of the bytes are in intervals and directions without a packet count.
+    /// Whether more than 0.1% of a sum's bytes are in intervals and directions in which their link has no packet count.
     pub fn lacks_packet_counts(&self) -> bool {
-        let [mut total_bytes, mut uncounted_bytes] = [0; 2];
-        for (bytes, packets) in self.bytes.iter().zip(&self.packets) {
-            for (index, byte_count) in bytes.0.iter().enumerate() {
-                total_bytes += byte_count;
-                uncounted_bytes += byte_count * i128::from(packets.get_value(index) == 0);
-            }
-        }
-        uncounted_bytes * 1000 > total_bytes
+        self.bytes_without_packets * 1000 > self.bytes.iter().flat_map(|series| &series.0).sum()
     }
 
     pub fn count_samples(&self) -> SampleCounts {
