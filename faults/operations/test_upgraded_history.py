@@ -29,13 +29,7 @@ def upgrade_nodes(cluster):
     cluster.run_command("nodes", "finish-upgrade")
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("command", "offset"),
-    [("activate", 0), ("reclassify", 0), ("activate", INTERVAL)],
-    ids=["control", "unchanged-hour", "change-within-hour"],
-)
-def test_late_flow_gets_rules_that_are_still_in_force(cluster, command, offset):
+def send_late_flow_after_rule_change(cluster, command, offset):
     """The rules are changed once, by 0.3.0. The late flow starts after that change."""
     start_release(cluster, "SPLITPATH_0_3_BINARY", "a", "b")
     file_name = cluster.write_file("new.toml", RULES.replace('"video"', '"streaming"').encode())
@@ -52,8 +46,24 @@ def test_late_flow_gets_rules_that_are_still_in_force(cluster, command, offset):
     records = [build_record(START + 1800, 100, server_name="video.example"), build_record(START + 1800, 900, REPLY)]
     cluster.send_file("late.csv", encode_csv(records), name="b")
     cluster.wait_until(lambda: cluster.get_hourly_bytes()[START] == 1120, "the correction")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("command", "offset"),
+    [("activate", 0), ("reclassify", 0), ("activate", INTERVAL)],
+    ids=["control", "unchanged-hour", "change-within-hour"],
+)
+def test_late_flow_gets_rules_that_are_still_in_force(cluster, command, offset):
+    send_late_flow_after_rule_change(cluster, command, offset)
     label_bytes = cluster.get_label_bytes()
     assert label_bytes.get("streaming") == 1000, label_bytes
+
+
+@pytest.mark.slow
+def test_late_flow_with_unknown_rules_has_note(cluster):
+    send_late_flow_after_rule_change(cluster, "reclassify", 0)
+    assert any("labels of other rules" in note for note in cluster.query_json("report")[0]["notes"])
 
 
 def send_hour_with_late_row(cluster, late_bytes, has_floor):

@@ -29,6 +29,8 @@ use tokio::time::Instant;
 const MAX_PAGE_CHANGE_COUNT: usize = 20_000;
 const EXPIRED_NOTE: &str = "Some records arrived after the log of their time had been deleted, and could not be joined with it. \
                             They were joined only with the records that arrived with them.";
+const UNKNOWN_RULES_NOTE: &str = "The rule changes of this time were not kept, because its log was deleted before \
+                                  `nodes finish-upgrade`. Records that arrived since may have the labels of other rules.";
 
 /// The corrected copies of the sums and of the published hours.
 struct SumsEditor<'a> {
@@ -303,6 +305,9 @@ impl SumsEditor<'_> {
             .filter(|hour| !hour.tap_counters.is_empty())
         {
             push_unique(&mut hour.notes, &EXPIRED_NOTE.to_owned());
+            if processing.rules.change_count > 0 && hour.hour_start_ms < processing.get_rules_known_from_ms() {
+                push_unique(&mut hour.notes, &UNKNOWN_RULES_NOTE.to_owned());
+            }
         }
         let is_due = |entry: &&Withdrawal| entry.is_mask_pending && entry.index < self.correction.withdrawal_count;
         let masks: Vec<_> = processing.withdrawals.entries.iter().filter(is_due).cloned().collect();
