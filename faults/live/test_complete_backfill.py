@@ -24,3 +24,17 @@ def test_complete_backfill_leaves_no_mark(cluster: Cluster, case: str) -> None:
     for index, parts in enumerate(files[case]):
         cluster.send_file(f"flows-{index}", b"".join(parts))
     assert_exact_and_complete(cluster)
+
+
+def test_lost_burst_after_file_from_zero_is_marked(cluster: Cluster) -> None:
+    """The input equals that of the case numbered-from-zero, so it does not show the size of the loss."""
+    cluster.start_nodes()
+    exporter = Exporter()
+    file_messages = encode_messages(exporter, range(144))
+    exporter.sequence += 50_000
+    live_messages = encode_messages(exporter, range(144, 360))
+    assert live_messages == encode_messages(Exporter(sequence=50_000))[144:]
+    cluster.export_datagrams(live_messages)
+    cluster.send_file("flows.ipfix", b"".join(file_messages))
+    cluster.publish_hours()
+    assert cluster.get_defects() == {"sequence_gaps": 1, "loss_marks": 1}

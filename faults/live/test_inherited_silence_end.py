@@ -3,8 +3,15 @@
 import pytest
 
 from cluster_driver import Cluster, send_datagrams
-from flow_encoding import START, Exporter, build_key, build_nfdump_row, encode_nfdump
-from interval_checker import INTERVAL_BYTES, MESSAGE_COUNT, build_flows, get_export_time, list_samples
+from flow_encoding import HOUR, START, Exporter, build_key, build_nfdump_row, encode_nfdump
+from interval_checker import (
+    INTERVAL_BYTES,
+    MESSAGE_COUNT,
+    assert_measured_intervals_exact,
+    build_flows,
+    get_export_time,
+    list_samples,
+)
 
 SILENT_INDEXES = range(120, 240)
 ADDRESSES = ["127.0.0.1", "127.0.0.2"]
@@ -53,3 +60,40 @@ def test_returned_exporter_ends_inherited_silence(cluster: Cluster, case: str) -
     cluster.publish_hours()
     samples = list_samples(cluster)
     assert samples[9:] == [(minute, "measured", INTERVAL_BYTES) for minute in (45, 50, 55)], str(samples)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_other_exporter_does_not_end_inherited_silence(cluster: Cluster, case: str) -> None:
+    """The kind of input changes at minute 35, and the second router returns at minute 40."""
+    cluster.start_nodes()
+    kinds, domains = CASES[case]
+    exporters = [Exporter(domain=domain, sequence=router << 28) for router, domain in enumerate(domains)]
+    senders = [cluster.open_sender(address) for address in ADDRESSES]
+    send_input(cluster, kinds[0], exporters, senders, range(210))
+    exporters[1].sequence += 1200
+    send_input(cluster, kinds[1], exporters, senders, range(210, MESSAGE_COUNT))
+    assert_measured_intervals_exact(cluster)
+    assert [coverage for _, coverage, _ in list_samples(cluster)[9:]] == ["measured"] * 3
+
+
+@pytest.mark.parametrize("change_index", [100, 120, 140], ids=["later", "at-change", "earlier"])
+@pytest.mark.parametrize("kinds", ["udp-ipfix", "ipfix-udp", "udp-nfdump", "nfdump-udp"])
+def test_silence_that_begins_near_change_is_marked(cluster: Cluster, kinds: str, change_index: int) -> None:
+    cluster.start_nodes()
+    exporters, senders = [Exporter(domain=1), Exporter(domain=2)], list(map(cluster.open_sender, ADDRESSES))
+    parts = [range(change_index), range(change_index, SILENT_INDEXES.stop)]
+    for kind, indexes in zip(kinds.split("-"), parts, strict=True):
+        send_input(cluster, kind, exporters, senders, indexes)
+    assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize("domains", [[1, 2], [1, 1], [0, 1]], ids=["distinct", "equal", "zero"])
+@pytest.mark.parametrize("kinds", ["udp-ipfix", "ipfix-udp", "udp-nfdump", "nfdump-udp"])
+def test_change_of_input_without_silence_leaves_no_mark(cluster: Cluster, kinds: str, domains: list[int]) -> None:
+    cluster.start_nodes()
+    exporters = [Exporter(domain=domain, sequence=router << 28) for router, domain in enumerate(domains)]
+    senders = [cluster.open_sender(address) for address in ADDRESSES]
+    for kind, indexes in zip(kinds.split("-"), [range(360, 500), range(500, 720)], strict=True):
+        send_input(cluster, kind, exporters, senders, indexes)
+    cluster.publish_hours(START + 2 * HOUR)
+    assert cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)

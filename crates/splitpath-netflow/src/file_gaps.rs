@@ -134,6 +134,26 @@ impl FileGaps {
         })
     }
 
+    /// Returns the first export time from `from_ms` on at which `domain` has `sequence_count` ranges with disjoint
+    /// numbers. Repeated messages of one router cannot give those.
+    pub fn find_concurrency_start(&self, domain: u32, sequence_count: usize, from_ms: u64) -> Option<u64> {
+        let mut ranges = Vec::from_iter(self.received_ranges.iter().filter(|range| range.domain == domain));
+        ranges.retain(|range| range.first.sequence < range.last.sequence);
+        ranges.sort_by_key(|range| range.last.sequence);
+        let has_all_sequences = |time_ms: &u64| {
+            let mut last_number = None;
+            let concurrent = ranges.iter().filter(|MessageRange { first, last, .. }| {
+                let is_counted =
+                    (first.time.unix_ms..last.time.unix_ms).contains(time_ms) && last_number < Some(first.sequence);
+                last_number = last_number.max(is_counted.then_some(last.sequence));
+                is_counted
+            });
+            concurrent.count() >= sequence_count
+        };
+        let starts_ms = ranges.iter().map(|range| range.first.time.unix_ms.max(from_ms));
+        starts_ms.filter(has_all_sequences).min()
+    }
+
     pub fn contains_message(&self, domain: u32, message: MessageSummary) -> bool {
         (self.received_ranges.iter())
             .any(|range| range.domain == domain && range.first.precedes(message) && message.precedes(range.last))
@@ -327,7 +347,15 @@ impl FileGaps {
             .map(|start| [latest.last, *start]);
         let nearest = [previous, find_nearest(&|range| [latest.last, range.first]).or(live_gap)];
         let gaps = nearest.into_iter().flatten().filter(is_new_gap);
-        gaps.map(|[first, last]| sequence.describe_gap(first, last)).collect()
+        let describe_gap = |[first, last]: [MessageSummary; 2]| {
+            let mut gap = sequence.describe_gap(first, last);
+            // Some writers begin every file with 0, and their numbers do not give the distance to a live message.
+            if latest.first.sequence == 0 && live_gap.is_some_and(|[_, start]| start.sequence == last.sequence) {
+                (gap.quality.lost_records, gap.quality.lost_messages) = (0, 0);
+            }
+            gap
+        };
+        gaps.map(describe_gap).collect()
     }
 
     pub fn add_gap(&mut self, domain: u32, [first, last]: [MessageSummary; 2], mark: DatedQuality) {

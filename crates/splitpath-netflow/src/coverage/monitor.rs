@@ -4,12 +4,12 @@
 //! input. See journal/silent-exporters.md for the thresholds.
 
 use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, MAX_DOMAIN_COUNT};
-use super::inherited_faults::{FaultCause, InheritedFault};
+use super::inherited_faults::{FaultCause, InheritedFaults};
 use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
 use super::missing_directions::MissingDirections;
 use super::options::CoverageOptions;
 use super::withdrawn_silences::WithdrawnSilences;
-use crate::ExportDomain;
+use crate::{Collector, ExportDomain};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{AlarmKind, DatedQuality, SequenceSet, SourceQuality, get_schema_version};
@@ -21,16 +21,16 @@ use std::ops::Range;
 const MIN_CARRIED_PERCENT: u128 = 1;
 /// A domain is steady once it has carried the link for this many consecutive intervals, from its first one to that of
 /// its last message. At least one of them is then whole.
-const MIN_INITIAL_STEADY_COUNT: u64 = 3;
+pub(super) const MIN_INITIAL_STEADY_COUNT: u64 = 3;
 /// The same for a domain that has paused before. It may have been nearly idle in one of them.
-const MIN_STEADY_COUNT: u64 = 6;
+pub(super) const MIN_STEADY_COUNT: u64 = 6;
 /// A silence counts once other domains have carried the link in this many of its first `SILENCE_WINDOW_COUNT` intervals.
-const MIN_SILENT_COUNT: u64 = 2;
+pub(super) const MIN_SILENT_COUNT: u64 = 2;
 const SILENCE_WINDOW_COUNT: u64 = 12;
 /// A domain with less than this percentage of a silent one's bytes has not replaced it.
 const MIN_REPLACEMENT_PERCENT: u128 = 10;
 /// The flows that an exporter held when it fell silent began up to this many intervals earlier.
-const UNEXPORTED_COUNT: u64 = 2;
+pub(super) const UNEXPORTED_COUNT: u64 = 2;
 /// Routers also give interface 0 to their own and to discarded packets, which stay below this percentage of the bytes.
 const MAX_UNKNOWN_PERCENT: u128 = 2;
 /// The number of intervals whose traffic is kept, because further records are expected for them.
@@ -54,15 +54,15 @@ struct InterfaceIdentity {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct DomainCoverage {
+pub(super) struct DomainCoverage {
     /// The intervals with records of the domain, or with proof that it had none.
-    received_intervals: SequenceSet,
-    carried_intervals: SequenceSet,
+    pub received_intervals: SequenceSet,
+    pub carried_intervals: SequenceSet,
     silence_marks: MarkSet,
     /// The first interval of a marked silence that has not ended.
-    silent_since: Option<u64>,
+    pub silent_since: Option<u64>,
     /// The interval that the latest records end with, apart from isolated ones with wrong times.
-    current_interval: u64,
+    pub current_interval: u64,
     /// Those nearest to `current_interval`.
     recent_intervals: BTreeMap<u64, RecentInterval>,
     interfaces: BTreeMap<u32, InterfaceIdentity>,
@@ -77,7 +77,7 @@ pub struct CoverageMonitor {
     #[serde(with = "splitpath_record::since_v4")]
     withdrawn_silences: WithdrawnSilences,
     #[serde(with = "splitpath_record::since_v4")]
-    inherited_faults: Vec<InheritedFault>,
+    inherited_faults: InheritedFaults,
 }
 
 impl CoverageMonitor {
@@ -101,6 +101,7 @@ impl CoverageMonitor {
             .values()
             .flat_map(|domain| domain.carried_intervals.ranges());
         let link_intervals: SequenceSet = carried_ranges.cloned().collect();
+        let inherited_names = self.inherited_faults.list_expected_names(&self.domains);
         for key in Vec::from_iter(self.domains.keys().copied()) {
             let (intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
             let domain = self.domains.entry(key).or_default();
@@ -108,13 +109,8 @@ impl CoverageMonitor {
             domain.silent_since = silent_since;
             for (index, names) in findings.0.remove(&key).unwrap_or_default().interface_names {
                 for name in names {
-                    let identity = domain.interfaces.entry(index).or_insert_with(|| {
-                        let inherited = self
-                            .inherited_faults
-                            .iter()
-                            .find_map(|fault| fault.find_expected_name(key, index));
-                        InterfaceIdentity::new(inherited.unwrap_or(&name))
-                    });
+                    let identity = (domain.interfaces.entry(index))
+                        .or_insert_with(|| InterfaceIdentity::new(inherited_names.get(&(key, index)).unwrap_or(&name)));
                     identity.set_name(name, &link_intervals, &mut changes);
                 }
             }
@@ -128,7 +124,7 @@ impl CoverageMonitor {
             }
             domain.remove_old_intervals();
         }
-        self.update_inherited_marks(&link_intervals, options, is_mapped, &mut changes);
+        (self.inherited_faults).update_marks((&self.domains, &link_intervals), options, is_mapped, &mut changes);
         while self.domains.len() > MAX_DOMAIN_COUNT
             && let Some((&key, _)) = self
                 .domains
@@ -142,72 +138,10 @@ impl CoverageMonitor {
 
     /// Takes over the open faults of `other`, the monitor of the link's other kind of input, if that has later records.
     pub fn inherit_faults(&mut self, other: &Self) {
-        let own_ends = self
-            .domains
-            .values()
-            .map(|domain| domain.carried_intervals.get_bounds().end);
-        let other_ends = other.domains.values().map(|domain| {
-            domain
-                .carried_intervals
-                .get_bounds()
-                .end
-                .min(domain.current_interval + 1)
-        });
-        let (own_end, first_interval) = (own_ends.max().unwrap_or(0), other_ends.max().unwrap_or(0));
         // Marks that are not stored could not be lifted.
-        if first_interval > own_end && get_schema_version() >= 4 {
-            let faults = other.domains.iter().flat_map(|(&key, domain)| {
-                domain.iter_faults().map(move |cause| InheritedFault {
-                    domain: key,
-                    is_ambiguous: other
-                        .domains
-                        .keys()
-                        .any(|peer| peer.id == key.id && peer.exporter != key.exporter),
-                    cause,
-                    first_interval,
-                    marks: MarkSet::default(),
-                })
-            });
-            self.inherited_faults = faults.collect();
+        if get_schema_version() >= 4 {
+            self.inherited_faults.add_change(&self.domains, &other.domains);
         }
-    }
-
-    fn update_inherited_marks(
-        &mut self,
-        link_intervals: &SequenceSet,
-        options: &CoverageOptions,
-        is_mapped: impl Fn(ExportDomain, u32) -> bool,
-        changes: &mut Vec<DatedQuality>,
-    ) {
-        self.inherited_faults.retain_mut(|fault| {
-            let start = fault.first_interval;
-            let mut domains = self.domains.iter().filter(|(key, _)| fault.matches_domain(**key));
-            let end = match &fault.cause {
-                FaultCause::Silence { .. } => {
-                    let later = SequenceSet::from(start..u64::MAX);
-                    let returns =
-                        domains.filter_map(|(_, domain)| domain.received_intervals.intersection(&later).iter().next());
-                    // The interval of the return is whole only if it is this input's first.
-                    let is_whole = |interval| link_intervals.is_disjoint(&(start..interval).into());
-                    (returns.min().map(|interval| interval + u64::from(!is_whole(interval))))
-                        .or(options.is_retired(fault.domain).then_some(start))
-                }
-                FaultCause::Renaming { index, current, .. } => {
-                    // Once this input announces a name, its `InterfaceIdentity` has the marks.
-                    let is_superseded = domains.any(|(key, domain)| {
-                        !is_mapped(*key, *index)
-                            || domain
-                                .interfaces
-                                .get(index)
-                                .is_some_and(|identity| identity.current.interval + 1 >= start)
-                    });
-                    (is_superseded || options.is_confirmed(*index, &current.name)).then_some(start)
-                }
-            };
-            let intervals = link_intervals.intersection(&(start..end.unwrap_or(u64::MAX)).into());
-            fault.marks.replace_intervals(intervals, changes);
-            end.is_none()
-        });
     }
 
     /// Removes the traffic and the marks of `withdrawn_ms`, so that those marks are not retracted, and can be made again.
@@ -226,9 +160,9 @@ impl CoverageMonitor {
             }
         }
         self.missing_directions.remove_intervals(&withdrawn);
-        self.inherit_silences(live, &withdrawn);
-        // The files of withdrawn intervals have inherited the history itself.
-        if withdrawn.is_empty() {
+        self.inherited_faults.remove_intervals(&withdrawn);
+        // The files of withdrawn silences inherit the history itself.
+        if !self.inherit_silences(live, &withdrawn) {
             self.inherit_faults(live);
         }
         // Marks that are not stored could not be lifted.
@@ -243,12 +177,12 @@ impl CoverageMonitor {
     }
 
     /// If a silence of `live` has marked one of the `withdrawn` intervals, takes over the history that led to it. The files
-    /// that replace those intervals are then marked unless they have the silent domain.
-    fn inherit_silences(&mut self, live: &Self, withdrawn: &SequenceSet) {
+    /// that replace those intervals are then marked unless they have the silent domain. Returns whether it did.
+    fn inherit_silences(&mut self, live: &Self, withdrawn: &SequenceSet) -> bool {
         let find_first_mark =
             |domain: &DomainCoverage| domain.silence_marks.intervals.intersection(withdrawn).iter().next();
         let Some(first_interval) = live.domains.values().filter_map(find_first_mark).min() else {
-            return;
+            return false;
         };
         for (key, inherited) in &live.domains {
             // Files do not state their exporter.
@@ -270,6 +204,7 @@ impl CoverageMonitor {
                 domain.silence_marks.finalize_before(first_interval);
             }
         }
+        true
     }
 
     /// Continues the domains of `old_address` under the address from which another tap receives them.
@@ -416,11 +351,7 @@ impl CoverageMonitor {
                 alarms.push((AlarmKind::AmbiguousInput, message));
             }
         }
-        let inherited = self
-            .inherited_faults
-            .iter()
-            .filter(|fault| !fault.marks.intervals.is_empty());
-        alarms.extend(inherited.map(|fault| fault.cause.create_alarm(fault.domain, silence_kind)));
+        alarms.extend(self.inherited_faults.list_alarms(&self.domains, silence_kind));
         alarms.extend(
             self.withdrawn_silences
                 .iter_alarms()
@@ -433,8 +364,19 @@ impl CoverageMonitor {
     }
 }
 
+impl Collector {
+    /// Tells the monitor which routers with equal domain ids the sequence numbers of the files show.
+    pub fn apply_file_sequences(&mut self) {
+        self.coverage_monitor.inherited_faults.apply_sequences(&self.file_gaps);
+    }
+}
+
 impl DomainCoverage {
-    fn iter_faults(&self) -> impl Iterator<Item = FaultCause> {
+    pub fn has_name_since(&self, index: u32, interval: u64) -> bool {
+        (self.interfaces.get(&index)).is_some_and(|identity| identity.current.interval >= interval)
+    }
+
+    pub fn iter_faults(&self) -> impl Iterator<Item = FaultCause> {
         let renamed = self.interfaces.iter().filter(|(_, identity)| identity.is_renamed());
         let renamings = renamed.map(|(&index, identity)| FaultCause::Renaming {
             index,
@@ -496,7 +438,7 @@ impl DomainCoverage {
     }
 
     /// Returns the intervals in which the domain steadily carried the link just before a silence from `silent_since`.
-    fn find_steady_range(&self, silent_since: u64) -> Option<Range<u64>> {
+    pub fn find_steady_range(&self, silent_since: u64) -> Option<Range<u64>> {
         let intervals = self
             .carried_intervals
             .union(&self.silence_marks.intervals)
