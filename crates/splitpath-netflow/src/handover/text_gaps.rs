@@ -102,8 +102,10 @@ impl TextGaps {
         self.open_ends.retain(|(.., last_digest)| *last_digest != digest);
         for (end, times, _) in (self.open_ends).extract_if(.., |(_, times, _)| times.latest_end_ms < end_ms) {
             let step_ms = end_ms - times.latest_end_ms;
-            let is_continued =
-                step_ms <= 2 * times.max_step_ms || start_ms.abs_diff(times.latest_end_ms) <= TIME_RESOLUTION_MS;
+            // Among records with different ends, a long one can span a whole failed run.
+            let is_adjoining = start_ms.abs_diff(times.latest_end_ms) <= TIME_RESOLUTION_MS
+                && (end != IrregularEnd::NoRecords || times.max_step_ms == 0);
+            let is_continued = step_ms <= 2 * times.max_step_ms || is_adjoining;
             let has_gap = match end {
                 IrregularEnd::Truncated => true,
                 IrregularEnd::NoRecords => !is_continued,
