@@ -109,6 +109,8 @@ impl SpoolDirectory {
             .map(|content| String::from_utf8_lossy(&content).into_owned())
         {
             Ok(stored) if stored == identity => return Ok(()),
+            // Like a missing file, an empty one names no other tap or format.
+            Ok(stored) if stored.trim_matches('\0').is_empty() => {}
             Ok(stored) => ensure!(
                 (1..FORMAT_VERSION).any(|version| stored == format_identity(version)),
                 "it holds {stored}, expected {identity}"
