@@ -133,6 +133,12 @@ pub fn is_export_message(datagram: &[u8]) -> bool {
     ExportMessage::parse(datagram).is_ok()
 }
 
+/// Returns whether `leading_bytes` cannot begin a message of sFlow or of any version of NetFlow or IPFIX.
+#[inline]
+pub fn is_other_protocol(leading_bytes: &[u8]) -> bool {
+    !matches!(leading_bytes, [0] | [0, 1..=10, ..] | [0, 0, 0, 2..=5, ..])
+}
+
 /// Returns whether a stream that begins with `leading_bytes` is IPFIX.
 pub fn is_ipfix(leading_bytes: &[u8]) -> bool {
     leading_bytes.starts_with(&IPFIX_VERSION.to_be_bytes())

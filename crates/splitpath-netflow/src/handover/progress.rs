@@ -10,7 +10,7 @@ use super::session_state::encode_session_state;
 use super::succession::report_mark;
 use super::text_gaps::TextGaps;
 use super::text_stream::TEXT_STREAM_KEY;
-use crate::message::ExportMessage;
+use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage, is_other_protocol};
 use crate::profile::ExporterProfile;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,10 @@ impl ExportProgress {
         (exporter, bytes, received_ms): (Exporter, &[u8], u64),
         output: &mut dyn Output,
     ) {
+        // From an exporter's own port, it may be a damaged message.
+        if is_other_protocol(bytes) && self.sessions.keys().all(|key| key.exporter != exporter) {
+            return output.report_defect(&Defect::from_other_protocol(bytes));
+        }
         let selection = collector.decode_in_session(exporter, bytes, received_ms, output);
         let (Some(selection), Ok(message)) = (selection, ExportMessage::parse(bytes)) else {
             return;
@@ -468,6 +472,15 @@ impl ExportProgress {
             .map(SessionProgress::get_newest_export_ms)
             .max()
             .unwrap_or(0)
+    }
+
+    /// Returns a time by which all counted flows have begun, on the exporters' clocks if the position has their totals'
+    /// times. `now_ms` is the tap's time.
+    pub fn get_counted_until_ms(&self, now_ms: u64) -> u64 {
+        match self.totals_until_ms {
+            0 => now_ms,
+            until_ms => now_ms.min(until_ms.max(self.get_newest_export_ms()) + EXPORT_TIME_RESOLUTION_MS - 1),
+        }
     }
 
     /// Returns each exporter with the arrival time of its latest message.
