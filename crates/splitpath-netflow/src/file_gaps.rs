@@ -3,6 +3,9 @@
 //! Files come in any order and may repeat each other, so they fall into different sessions. The messages of all of
 //! them are therefore listed here, by their sequence numbers and export times.
 
+mod restarts;
+mod undecoded_files;
+
 use crate::handover::MAX_TRANSITION_MS;
 use crate::live_gaps::{LiveGap, LiveGaps};
 use crate::message::ExportMessage;
@@ -13,6 +16,7 @@ use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{DatedQuality, SequenceSet, SourceQuality, mix_words};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use undecoded_files::UndecodedFiles;
 
 /// Of message ranges, and of gaps. Beyond it, gaps that mark the same intervals are merged, and else the oldest keeps its mark.
 const MAX_ENTRY_COUNT: usize = 256;
@@ -36,6 +40,11 @@ pub(crate) struct FileGaps {
     withdrawn_gaps: VecDeque<WithdrawnGap>,
     #[serde(with = "splitpath_record::since_v4")]
     pub live_gaps: LiveGaps,
+    /// The messages of each file and session. The latest comes first.
+    #[serde(with = "splitpath_record::since_v4")]
+    file_ranges: VecDeque<MessageRange>,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub undecoded_files: UndecodedFiles,
 }
 
 /// A part of the mark of an unfilled gap that a withdrawal has removed.
@@ -223,6 +232,7 @@ impl FileGaps {
     /// Takes the messages that `later`, which continues this list, has received.
     pub fn copy_messages(&mut self, later: &Self) {
         self.received_ranges.clone_from(&later.received_ranges);
+        self.file_ranges.clone_from(&later.file_ranges);
         self.live_gaps.borders.clone_from(&later.live_gaps.borders);
     }
 
@@ -260,7 +270,10 @@ impl FileGaps {
     /// Restores the withdrawn marks of the gaps that `message` borders on or lies in.
     pub fn restore_marks(&mut self, domain: u32, message: MessageSummary, output: &mut dyn Output) {
         for withdrawn in &mut self.withdrawn_gaps {
-            if withdrawn.gap.covers_range(domain, [message; 2]) {
+            let gap = withdrawn.gap;
+            if gap.covers_range(domain, [message; 2])
+                || gap.is_restart() && [gap.first.digest, gap.last.digest].contains(&message.digest)
+            {
                 withdrawn.set_marked(true, output);
             }
         }
@@ -410,6 +423,7 @@ impl FileGaps {
 
     /// Removes `withdrawn_ms` from the marks. Their retractions would cancel other marks there.
     pub fn remove_withdrawn_gaps(&mut self, withdrawn_ms: &SequenceSet) {
+        self.undecoded_files.remove_withdrawn_times(withdrawn_ms);
         let split_time = |time_ms: &Range<u64>| {
             let time_ms = SequenceSet::from(time_ms.clone());
             [time_ms.difference(withdrawn_ms), time_ms.intersection(withdrawn_ms)]
@@ -494,6 +508,10 @@ impl FileGaps {
             to_range(&filled).report_mark(mark, output);
         }
         self.live_gaps = live_gaps;
+        self.retract_gaps(is_filled, output);
+    }
+
+    fn retract_gaps(&mut self, is_filled: impl Fn(&Self, &MessageRange) -> bool, output: &mut dyn Output) {
         for (gap, mut mark) in std::mem::take(&mut self.marked_gaps) {
             if is_filled(self, &gap) {
                 mark.quality = mark.quality.to_retraction();
