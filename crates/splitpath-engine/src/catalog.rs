@@ -108,6 +108,15 @@ impl SliceCatalog {
             .map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
+    /// Returns the stored size of the blocks of the slice that starts at `slice_ms`.
+    pub fn count_slice_bytes(&self, slice_ms: u64) -> u64 {
+        (self.extents.iter())
+            .skip_while(|((start_ms, _), _)| *start_ms < slice_ms)
+            .take_while(|((start_ms, _), _)| *start_ms == slice_ms)
+            .map(|(_, extent)| extent.size_bytes)
+            .sum()
+    }
+
     /// Returns the start of the first slice and its input so far, unless it is in a bucket.
     pub fn get_first_slice_input(&self) -> Option<(u64, Vec<StreamInput>)> {
         let slice_ms = self

@@ -140,7 +140,13 @@ impl StepBuilder {
             }),
         };
         let step_bytes = context.config.step_bytes * context.count_owners();
-        let mut content = catalog.take_step(limit_ms, step_bytes.min(context.get_span_bytes()));
+        // Planned spans are not shed, so a span ends before the slice that would take it past its size.
+        let slice_bytes = first_slice_ms.map_or(0, |slice_ms| catalog.count_slice_bytes(slice_ms));
+        let open_span = track.spans.back().filter(|span| !span.is_ended);
+        let remaining_span_bytes = (context.get_span_bytes())
+            .saturating_sub(open_span.map_or(0, |span| span.size_bytes) + slice_bytes)
+            .max(1);
+        let mut content = catalog.take_step(limit_ms, step_bytes.min(remaining_span_bytes));
         content.streams.retain_mut(|(stream, sequences, _)| {
             [*sequences, _] = BlockStatuses::new(processing, None, *stream, sequences.clone()).select_joined(start_ms);
             !sequences.is_empty()
@@ -154,7 +160,7 @@ impl StepBuilder {
                 context,
                 &content,
                 first_slice_ms,
-                commit_time_ms == Some(content.end_ms),
+                commit_time_ms == Some(content.end_ms) || content.size_bytes >= remaining_span_bytes,
             ),
             reads: self.reads.create_reads(context, content.end_ms, content.streams),
             patches: Vec::new(),
@@ -301,7 +307,6 @@ impl StepBuilder {
         }
         let span = track.spans.back().filter(|span| !span.is_ended);
         if must_commit
-            || step.size_bytes + span.map_or(0, |span| span.size_bytes) >= context.get_span_bytes()
             || step.counters.count_entries() + span.map_or(0, |span| span.counters.count_entries()) >= MAX_COUNTER_COUNT
             || now - self.commit_planned_at >= context.config.get_commit_interval()
         {
@@ -424,13 +429,21 @@ mod tests {
 
     /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
     fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {
-        let config = &EngineConfig::default();
+        create_configured_step(&EngineConfig::default(), fixture, ready_until_ms, elapsed_seconds)
+    }
+
+    fn create_configured_step(
+        config: &EngineConfig,
+        fixture: &StateFixture,
+        ready_until_ms: u64,
+        elapsed_seconds: u64,
+    ) -> Option<PlanStep> {
         let inventories = &Inventories::default();
         let started_at = Instant::now();
         let mut catalog = SliceCatalog::new(fixture.state.processing.live.planned_until_ms, Default::default());
         let extent = SliceExtent {
             sequences: 0..2,
-            size_bytes: 1,
+            size_bytes: 10,
             ..SliceExtent::default()
         };
         catalog.add_new_batches(
@@ -469,6 +482,19 @@ mod tests {
         ] {
             let step = create_step(&fixture, ready_until_ms, elapsed_seconds).unwrap();
             assert_eq!((step.time_ms.end, step.boundary), expected);
+        }
+    }
+
+    #[test]
+    fn span_ends_before_the_slice_that_exceeds_its_size() {
+        let fixture = StateFixture::with_hours(1);
+        for (commit_bytes, expected_bytes) in [(5, 10), (15, 10), (35, 30)] {
+            let config = EngineConfig {
+                commit_bytes,
+                ..EngineConfig::default()
+            };
+            let step = create_configured_step(&config, &fixture, HOUR_MS + INTERVAL_MS, 0).unwrap();
+            assert_eq!((step.size_bytes, step.boundary), (expected_bytes, StepBoundary::Commit));
         }
     }
 
