@@ -7,7 +7,11 @@
   marks of a loss that 0.1.0 had dated by its hour. Now the conversion of its batch supplies those marks, so a replay has them.
   If 0.2.0 or 0.3.0 has converted the cluster and streams of 0.1.0 are still retained, `nodes finish-upgrade` starts that replay.
 - **Cost.** Reports wait for that replay, once. It leaves a link's intervals with records past retention alone, whose log is
-  gone. If the floor is inside such an interval, a correction of those 5 minutes can still be wrong (read, not run).
-- **Test.** `faults/operations/test_upgraded_corrections.py`, `test_reclassification_is_exact_after_indirect_upgrade` and
+  gone.
+- **Second cause.** If the floor was inside such an interval, a late record of it never finished its correction: a counter
+  became negative. That interval now gets the replay's cells, plus the differences of the versions that added records past retention.
+- **What remains.** Records that arrived past retention before their hour was published have no such version. Their interval
+  keeps the old cells, since only the join of 0.1.0 could tell them from the others (read, not run).
+- **Test.** `faults/operations/test_upgraded_corrections.py`, `test_upgraded_floor_interval.py`, `test_reclassification_is_exact_after_indirect_upgrade` and
   `test_replay_after_indirect_upgrade_keeps_records_past_retention`. `samples::cluster_keeps_its_digests_and_continues_exactly` checks the
   marks.

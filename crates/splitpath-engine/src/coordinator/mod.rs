@@ -17,6 +17,7 @@ mod prefetch_pace;
 mod publisher;
 mod reads;
 mod reduction;
+mod replayed_hours;
 mod scheduler;
 mod status;
 mod steps;

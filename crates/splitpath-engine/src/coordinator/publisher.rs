@@ -4,6 +4,7 @@ use super::Coordinator;
 use super::losses::mark_losses;
 use super::open_sums::OpenSums;
 use super::reduction::sum_totals;
+use super::replayed_hours::keep_expired_records;
 use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
 use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
@@ -17,10 +18,8 @@ use splitpath_control::state::processing::{
     BlobPurpose, LateBlocks, Revision, Span, Track, TrackChange, find_hour_awaiting_withdrawal, find_publishable_hours,
     get_closed_until_ms,
 };
-use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_report::{HourContent, Interval};
-use std::collections::BTreeSet;
+use splitpath_report::HourContent;
 use std::ops::Range;
 use tokio::time::Instant;
 
@@ -297,42 +296,6 @@ async fn keep_published_marks(services: &Services, hours: &mut HourSums, hour_st
         }
     }
     Ok(())
-}
-
-/// Keeps the published cells of each interval and tap that count records past retention, which a replay lacks.
-async fn keep_expired_records(services: &Services, state: &ClusterState, hours: &mut HourSums) -> Result<()> {
-    let until_ms = state
-        .archive
-        .published_until_ms
-        .min(state.processing.get_joinable_from_ms());
-    let mut kept = HourSums::default();
-    for (&hour_start_ms, replayed) in hours.0.range_mut(..until_ms) {
-        let Some(mut published) = services.archive.read_latest_content(hour_start_ms).await? else {
-            continue;
-        };
-        let keys = published.tap_counters.keys().chain(published.withdrawn.keys()).copied();
-        let keys =
-            BTreeSet::from_iter(keys.filter(|key| sum_saved_bytes(&published, key) > sum_saved_bytes(replayed, key)));
-        if !keys.is_empty() {
-            remove_intervals(replayed, |key| keys.contains(key));
-            remove_intervals(&mut published, |key| !keys.contains(key));
-            kept.0.insert(hour_start_ms, published);
-        }
-    }
-    hours.merge_hours(&kept, 0..until_ms);
-    Ok(())
-}
-
-fn sum_saved_bytes(hour: &HourContent, key: &(Interval, TapId)) -> u128 {
-    let counters = hour.tap_counters.get(key).into_iter().chain(hour.withdrawn.get(key));
-    counters.map(|counters| counters.bytes).sum()
-}
-
-fn remove_intervals(hour: &mut HourContent, is_removed: impl Fn(&(Interval, TapId)) -> bool) {
-    hour.totals.remove_cells(&is_removed);
-    hour.tap_counters.retain(|key, _| !is_removed(key));
-    hour.withdrawn.retain(|key, _| !is_removed(key));
-    hour.source_quality.retain(|key, _| !is_removed(key));
 }
 
 /// Returns the content of `hours_ms`, from the live track's sums `hours`.
