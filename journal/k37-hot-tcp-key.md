@@ -12,3 +12,13 @@
   hashing, and two such chunks at the higher peak. Only the number of threads limited them, and a cancelled request gave back its
   permit while its hashing went on. The permits now follow from the budget, and last until the work ends. Below a budget of 1 GiB,
   a holder therefore hashes one chunk at a time.
+- **What remains.** With a budget of 256 MiB, records within 20 s gave these peaks. No node crashed, and the totals were exact.
+  The join holds 30 s of a key's records in memory, so the first row needs a join that spills to disk. No fix was attempted.
+  `test_key_with_distinct_attributes_stays_within_memory_budget` fails.
+
+  | records | keys | distinct field | peak |
+  |---|---|---|---|
+  | 3 million | 1 | application protocol | 1,072 MiB |
+  | 3 million | 20,000 | application protocol | 384 MiB |
+  | 12 million | 20,000 | server name | 297 MiB |
+  | 12 million | 1 | server name | 95 MiB |
