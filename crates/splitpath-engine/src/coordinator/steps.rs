@@ -488,7 +488,8 @@ mod tests {
     #[test]
     fn span_ends_before_the_slice_that_exceeds_its_size() {
         let fixture = StateFixture::with_hours(1);
-        for (commit_bytes, expected_bytes) in [(5, 10), (15, 10), (35, 30)] {
+        // `commit_bytes` applies to each of the three owners.
+        for (commit_bytes, expected_bytes) in [(1, 10), (5, 10), (12, 30)] {
             let config = EngineConfig {
                 commit_bytes,
                 ..EngineConfig::default()
