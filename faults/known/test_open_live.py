@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from cluster_driver import send_datagrams
 from flow_encoding import (
     DAY,
@@ -58,12 +60,14 @@ def test_file_beside_live_tap_counts_once_before_upgrade_is_finished(cluster):
     assert_exact(cluster, 120_000)
 
 
-def test_short_running_total_counts_once_if_start_drifts(cluster):
+@pytest.mark.parametrize("has_end_reason", [True, False], ids=["end-reason", "no-end-reason"])
+def test_short_running_total_counts_once_if_start_drifts(cluster, has_end_reason):
     """M7: a flow without an id has two totals. The second follows after 15 s, and its start has moved by 1 ms."""
     cluster.start_nodes()
     exporter, messages = Exporter(), []
     for start, duration in [(START, 60), (START + 0.001, 75)]:
-        counters = [(85, 8, 1000 * duration), (86, 8, duration), (136, 1, 2 if duration == 60 else 3)]
+        counters = [(85, 8, 1000 * duration), (86, 8, duration)]
+        counters += [(136, 1, 2 if duration == 60 else 3)] * has_end_reason
         fields = [*build_key_fields(), *build_time_fields(start, START + duration), *counters]
         messages.append(exporter.encode_records(fields, export_time=START + duration))
     cluster.export_datagrams(messages)

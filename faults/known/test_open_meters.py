@@ -19,6 +19,20 @@ def test_copies_between_meter_removal_and_end_of_file_are_counted(cluster):
     assert_exact(cluster, 12 * INTERVAL_BYTES)
 
 
+def test_copies_with_both_directions_count_after_meter_removal(cluster):
+    """K59: the packets enter and leave by the link. The counted ingress meter is removed at minute 20."""
+    cluster.start_nodes()
+    exporter = Exporter()
+    messages = [
+        exporter.encode_records(*build_flows(index, *build_path(11, 11, point)), export_time=get_export_time(index))
+        for index in range(MESSAGE_COUNT)
+        for point in [INGRESS] * (index < 120) + [EGRESS]
+    ]
+    cluster.export_datagrams(messages, "--interface", 11)
+    cluster.publish_hours()
+    assert cluster.get_link_bytes() == {("a", direction): 12 * INTERVAL_BYTES for direction in ("in", "out")}
+
+
 @pytest.mark.parametrize(("ingress_count", "input_index"), [(20, 0), (1, 5)], ids=["interface-0", "subset"])
 def test_unequal_meters_give_exact_bytes(cluster, ingress_count, input_index):
     """N249, N261: the ingress meter has `ingress_count` of 20 flows, and the egress meter states `input_index`."""

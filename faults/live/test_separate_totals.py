@@ -4,7 +4,7 @@ import pytest
 
 from cluster_driver import send_datagrams
 from flow_encoding import INTERVAL, START, Exporter, build_key, build_key_fields, build_time_fields
-from interval_checker import assert_measured_intervals_exact
+from interval_checker import assert_exact_and_complete, assert_measured_intervals_exact
 
 
 def build_total(index, byte_count, duration, *fields, delay=0.0):
@@ -46,6 +46,21 @@ def test_flows_of_one_key_keep_their_own_totals(cluster, delay):
         content += encode_total(exporter, index, 9000, 50, (5, 1, 2), delay=delay)
     cluster.send_file("flows.ipfix", content)
     assert_measured_intervals_exact(cluster, 14_000)
+
+
+def test_long_flows_of_one_key_keep_their_own_totals(cluster):
+    """The active timeout of 60 s cuts the first flow of each key. The second ends before or after it."""
+    cluster.start_nodes()
+    exporter = Exporter()
+    content = exporter.encode_records([(149, 4, 1), (36, 2, 60)], template_id=300, scope_count=1, export_time=START)
+    for index in range(12):
+        # The bytes, the duration, the end reason and the delay of the start.
+        totals = [(5000, 50, 2, 0), *[[(9000, 58, 3, 0.001)], [(8000, 60, 2, 0.001), (9000, 75, 3, 0.001)]][index % 2]]
+        for byte_count, duration, end_reason, delay in totals:
+            record = [*build_total(index, byte_count, duration, delay=delay)[:-1], (136, 1, end_reason)]
+            content += exporter.encode_records(record, export_time=START + index * INTERVAL + 90)
+    cluster.send_file("flows.ipfix", content)
+    assert_exact_and_complete(cluster, 14_000)
 
 
 @pytest.mark.parametrize("commands", [["a", "b"], ["ab"]], ids=["control", "one-command"])

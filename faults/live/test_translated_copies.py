@@ -5,11 +5,24 @@ import pytest
 from flow_encoding import START, Exporter, Key, build_flow
 from interval_checker import MESSAGE_COUNT, MESSAGE_PERIOD, assert_measured_intervals_exact, get_export_time
 
+# 198.51.100.1 after each shorter prefix of RFC 6052.
+TRANSLATED_ADDRESSES = {
+    "prefix-32": "2001:db8:c633:6401::",
+    "prefix-40": "2001:db8:1c6:3364:1::",
+    "prefix-48": "2001:db8:122:c633:64:100::",
+    "prefix-56": "2001:db8:122:3c6:33:6401::",
+    "prefix-64": "2001:db8:122:344:c6:3364:100:0",
+}
+
 
 @pytest.mark.parametrize(
     "inside_addresses",
-    [("100.64.0.1", "198.51.100.1"), ("2001:db8::1", "64:ff9b::c633:6401")],
-    ids=["control", "nat64"],
+    [
+        ("100.64.0.1", "198.51.100.1"),
+        ("2001:db8::1", "64:ff9b::c633:6401"),
+        *(("2001:db8::1", address) for address in TRANSLATED_ADDRESSES.values()),
+    ],
+    ids=["control", "nat64", *TRANSLATED_ADDRESSES],
 )
 def test_copies_of_translated_packets_count_once(cluster, inside_addresses):
     """The ingress meter sees the packets before their translation, and the egress meter after it."""

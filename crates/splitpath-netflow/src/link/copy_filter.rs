@@ -15,7 +15,7 @@ use super::pair_state::{PairState, PairSummary};
 use crate::{MeteringPoint, Observation};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize, Serializer};
-use splitpath_record::{Address, Direction, Record, get_schema_version};
+use splitpath_record::{Address, Record, get_schema_version};
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -380,7 +380,7 @@ impl CopyFilter {
     /// replaces the counted one.
     #[inline(always)]
     pub fn add_copy(&mut self, record: &Record, meter: Meter, findings: &mut LinkFindings) -> bool {
-        let can_hold = record.direction != Direction::Unknown && self.held_bytes < MAX_HELD_BYTES;
+        let can_hold = self.held_bytes < MAX_HELD_BYTES;
         let restored = self.update_pair(meter, |state| {
             let gap = state.add_copy(record, meter, can_hold, findings)?;
             Some(state.assign_gap(gap, meter, findings))

@@ -16,7 +16,8 @@ pub(super) struct HeldCopy {
     packet_count: u64,
     tcp_flags: u8,
     is_client: Option<bool>,
-    is_inbound: bool,
+    /// `None` if it enters and leaves by the link.
+    is_inbound: Option<bool>,
     is_bypassed: bool,
     is_estimate: bool,
     evidence: [Box<[u8]>; 3],
@@ -32,13 +33,25 @@ impl HeldCopy {
             packet_count: record.packet_count,
             tcp_flags: record.tcp_flags,
             is_client: (record.role != Role::Unknown).then_some(record.role == Role::Client),
-            is_inbound: record.direction == Direction::In,
+            is_inbound: (record.direction != Direction::Unknown).then_some(record.direction == Direction::In),
             is_bypassed: record.is_bypassed,
             is_estimate: record.is_estimate,
             evidence: [record.app_protocol, record.server_name, record.content_type].map(Box::from),
         }
     }
 
+    /// Returns one record for each of its directions.
+    pub fn iter_records(&self) -> impl Iterator<Item = Record<'_>> {
+        [Direction::In, Direction::Out]
+            .into_iter()
+            .filter(|&direction| self.is_inbound != Some(direction == Direction::Out))
+            .map(|direction| Record {
+                direction,
+                ..self.to_record()
+            })
+    }
+
+    /// Omits the direction.
     pub fn to_record(&self) -> Record<'_> {
         let [source, destination] = self.endpoints.map(|(address, port)| Endpoint {
             address: Address(address),
@@ -53,7 +66,7 @@ impl HeldCopy {
             destination,
             byte_count: self.byte_count,
             packet_count: self.packet_count,
-            direction: if self.is_inbound { Direction::In } else { Direction::Out },
+            direction: Direction::Unknown,
             tcp_flags: self.tcp_flags,
             role: match self.is_client {
                 Some(true) => Role::Client,

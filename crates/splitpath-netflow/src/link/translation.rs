@@ -49,10 +49,17 @@ fn is_opaque_tunnel(record: &Record) -> bool {
     }
 }
 
-/// Returns the IPv4 address that `address` has after a prefix of 96 bits (RFC 6052 section 2.2), if it can have one.
+/// Returns the IPv4 addresses that `address` can embed, between a prefix and a suffix of zeros (RFC 6052 section 2.2).
 #[inline(always)]
-fn find_embedded_address(address: u128) -> Option<u32> {
-    ((address >> 56) as u8 == 0 && address as u32 >> 24 > 0).then_some(address as u32)
+fn iter_embedded_addresses(address: u128) -> impl Iterator<Item = u32> {
+    /// For prefixes of 96, 64, 56, 48, 40 and 32 bits.
+    const SUFFIX_BIT_COUNTS: [u32; 6] = [0, 24, 32, 40, 48, 56];
+    // Bits 64 to 71 are zero, and belong to neither part.
+    let bits = address >> 64 << 56 | address & ((1 << 56) - 1);
+    (SUFFIX_BIT_COUNTS.into_iter())
+        .take_while(move |&bit_count| (address >> 56) as u8 == 0 && bit_count <= bits.trailing_zeros())
+        .map(move |bit_count| (bits >> bit_count) as u32)
+        .filter(|embedded| embedded >> 24 > 0)
 }
 
 impl TranslationDetector {
@@ -77,7 +84,7 @@ impl TranslationDetector {
                 || is_ipv6
                     && addresses
                         .into_iter()
-                        .any(|address| find_embedded_address(address).is_some()))
+                        .any(|address| iter_embedded_addresses(address).next().is_some()))
     }
 
     /// Returns the event times to mark for a `record` that was metered at `point`, while the other family, which has
@@ -91,7 +98,7 @@ impl TranslationDetector {
     ) -> Option<Range<u64>> {
         let is_translated = |address: u128| {
             address >> 96 == NAT64_PREFIX
-                || find_embedded_address(address).is_some_and(|embedded| other_suffixes.contains(&embedded))
+                || iter_embedded_addresses(address).any(|embedded| other_suffixes.contains(&embedded))
         };
         if !(self.is_tunnel(record, is_ipv6) || is_ipv6 && get_addresses(record).into_iter().any(is_translated)) {
             return None;
