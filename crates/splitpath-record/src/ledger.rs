@@ -258,10 +258,14 @@ impl RunStart {
         }
     }
 
+    /// Returns whether `commit` followed the restore of another backup.
+    pub fn is_foreign_commit(&self, commit: LedgerCommit) -> bool {
+        commit.restore_number > 0
+            && (self.restores.iter()).all(|restore| restore.restore_number != commit.restore_number)
+    }
+
     pub fn has_lost_commit(&self, commit: LedgerCommit) -> bool {
-        // The commit followed the restore of another backup.
-        let is_foreign = commit.restore_number > 0
-            && (self.restores.iter()).all(|restore| restore.restore_number != commit.restore_number);
+        let is_foreign = self.is_foreign_commit(commit);
         self.restores.iter().any(|restore| {
             commit.restore_number < restore.restore_number
                 && (is_foreign || restore.ledger_version <= commit.ledger_version)

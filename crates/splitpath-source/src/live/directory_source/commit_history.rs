@@ -8,14 +8,14 @@ use std::io;
 use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A manifest whose entries are the key of a link and a file, the file's id, and its commit: the withdrawal and
-/// restore numbers in the high and low half of one word, and the ledger version.
+/// A manifest whose entries are the key of a link, a file and a restore, the file's id, and its commit: the withdrawal
+/// and restore numbers in the high and low half of one word, and the ledger version.
 const HISTORY_NAME: &str = ".splitpath-commits-1";
 
 pub(super) struct CommitHistory(Manifest);
 
-fn compute_key(link_name: &str, file_id: u64) -> u64 {
-    xxh3_64_with_seed(link_name.as_bytes(), file_id)
+fn compute_key(link_name: &str, file_id: u64, commit: LedgerCommit) -> u64 {
+    xxh3_64_with_seed(link_name.as_bytes(), file_id ^ commit.restore_number)
 }
 
 impl CommitHistory {
@@ -24,13 +24,36 @@ impl CommitHistory {
     }
 
     pub fn insert_commit(&mut self, link_name: &str, file_id: u64, commit: LedgerCommit) {
-        let key = compute_key(link_name, file_id);
+        let key = compute_key(link_name, file_id, commit);
         let numbers = u64::from(commit.withdrawal_number) << 32 | commit.restore_number;
         self.0.insert_entry([key, file_id, numbers, commit.ledger_version]);
     }
 
-    pub fn retain_files<T>(&mut self, files: &BTreeMap<u64, T>) {
-        self.0.entries.retain(|_, [_, file_id, ..]| files.contains_key(file_id));
+    pub fn retain_files(&mut self, file_ids: &BTreeSet<u64>) {
+        self.0.entries.retain(|_, [_, file_id, ..]| file_ids.contains(file_id));
+    }
+
+    /// Returns each file's last commit, except one that only repeated an earlier one after the restore of another backup.
+    /// The cluster of `start` may have the earlier one, and may have withdrawn its records.
+    fn select_commits(&self, link_name: &str, start: &RunStart) -> BTreeMap<u64, LedgerCommit> {
+        let decode_entry = |&[key, file_id, numbers, ledger_version]: &[u64; 4]| {
+            let commit = LedgerCommit {
+                restore_number: (numbers as u32).into(),
+                withdrawal_number: (numbers >> 32) as u32,
+                ledger_version,
+            };
+            (key == compute_key(link_name, file_id, commit)).then_some((file_id, commit))
+        };
+        let mut entries = Vec::from_iter(self.0.entries.values().filter_map(decode_entry));
+        entries.sort_by_key(|(_, commit)| commit.restore_number);
+        let mut commits = BTreeMap::new();
+        for (file_id, commit) in entries {
+            let selected = commits.entry(file_id).or_insert(commit);
+            if !start.is_foreign_commit(commit) || commit.withdrawal_number > selected.withdrawal_number {
+                *selected = commit;
+            }
+        }
+        commits
     }
 
     /// Returns the ids of the files whose batches the cluster of `start` has lost.
@@ -42,16 +65,11 @@ impl CommitHistory {
         let saved_version = decode_round_version(&start.position).filter(|&version| version > restored.ledger_version);
         let mut skipped_count = 0;
         let mut lost_ids = BTreeSet::new();
-        for [key, file_id, numbers, ledger_version] in self.0.entries.clone().into_values() {
-            let commit = LedgerCommit {
-                restore_number: (numbers as u32).into(),
-                withdrawal_number: (numbers >> 32) as u32,
-                ledger_version,
-            };
-            if key != compute_key(link_name, file_id) || !start.has_lost_commit(commit) {
+        for (file_id, commit) in self.select_commits(link_name, start) {
+            if !start.has_lost_commit(commit) {
                 continue;
             }
-            if Some(ledger_version) <= saved_version {
+            if Some(commit.ledger_version) <= saved_version {
                 self.insert_commit(link_name, file_id, restored);
             } else if commit.withdrawal_number > restored.withdrawal_number {
                 // It may replace records that count again.

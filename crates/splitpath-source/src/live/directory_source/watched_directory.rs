@@ -200,7 +200,14 @@ impl WatchedDirectory {
         *next_search_at = started_at + MIN_SENT_SEARCH_INTERVAL.max(started_at.elapsed() * SENT_SEARCH_DIVISOR);
         let mut manifest = self.manifest.lock();
         manifest.retain_files(&files);
-        self.commits.lock().retain_files(&files);
+        // A file that is sent again after a restore needs its earlier commit if another backup is restored.
+        if let Ok(waiting_files) = list_directory(&self.path) {
+            let moved_ids = (waiting_files.iter())
+                .flat_map(|file| [SENT_DIRECTORY, REFUSED_DIRECTORY].map(|name| hash_file_name(name, &file.path)));
+            self.commits
+                .lock()
+                .retain_files(&moved_ids.chain(files.keys().copied()).collect());
+        }
         files.retain(|&id, _| manifest.is_unverified(id));
         *self.unverified_paths.lock() = files.into_values().flatten().map(|file| file.path).collect();
     }
