@@ -11,8 +11,7 @@
 - **Cost.** A shutdown takes up to 0.9 s longer if a voter or the disk hangs. Needs cluster version 4. After a crash, or a restart
   of both, the third voter is still needed: an intact disk and an old copy that lacks entries which only the third has are then
   equal inputs.
-- **Remains.** If the third voter fails after the shutdown, it is still needed. For the other two, that equals an old disk of a voter
-  that has meanwhile restarted and committed with the third. `test_cleanly_stopped_voter_needs_only_majority` shows it.
+- **Remains.** If the third voter fails after the shutdown, it is needed in [one of two cases](n155-failure-after-shutdown.md).
   0.1.0 leaves no such record and answers no later release, so the upgrade from it needs all three voters, not the majority that the
   manual once named: `test_upgrade_from_first_release_resumes[majority]` fails.
 - **Test.** `test_two_of_three_voters_elect_leader`, `test_copy_of_cleanly_stopped_disk_does_not_vote`.

@@ -1,5 +1,6 @@
 """Other voters confirm the disk of a voter after SIGTERM (docs/membership.md), but never an old copy."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -87,9 +88,11 @@ def test_old_disk_is_not_confirmed_after_change_of_voters(cluster, stop_signal):
     assert (tap_names, cluster.get_total_bytes()) == (["a", "b"], 120_000)
 
 
-@pytest.mark.parametrize("order", [(2, 3), (3, 2)], ids=["failure-after-shutdown", "control"])
+@pytest.mark.parametrize(
+    "order", [(2, 3), (3, 2), (2, 1)], ids=["failure-after-shutdown", "control", "first-voter-fails"]
+)
 def test_cleanly_stopped_voter_needs_only_majority(cluster, order):
-    """node-2 is stopped with SIGTERM, and node-3 crashes. node-1 keeps running, and node-2 returns with its disk."""
+    """node-2 is stopped with SIGTERM, and another node crashes. The third keeps running, and node-2 returns."""
     cluster.start_nodes()
     time.sleep(3)
     for index in order:
@@ -97,3 +100,28 @@ def test_cleanly_stopped_voter_needs_only_majority(cluster, order):
         time.sleep(4)
     cluster.start_node(2)
     assert poll_until(cluster.has_leader, 30), cluster.run_command("status", check=False).stderr
+
+
+def test_second_holder_does_not_confirm_old_disk(cluster):
+    """node-2 restarts and commits with node-1 alone. node-3 was paused meanwhile, and still has the shutdown record."""
+    cluster.start_nodes()
+    cluster.publish_hours()
+    cluster.stop_node(2)
+    directory = cluster.data_directory / "node-2"
+    snapshot = shutil.copytree(directory, cluster.directory / "snapshot")
+    paused_pid = cluster.get_node_pid(3)
+    os.kill(paused_pid, signal.SIGSTOP)
+    try:
+        cluster.start_node(2)
+        cluster.wait_until(cluster.has_leader, "a leader")
+        cluster.run_command("taps", "add", "b", "--from", format_time(START + 86_400))
+        cluster.stop_node(1, signal.SIGKILL)
+        cluster.destroy_nodes(2)
+    finally:
+        os.kill(paused_pid, signal.SIGCONT)
+    snapshot.rename(directory)
+    cluster.start_node(2)
+    assert not poll_until(cluster.has_leader, 15)
+    cluster.start_node(1)
+    cluster.wait_until(cluster.has_leader, "a leader")
+    assert [tap["name"] for tap in cluster.query_json("status")["taps"]] == ["a", "b"]

@@ -27,6 +27,8 @@ pub struct ShutdownRecord {
     end: StoreEnd,
     /// The number of voters to which the record was sent.
     holder_count: usize,
+    /// The holder with the first name. Half of the holders are a quorum if they include it.
+    tie_breaker: NodeId,
 }
 
 /// Makes a voter accept the record `id`, until `voter` next recovers. So a delayed record has no effect.
@@ -130,22 +132,26 @@ pub async fn report_shutdown(service: &ControlService, end: StoreEnd) {
     let preparations = voters.into_iter().map(|node| async move {
         let address = &members.get(&node)?.address;
         let response = service.environment.call(address, request, CALL_TIMEOUT).await;
-        response.ok().map(|()| address.clone())
+        response.ok().map(|()| (node, address.clone()))
     });
-    let addresses = Vec::from_iter(join_all(preparations).await.into_iter().flatten());
+    let (holders, addresses): (Vec<_>, Vec<_>) = join_all(preparations).await.into_iter().flatten().unzip();
+    let Some(tie_breaker) = holders.into_iter().min_by_key(|node| &members[node].name) else {
+        return;
+    };
     let record = ShutdownRecord {
         voter,
         id,
         end,
         holder_count: addresses.len(),
+        tie_breaker,
     };
     service.broadcast_request(&addresses, &record, CALL_TIMEOUT).await;
 }
 
 /// Whether `states` prove that `local` has every vote and entry that the node has acknowledged.
 ///
-/// The confirming voters must be a majority of the record's holders, and with this node one of the voters. Then they
-/// include a voter that any earlier recovery has asked, with or without that record.
+/// The confirming voters must be a quorum of the record's holders, and with this node a majority of the voters. Then
+/// they include a voter that any earlier recovery has asked, with or without that record.
 pub(super) fn is_disk_current(local: &VoterState, states: &VoterStates) -> bool {
     let mut records = states.0.values().filter_map(|state| state.shutdown_record.as_ref());
     records.any(|record| {
@@ -160,7 +166,9 @@ pub(super) fn is_disk_current(local: &VoterState, states: &VoterStates) -> bool 
         !local.is_restored
             && local.last_log_id >= record.end.last_log_id
             && Some(local.vote.leader_id) >= record.end.vote.map(|vote| vote.leader_id)
-            && 2 * states.0.keys().filter(|id| is_confirming(id)).count() > record.holder_count
+            && 2 * states.0.keys().filter(|id| is_confirming(id)).count()
+                + usize::from(is_confirming(&record.tie_breaker))
+                > record.holder_count
             && local.group.get_joint_config().iter().all(has_majority)
     })
 }
@@ -177,6 +185,7 @@ mod tests {
             last_log_id: None,
         },
         holder_count: 1,
+        tie_breaker: 2,
     };
 
     fn has_record(records: &ShutdownRecords, incarnation: u64) -> bool {
