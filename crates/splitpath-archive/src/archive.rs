@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
+use splitpath_report::{HourContent, SectionReader};
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -43,6 +45,8 @@ pub struct Archive {
     write_started_at: Arc<RwLock<Option<Instant>>>,
     /// Held during a write, so that a hung disk blocks only one thread.
     write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The same for the reads of [`Self::read_hedged_content`].
+    read_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) copy_check: Arc<tokio::sync::Mutex<CopyCheck>>,
     /// Held while the catalog is being extended.
     pub(crate) catch_up_lock: Arc<tokio::sync::Mutex<()>>,
@@ -76,6 +80,7 @@ impl Archive {
             damaged_file_count: Arc::default(),
             write_started_at: Arc::default(),
             write_lock: Arc::default(),
+            read_lock: Arc::default(),
             copy_check: Arc::default(),
             catch_up_lock: Arc::default(),
         })
@@ -204,6 +209,39 @@ impl Archive {
         [&self.catalog.read().chain[..], &self.documents.read().chain].concat()
     }
 
+    /// Reads `version` for the coordinator, which cannot be forwarded to a peer like a query. While the disk hangs, this
+    /// downloads the whole publication, so the abandoned read still ends this node's leadership.
+    pub(crate) async fn read_hedged_content(&self, version: Arc<ArchivedVersion>) -> Result<HourContent> {
+        let local_read = async {
+            let guard = self.read_lock.clone().lock_owned().await;
+            let (archive, versions) = (self.clone(), vec![version.clone()]);
+            let read = tokio::spawn(async move {
+                let _guard = guard;
+                archive.control.resign_if_stalled(archive.read_contents(versions)).await
+            });
+            Ok(read.await??.remove(0))
+        };
+        let hedged_read = async {
+            let _pinned_content = loop {
+                self.store.wait_for_stalled_read(READ_HEDGE_DELAY).await;
+                let download = version.get_publication().map(|id| self.fetch_publication(id));
+                if let Ok(content) = OptionFuture::from(download).await.transpose() {
+                    break content;
+                }
+            };
+            let version = version.clone();
+            (self
+                .environment
+                .run_blocking(WorkClass::Urgent, move || version.read_content()))
+            .await
+        };
+        tokio::select! {
+            biased;
+            result = local_read => result,
+            result = hedged_read => result,
+        }
+    }
+
     /// Calls `visit` for each of `versions` on a blocking thread, and returns the final `state`.
     ///
     /// If `visit` fails, the version's file is fetched from a peer and `visit` is called once more, so a failing
@@ -226,13 +264,7 @@ impl Archive {
                 (state, failure)
             };
             let failure;
-            let visit = self.environment.run_blocking(self.read_class, visit_remaining);
-            // A correction reads its hours one by one. Unlike a query, it cannot be forwarded to a peer.
-            (state, failure) = if self.read_class == WorkClass::Io && versions.len() == 1 {
-                self.control.resign_if_stalled(visit).await
-            } else {
-                visit.await
-            };
+            (state, failure) = self.environment.run_blocking(self.read_class, visit_remaining).await;
             let Some((index, error)) = failure else {
                 return Ok(state);
             };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_control::{ArchiveState, ClusterState};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, align_down};
 use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
-use splitpath_runtime::get_limits;
+use splitpath_runtime::{WorkClass, get_limits};
 
 use crate::Archive;
 use crate::catalog::{ArchivedVersion, check_publication_number};
@@ -163,7 +163,12 @@ impl Archive {
         let versions = self
             .select_versions(HourQuery::for_hour(hour_start_ms, selection))
             .await?;
-        Ok(self.read_contents(versions).await?.pop())
+        match versions.last() {
+            Some(version) if self.read_class == WorkClass::Io => {
+                self.read_hedged_content(version.clone()).await.map(Some)
+            }
+            _ => Ok(self.read_contents(versions).await?.pop()),
+        }
     }
 
     pub(crate) async fn read_contents(&self, versions: Vec<Arc<ArchivedVersion>>) -> Result<Vec<HourContent>> {
