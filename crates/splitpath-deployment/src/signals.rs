@@ -17,10 +17,11 @@ pub fn wait_for_termination() -> Result<impl Future<Output = ()>> {
 
 /// Runs `work`, or cancels it and fails at a termination signal, so that the caller can clean up.
 pub async fn run_interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let termination = wait_for_termination()?;
     tokio::select! {
         // `work` may itself end at the signal, which is then not an error.
         biased;
         result = work => result,
-        () = wait_for_termination()? => bail!("interrupted"),
+        () = termination => bail!("interrupted"),
     }
 }

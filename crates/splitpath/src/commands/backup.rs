@@ -7,6 +7,7 @@ use flate2::write::GzEncoder;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_deployment::config::{NodeFile, read_config};
 use splitpath_deployment::local::directory_lock::lock_directory;
+use splitpath_deployment::signals::run_interruptible;
 use splitpath_node::backup::{copy_backup_files, write_backup_files};
 use splitpath_runtime::Disk;
 use splitpath_runtime::os::OsDisk;
@@ -32,7 +33,12 @@ pub struct RestoreArguments {
     file: PathBuf,
 }
 
-pub async fn write_backup(BackupArguments { cluster, file }: BackupArguments) -> Result<()> {
+/// A termination signal removes the temporary file.
+pub async fn write_backup(arguments: BackupArguments) -> Result<()> {
+    run_interruptible(write_archive(arguments)).await
+}
+
+async fn write_archive(BackupArguments { cluster, file }: BackupArguments) -> Result<()> {
     let client = cluster.connect()?;
     let describe_failure = || format!("cannot write {}", file.display());
     let path = resolve_destination(&file).with_context(describe_failure)?;
