@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::state::processing::WithdrawalRequest;
-use splitpath_control::{ControlClient, RequestTopic};
+use splitpath_control::{ControlClient, Rejection, RequestTopic};
 use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
 use splitpath_record::time::format_time;
 use std::ops::Range;
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 /// Covers reading the tap counters of a month of hours.
 pub(crate) const PREVIEW_TIMEOUT: Duration = Duration::from_secs(30);
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a withdrawal removes. A running tap can save further records of the range before it takes effect.
@@ -33,9 +34,23 @@ pub struct WithdrawnHour {
     pub is_published: bool,
 }
 
+/// Returns why a preview cannot finish, once the cluster waits for the release of lost data.
+async fn wait_for_blocking_loss(client: &ControlClient) -> Rejection {
+    loop {
+        tokio::time::sleep(LOSS_CHECK_INTERVAL).await;
+        if let Ok((_, Some(_))) = splitpath_storage::fetch_storage_status(client).await {
+            return Rejection::Invalid(
+                "the records cannot be counted while data is lost; restore a disk that has a copy, or run \
+                 `splitpath release-lost-data`, and then repeat this command"
+                    .into(),
+            );
+        }
+    }
+}
+
 /// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`.
 ///
-/// A request that the cluster refuses fails with a [`Rejection`](splitpath_control::Rejection).
+/// A request that the cluster refuses fails with a [`Rejection`].
 pub async fn withdraw_records(
     client: &ControlClient,
     tap_name: String,
@@ -59,9 +74,12 @@ pub async fn withdraw_records(
     } else {
         None
     };
-    let hours = client
-        .call_any(&PreviewWithdrawal(request.clone()), PREVIEW_TIMEOUT)
-        .await??;
+    let preview = PreviewWithdrawal(request.clone());
+    let hours = tokio::select! {
+        biased;
+        response = client.call_any(&preview, PREVIEW_TIMEOUT) => response??,
+        rejection = wait_for_blocking_loss(client) => return Err(rejection.into()),
+    };
     if let Some(ledger_version) = ledger_version {
         let send_request = |request_id| {
             let request = WithdrawRecords {
