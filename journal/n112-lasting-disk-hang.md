@@ -5,6 +5,8 @@
   stopped.
 - **Cause.** Abandoned reads and writes blocked all 32 I/O threads, which also computed sums, filters and publications.
 - **Fix.** Work without disk access, including reads of a publication in memory, runs on the urgent threads. A leader whose disk
-  probe, or read of an hour for a correction, hangs for 30 s transfers the leadership.
+  probe, or read of an hour for a correction, hangs for 30 s transfers the leadership. Each stage of a correction at first waited for
+  that. Once a read has hung for 1 s, it now downloads the hour from a peer.
 - **Cost.** Up to 8 urgent threads on a small node. `versions verify` fails on a node once one read of a report has taken 15 to 30 s.
-- **Test.** `faults/storage/test_lasting_disk_hang.py`, `test_verification_exits_beside_hung_disk`.
+- **Test.** `faults/storage/test_lasting_disk_hang.py`, `test_verification_exits_beside_hung_disk`,
+  `test_correction_does_not_wait_for_hung_disk`.

@@ -5,6 +5,7 @@
 - **Cause.** A leader resigned only if most voters could not reach it.
 - **Fix.** A leader that lacks a two-way link with at least two members asks the other voters to count theirs. It transfers the
   leadership to one that lacks fewer in two consecutive checks.
-- **Cost.** One probe of each member every 8 s. A cluster with dedicated voters probes only members that are down, so it does not
-  notice a link that fails only from the leader's side (read, not run).
-- **Test.** `faults/storage/test_leader_without_holders.py`.
+- **Cost.** One probe of each member every 8 s. With dedicated voters, the leader at first probed only members that were down, and
+  so missed a link that failed only from its side. It now calls the others over its existing connections.
+- **Test.** `faults/storage/test_leader_without_holders.py`; for dedicated voters, only on a simulated network:
+  `leader_that_cannot_call_two_members_resigns`.

@@ -60,3 +60,12 @@ def test_file_is_saved_with_majority_and_two_nodes(cluster, case):
     poll_until(lambda: process.poll() is not None, 100)
     print(f"exit code {process.poll()} after {time.monotonic() - started_at:.0f} s: {cluster.tap_log_path.read_text()}")
     assert process.poll() == 0
+
+
+def test_hour_of_other_site_is_published_without_link(cluster):
+    """The second command repeats the file, so it also reads the ledger and compares its records with the log."""
+    nodes, _, other_zone = start_sites(cluster)
+    nodes.cut_link("east", "west")
+    cluster.wait_until_down(*nodes.list_zone_nodes(other_zone))
+    for _ in range(2):
+        send_hour(cluster, nodes, other_zone, 0, timeout=100)

@@ -4,6 +4,7 @@ use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
 use crate::state::StateScope;
+use crate::tap_proxy::ProxyNetwork;
 use crate::{ClusterState, Command, ControlError, MembershipState};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use tokio::sync::OnceCell;
 /// A client of a cluster. It starts from the configured addresses, and learns the members' from each state it fetches.
 #[derive(Clone)]
 pub struct ControlClient {
+    environment: Environment,
     locator: Arc<Locator>,
     /// Set once the configured addresses have been probed, before the first request.
     probe: Arc<OnceCell<()>>,
@@ -26,14 +28,22 @@ pub struct ControlClient {
 
 impl ControlClient {
     pub fn new(environment: Environment, addresses: Vec<String>) -> Self {
-        let locator = Arc::new(Locator::new(environment, addresses));
+        let locator = Arc::new(Locator::new(environment.clone(), addresses));
         Self {
+            environment,
             locator,
             probe: Arc::default(),
             scope: StateScope::Summary,
             cached_state: Arc::default(),
             preferred_address: Arc::default(),
         }
+    }
+
+    /// Lets the calls of [`Self::environment`] go through the node that forwards this client's requests to the leader.
+    pub fn with_tap_proxy(mut self) -> Self {
+        let network = ProxyNetwork::new(self.environment.network, self.locator.proxy_address.clone());
+        self.environment.network = Arc::new(network);
+        self
     }
 
     /// Returns a client whose states have the streams and source positions of the tap `name`, and of no other tap.
@@ -50,7 +60,7 @@ impl ControlClient {
     }
 
     pub fn environment(&self) -> &Environment {
-        &self.locator.environment
+        &self.environment
     }
 
     async fn probe_addresses(&self) {

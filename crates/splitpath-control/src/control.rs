@@ -111,6 +111,7 @@ impl Control {
             applied,
             audit_sink: router.get_audit_sink(),
             stalled_voters: Default::default(),
+            lacks_urgent_data: Default::default(),
             registrations: Default::default(),
             heartbeats: Default::default(),
             state: Default::default(),
@@ -125,6 +126,7 @@ impl Control {
         leader::handlers::register_handlers(&service, router);
         leader::diagnostics::register_handlers(&service, router);
         crate::forwarding::register_handlers(&service, router);
+        crate::tap_proxy::register_handlers(&service, router);
         follower::register_handlers(&service, router);
         bootstrap::register_handlers(&service, router);
         recovery::register_handlers(&service, router);
@@ -226,6 +228,11 @@ impl Control {
         anyhow!(self.service.failure.borrow().clone().unwrap_or_default())
     }
 
+    /// Tells the leader whether processing needs data that none of the nodes which it reaches has.
+    pub fn set_lacks_urgent_data(&self, lacks_data: bool) {
+        self.service.lacks_urgent_data.store(lacks_data, Ordering::Relaxed);
+    }
+
     /// Returns the result of `disk_access`. While that hangs, this node hands any leadership over.
     pub async fn resign_if_stalled<T>(&self, disk_access: impl Future<Output = T>) -> T {
         let mut disk_access = std::pin::pin!(disk_access);
@@ -305,6 +312,7 @@ async fn run_consensus_tasks(
     router: Router,
     polls: mpsc::Sender<PollResult>,
 ) -> anyhow::Result<()> {
+    recovery::restore::check_unique_id(&service).await?;
     futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),

@@ -26,6 +26,7 @@ mod service;
 mod standby_client;
 mod standby_leader;
 pub mod state;
+mod tap_proxy;
 mod upgrade;
 
 pub use client::ControlClient;

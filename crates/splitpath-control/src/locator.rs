@@ -3,6 +3,7 @@
 use crate::forwarding::Forwarded;
 use crate::protocol::{Announcement, LeaderResult, NotLeader, ReadWallClock};
 use crate::standby_client::StandbyLeaderClient;
+use crate::tap_proxy::ProxyAddress;
 use crate::{ControlError, MembershipState, Rejection};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -51,6 +52,7 @@ impl Candidates {
 pub struct Locator {
     pub environment: Environment,
     pub standby_client: StandbyLeaderClient,
+    pub proxy_address: ProxyAddress,
     seeds: Vec<String>,
     candidates: Mutex<Candidates>,
     /// The highest announced term. A rise interrupts the attempts that wait for an earlier leader.
@@ -68,6 +70,7 @@ impl Locator {
         Self {
             environment,
             standby_client: StandbyLeaderClient::default(),
+            proxy_address: ProxyAddress::default(),
             seeds,
             candidates,
             term: watch::Sender::default(),
@@ -175,11 +178,14 @@ impl Locator {
             if let Some((address, _)) = forwarder.filter(|(_, time)| time.elapsed() < FORWARDING_DURATION) {
                 let request = Forwarded(request.clone());
                 if let Ok(Ok(response)) = self.environment.call(&address, &request, ATTEMPT_TIMEOUT).await {
+                    *self.proxy_address.lock() = Some(address);
                     return Ok(response);
                 }
                 self.candidates.lock().forwarder = None;
             }
-            self.call_candidate(request).await
+            let response = self.call_candidate(request).await?;
+            *self.proxy_address.lock() = None;
+            Ok(response)
         };
         self.retry_attempts(attempt, timeout).await
     }

@@ -45,6 +45,8 @@ pub struct ControlService {
     pub heartbeats: HeartbeatTable,
     /// See [`VoterList::stalled`](crate::VoterList::stalled).
     pub stalled_voters: Mutex<std::collections::BTreeSet<NodeId>>,
+    /// See [`Control::set_lacks_urgent_data`](crate::Control::set_lacks_urgent_data).
+    pub lacks_urgent_data: std::sync::atomic::AtomicBool,
     pub registrations: RegistrationQueue,
     pub audit_sink: AuditSink,
     /// Held from the audit of an operator's request until it is applied.

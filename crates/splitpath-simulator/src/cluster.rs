@@ -493,7 +493,7 @@ impl SimulatedCluster {
         let tap_index = slot.tap_index;
         let name = &scenario.taps[tap_index].name;
         let environment = self.create_environment(slot.machine, Peer::Tap(name.clone()), slot.disk.clone());
-        let client = ControlClient::new(environment, self.list_addresses());
+        let client = ControlClient::new(environment, self.list_addresses()).with_tap_proxy();
         let create_live_tap = |input| LiveTap {
             world: world.clone(),
             input,

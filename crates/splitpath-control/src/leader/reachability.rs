@@ -1,10 +1,11 @@
 //! Moves the leadership to a voter that reaches more members, if the leader may be cut off from both copies of some data.
 //!
 //! All voters count their unreachable members in the same way, and the count falls with each transfer, so transfers end.
+//! While reports wait for data on unreachable members, it suffices to reach one of those: repair then copies that data.
 
 use super::resignation::resign_to;
 use crate::Member;
-use crate::protocol::Identify;
+use crate::protocol::{Identify, ReadWallClock};
 use crate::service::ControlService;
 use crate::state::streams::COPY_COUNT;
 use futures::future::join_all;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Request, Router, define_rpc};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
@@ -90,14 +92,32 @@ async fn list_successors(service: &ControlService) -> Vec<NodeId> {
     }
     let membership = &state.membership;
     let members = Vec::from_iter(membership.select_nodes(|member| !member.profile.is_vote_only));
-    let mut suspects = members.clone();
-    // The leader of a large cluster keeps no connection to most members.
-    suspects.retain(|&node| membership.dedicated_voters.is_empty() || !membership.is_up(node));
+    // Most members of a large cluster keep no connection to the leader, so it only tests its own to them.
+    let select_suspect = |&node: &NodeId| {
+        let member = &membership.members[&node];
+        let address = (member.is_up() && !membership.dedicated_voters.is_empty()).then(|| member.address.clone());
+        async move {
+            match address {
+                Some(address)
+                    if service
+                        .environment
+                        .call(&address, &ReadWallClock, CALL_TIMEOUT)
+                        .await
+                        .is_ok() =>
+                {
+                    None
+                }
+                _ => Some(node),
+            }
+        }
+    };
+    let suspects = join_all(members.iter().map(select_suspect));
     let mut candidates = service.list_other_up_voters();
     candidates.retain(|node| {
         membership.members.get(node).is_some_and(Member::is_active) && !service.stalled_voters.lock().contains(node)
     });
     drop(state);
+    let suspects = Vec::from_iter(suspects.await.into_iter().flatten());
     let unreachable = list_unreachable(service, &suspects).await;
     let count = unreachable.len();
     if count < COPY_COUNT {
@@ -105,6 +125,9 @@ async fn list_successors(service: &ControlService) -> Vec<NodeId> {
     }
     // This spares them the probes of all members if those nodes are merely stopped.
     let candidates = select_candidates(service, &candidates, unreachable, count).await;
+    if service.lacks_urgent_data.load(Ordering::Relaxed) {
+        return candidates;
+    }
     select_candidates(service, &candidates, members, count).await
 }
 

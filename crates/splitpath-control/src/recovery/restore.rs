@@ -1,9 +1,10 @@
 //! The marker of a control directory that comes from a backup. It exists until the node has a leader.
 
 use super::read_voter_state;
+use super::voter_states::{QUERY_TIMEOUT, ReadVoterState, VoterState};
 use crate::service::ControlService;
 use crate::{ClusterState, ControlError, Rejection};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splitpath_runtime::{Disk, Environment, WorkClass};
 use std::io;
 use std::path::Path;
@@ -42,6 +43,28 @@ pub(crate) async fn read_marker(environment: &Environment, directory: &Path) -> 
     Ok(RestoreMode::ALL
         .into_iter()
         .find(|mode| names.iter().any(|name| name == mode.get_file_name())))
+}
+
+/// Fails if this node is restored and a seed runs with its id. Both would lead the cluster.
+///
+/// A node answers before it asks, so at least one of two that start together fails.
+pub(crate) async fn check_unique_id(service: &ControlService) -> Result<()> {
+    if service.restore_mode.is_none() {
+        return Ok(());
+    }
+    let request = ReadVoterState::default();
+    for VoterState { node, .. } in service
+        .broadcast_request(&service.config.seeds, &request, QUERY_TIMEOUT)
+        .await
+    {
+        ensure!(
+            node.id != service.node.id || node.address == service.node.address,
+            "node {:?} runs with the node id of this backup. Restore a backup on only one host, and start the other \
+             nodes with empty data directories",
+            node.name
+        );
+    }
+    Ok(())
 }
 
 pub(super) async fn remove_marker(service: &ControlService) -> Result<()> {

@@ -11,7 +11,7 @@ use splitpath_runtime::Environment;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RecoveringVoter {

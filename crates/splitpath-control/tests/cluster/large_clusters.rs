@@ -159,3 +159,16 @@ async fn standby_forwards_the_diagnostics_of_a_tap() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(client.fetch_diagnostics().await.unwrap()[0].tap, "east");
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_cannot_call_two_members_resigns() {
+    let cluster = start_large_cluster(1).await;
+    let leader = cluster.find_leader().unwrap();
+    let dedicated_voters = cluster.get_state().membership.dedicated_voters.clone();
+    let holders = (cluster.nodes.iter()).filter(|(_, node)| !dedicated_voters.contains(&node.node_id()));
+    holders
+        .take(2)
+        .for_each(|(&index, _)| cluster.refuse_link(leader, index));
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.find_leader().is_some_and(|index| index != leader));
+}

@@ -48,9 +48,11 @@ struct TestTopology {
     routers: BTreeMap<String, Router>,
     /// Pairs of source and destination address whose messages are dropped.
     blocked_links: BTreeSet<(String, String)>,
-    /// A node that runs, and can connect to others, but refuses their connections.
+    /// Pairs of caller and callee whose connections are refused.
+    refused_links: BTreeSet<(String, String)>,
     /// The requests that each address has received from others.
     request_counts: BTreeMap<String, usize>,
+    /// A node that runs, and can connect to others, but refuses their connections.
     refusing_address: Option<String>,
 }
 
@@ -90,6 +92,8 @@ impl Network for MemoryNetwork {
             self.transmit_message(&self.address, address).await;
             let is_refused =
                 address != self.address && self.topology.lock().refusing_address.as_deref() == Some(address);
+            let link = (self.address.clone(), address.to_owned());
+            let is_refused = is_refused || self.topology.lock().refused_links.contains(&link);
             let router = self
                 .topology
                 .lock()
@@ -265,6 +269,13 @@ impl ControlCluster {
         self.topology.lock().blocked_links = links
             .map(|(source, target)| (get_name(source), get_name(target)))
             .collect();
+    }
+
+    pub fn refuse_link(&self, caller: usize, callee: usize) {
+        self.topology
+            .lock()
+            .refused_links
+            .insert((get_name(caller), get_name(callee)));
     }
 
     pub fn refuse_connections(&self, index: usize) {

@@ -106,6 +106,10 @@ impl Repair {
         self.slow_nodes
             .record_round(&state.membership, previous_inventories, &self.inventories);
         let mut deficits = find_deficits(&state, &saved, &self.inventories);
+        let lacks_data = deficits
+            .iter()
+            .any(|deficit| deficit.is_urgent && deficit.holders.is_empty());
+        storage.control.set_lacks_urgent_data(lacks_data);
         let mut status = ReplicationStatus::new(&state, &self.inventories, &deficits);
         let has_every_inventory = status.unreachable_nodes.is_empty();
         let lost = storage

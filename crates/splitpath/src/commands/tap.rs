@@ -59,7 +59,7 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let client = arguments.sender.cluster.connect()?;
+    let client = arguments.sender.cluster.connect()?.with_tap_proxy();
     let mut config = TapConfig {
         records_per_second: arguments.rate,
         ..arguments.sender.build_config()?
