@@ -6,6 +6,9 @@ from cluster_driver import MAX_DELAY, send_datagrams
 from flow_encoding import START, Exporter, build_key, build_record, encode_csv
 from interval_checker import assert_measured_intervals_exact, encode_messages
 from known_support import assert_exact, assert_exact_and_unmarked
+from test_decoder_checkpoint import encode_named_totals
+from test_known_takeover import start_standby_tap, stop_when_saved
+from test_open_cluster import start_unfinished_upgrade
 from test_open_live import take_over_pending_sets
 
 
@@ -43,3 +46,18 @@ def test_pending_set_that_standby_lacks_survives_takeover(cluster):
     """K54: only the active tap has the first of 60 messages that wait for their template."""
     take_over_pending_sets(cluster)
     assert_exact(cluster, 120_000)
+
+
+def test_application_names_continue_before_upgrade_is_finished(cluster):
+    """K15: only the active tap has had the table of applications."""
+    start_unfinished_upgrade(cluster, "a")
+    messages, sender, active = encode_named_totals(), cluster.open_sender(), cluster.start_listener("--standby")
+    send_datagrams(sender, messages[:1], active)
+    cluster.wait_until_saved(active)
+    standby = start_standby_tap(cluster)
+    send_datagrams(sender, messages[1:301], active, standby)
+    stop_when_saved(cluster, active)
+    send_datagrams(sender, messages[301:], standby)
+    stop_when_saved(cluster, standby)
+    cluster.publish_hours()
+    assert list(cluster.get_label_bytes()) == ["file-sharing"]

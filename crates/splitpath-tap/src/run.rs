@@ -28,7 +28,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
-const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+pub(crate) const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const FENCE_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct OpenedStream {

@@ -6,7 +6,7 @@ use crate::extra_delay::split_position;
 use crate::forwarded_input::forward_input;
 use crate::loss_report::save_losses;
 use crate::retry::retry_operation;
-use crate::run::find_tap;
+use crate::run::{CLOCK_REFRESH_INTERVAL, find_tap};
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
 use anyhow::Result;
 use splitpath_control::state::streams::StreamKind;
@@ -86,6 +86,7 @@ async fn follow_active_tap(
     let mut unchanged_duration = Duration::ZERO;
     let started_at = Instant::now();
     let mut unsaved_losses = Vec::new();
+    let (mut clock, mut clock_due_at) = (None, started_at);
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
         let next_epoch = state.streams.taps[&tap].next_epoch;
@@ -106,6 +107,15 @@ async fn follow_active_tap(
         let timeout = match wait_for_writer(client, &state, stream).await {
             WriterStatus::Running(saved_prefix) => {
                 progress = progress.max(Some((stream, saved_prefix.batch_count)));
+                if config.watermark.is_bounded_by_clock
+                    && polled_at >= clock_due_at
+                    && let Ok(Ok(reading)) = tokio::time::timeout(POLL_INTERVAL, client.fetch_clock()).await
+                {
+                    (clock, clock_due_at) = (Some(reading), polled_at + CLOCK_REFRESH_INTERVAL);
+                }
+                if let Some(clock) = clock {
+                    source.set_cluster_time(clock.get_time_ms());
+                }
                 if unsaved_losses.is_empty() {
                     let follow_position = move || {
                         source

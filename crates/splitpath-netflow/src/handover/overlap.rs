@@ -13,9 +13,7 @@ use super::running_totals::{discard_flows, has_totals, mark_flows_unknown, mark_
 use super::session_progress::{
     MAX_ARRIVAL_DIFFERENCE_MS, MessageDigest, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
-use super::session_state::{
-    adopt_newer_announcements, complete_session_state, decode_renamed_ms, restore_session_state,
-};
+use super::session_state::{adopt_newer_announcements, complete_session_state, has_newer_names, restore_session_state};
 use super::succession::retract_marks;
 use crate::evidence::ApplicationNames;
 use crate::message::ExportMessage;
@@ -287,6 +285,11 @@ impl AnchorSearch {
                 });
     }
 
+    /// Extends the overlap beyond an unread entry with `time_ms`, which is in the future if the clock has stepped back.
+    pub fn add_entry_time(&mut self, time_ms: u64) {
+        self.handover.end_ms = self.handover.end_ms.max(time_ms + MAX_ARRIVAL_DIFFERENCE_MS);
+    }
+
     fn add_anchor(&mut self, anchor: Anchor, phase: OverlapPhase, is_latest: impl Fn(&SessionProgress) -> bool) {
         // A router can send its copies from two ports or addresses, but two senders can also send equal templates.
         let measure_similarity =
@@ -439,14 +442,7 @@ impl Handover {
             .and_then(|index| self.name_tables.get(index))
         {
             let process = collector.sessions.processes.entry(key.process_id).or_default();
-            let renamed_ms = decode_renamed_ms(&self.sessions[index].saved.state);
-            // Export times are whole seconds, so a gap can hide a second renaming with the same time.
-            let entry = &collector.sessions.entries[&key];
-            let gap_end_ms = entry.session.profile.complete_since_ms;
-            let has_gap = entry.session.sequence.get_oldest_gap_ms().is_some()
-                || gap_end_ms > entry.identity.first_export_ms && gap_end_ms >= renamed_ms;
-            let is_stale =
-                process.renamed_ms < renamed_ms || renamed_ms > 0 && process.renamed_ms == renamed_ms && has_gap;
+            let is_stale = has_newer_names(&self.sessions[index].saved.state, names, process);
             for (id, name) in names {
                 if is_stale || !process.application_names.contains_key(id) {
                     process.application_names.insert(*id, name.clone());
@@ -908,7 +904,17 @@ impl Handover {
             adopt_newer_announcements(collector, session_key, &mut inherited.saved, output);
         }
         let saved = &mut inherited.saved;
-        let has_state = restore_session_state(collector, session_key, &saved.state, is_process_continued);
+        // This spool's session is then that of another destination, or is newer than a restored position.
+        let [own_distance, saved_distance] =
+            [&own_sequence, &saved.sequence].map(|sequence| sequence.measure_distance(message).unwrap_or(u32::MAX));
+        let is_own_nearer = inherited.anchor.is_none() && own_distance < saved_distance;
+        let has_state = restore_session_state(
+            collector,
+            session_key,
+            &saved.state,
+            is_process_continued,
+            is_own_nearer,
+        );
         let may_lack_messages = has_restarted
             || lacks_saved_messages
             || had_totals != has_totals(collector, session_key)

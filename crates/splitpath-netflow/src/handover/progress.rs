@@ -5,13 +5,16 @@ use super::input_transitions::LiveSequences;
 use super::message_status::{MessageStatus, find_message_status};
 use super::pending_data::PendingSummary;
 use super::resumption::{MarkingOutput, MessageNumber};
-use super::session_progress::{MAX_SESSION_COUNT, SenderKey, SessionProgress, compute_digest};
+use super::session_progress::{
+    MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, SenderKey, SessionProgress, compute_digest,
+};
 use super::session_state::encode_session_state;
 use super::succession::report_mark;
 use super::text_gaps::TextGaps;
 use super::text_stream::TEXT_STREAM_KEY;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage, is_other_protocol};
 use crate::profile::ExporterProfile;
+use crate::sequence::SequenceTracker;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
@@ -480,6 +483,44 @@ impl ExportProgress {
         match self.totals_until_ms {
             0 => now_ms,
             until_ms => now_ms.min(until_ms.max(self.get_newest_export_ms()) + EXPORT_TIME_RESOLUTION_MS - 1),
+        }
+    }
+
+    /// Makes `collector` forget the flows that have begun by `time_ms`. Their next running totals only set the bases.
+    pub fn reset_flows(&self, collector: &mut Collector, time_ms: u64, output: &mut dyn Output) {
+        collector.mark_history_incomplete(time_ms, output);
+        if self.totals_until_ms > 0 {
+            let table = &mut collector.interim_table;
+            table.counted_elsewhere_until_ms = table.counted_elsewhere_until_ms.max(time_ms);
+        }
+    }
+
+    /// Returns whether the messages that `collector` has decoded end with the latest one of each session.
+    pub fn matches_collector(&self, collector: &Collector) -> bool {
+        let identify_newest = |sequence: &SequenceTracker| {
+            (sequence.get_newest()).map(|newest| (newest.sequence, newest.time.unix_ms, newest.counts.flow_count))
+        };
+        let has_session = |(key, saved): (&SenderKey, &SessionProgress)| {
+            collector.sessions.entries.iter().any(|(own_key, entry)| {
+                (own_key.version, own_key.domain, own_key.address)
+                    == (key.version, key.domain, key.exporter.get_address())
+                    && identify_newest(&entry.session.sequence) == identify_newest(&saved.sequence)
+                    && entry.session.profile.last_received_ms == saved.received_ms
+            })
+        };
+        self.get_newest_export_ms() >= self.totals_until_ms.max(1) && self.sessions.iter().all(has_session)
+    }
+
+    /// Lowers the arrival times that a clock which was ahead has put after `drained_ms`.
+    pub fn limit_arrival_times(&mut self, drained_ms: u64) {
+        // It is 0 until a new connection has been found empty.
+        if drained_ms > 0 && self.drained_ms > drained_ms + MAX_ARRIVAL_DIFFERENCE_MS {
+            self.drained_ms = drained_ms;
+            for session in self.sessions.values_mut() {
+                session.received_ms = session.received_ms.min(drained_ms);
+                session.unproven_until_ms = session.unproven_until_ms.min(Some(drained_ms));
+                session.interrupted_until_ms = session.interrupted_until_ms.min(Some(drained_ms));
+            }
         }
     }
 

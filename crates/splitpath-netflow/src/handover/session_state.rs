@@ -2,6 +2,7 @@
 
 use super::session_progress::SessionProgress;
 use super::succession::report_mark;
+use crate::evidence::ApplicationNames;
 use crate::metadata::{Metadata, ProcessMetadata};
 use crate::profile::ExporterProfile;
 use crate::sampling::{MAX_OPTIONS_INTERVAL_MS, SamplingTable};
@@ -24,6 +25,9 @@ struct SessionState {
     profile: ExporterProfile,
     #[serde(with = "splitpath_record::since_v4")]
     template_history: TemplateHistory,
+    /// Of the application names, or 0 if none was renamed.
+    #[serde(with = "splitpath_record::since_v4")]
+    names_digest: u64,
 }
 
 /// For `#[serde(with)]` on a result of `encode_session_state`. In memory it has all fields, and in an encoding those of
@@ -77,9 +81,17 @@ impl ExportProgress {
     }
 }
 
-/// Returns `ProcessMetadata::renamed_ms` of the `encoded` state.
-pub(super) fn decode_renamed_ms(encoded: &[u8]) -> u64 {
-    postcard::from_bytes::<SessionState>(encoded).map_or(0, |state| state.process.renamed_ms)
+fn digest_names(names: &ApplicationNames) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_vec(names).expect("the names are serializable"))
+}
+
+/// Returns whether the `names` of a checkpoint replace those of `process`. The checkpoint can be older than the `encoded`
+/// state, so after two renamings with one export time they must be the names of that state.
+pub(super) fn has_newer_names(encoded: &[u8], names: &ApplicationNames, process: &ProcessMetadata) -> bool {
+    postcard::from_bytes::<SessionState>(encoded).is_ok_and(|saved| {
+        process.renamed_ms < saved.process.renamed_ms
+            || process.renamed_ms == saved.process.renamed_ms && saved.names_digest == digest_names(names)
+    })
 }
 
 pub(super) fn encode_session_state(session: &Session, process: &ProcessMetadata) -> Bytes {
@@ -91,6 +103,10 @@ pub(super) fn encode_session_state(session: &Session, process: &ProcessMetadata)
         has_wait_timed_out: session.has_wait_timed_out,
         profile: session.profile.clone(),
         template_history: session.template_history.clone_doubts(),
+        names_digest: match process.renamed_ms {
+            0 => 0,
+            _ => digest_names(&process.application_names),
+        },
     };
     postcard::to_vec(&state).expect("a session is serializable").into()
 }
@@ -161,12 +177,14 @@ pub(super) fn adopt_newer_announcements(
 /// Applies the `encoded` state of another collector to the session `key`. Returns false if there is none, and the
 /// session may have missed a sampling rate.
 ///
-/// `is_process_continued` says that another domain of the exporting process has already had new messages.
+/// `is_process_continued` says that another domain of the exporting process has already had new messages. With
+/// `keeps_own_definitions`, the session's templates and options have priority over the saved ones.
 pub(super) fn restore_session_state(
     collector: &mut Collector,
     key: SessionKey,
     encoded: &[u8],
     is_process_continued: bool,
+    keeps_own_definitions: bool,
 ) -> bool {
     let process = collector.sessions.processes.entry(key.process_id).or_default();
     let session = &mut collector.sessions.entries[&key].session;
@@ -177,11 +195,15 @@ pub(super) fn restore_session_state(
             || session.metadata.first_export_ms.is_some()
             || session.profile.get_observed_duration_ms() >= MAX_OPTIONS_INTERVAL_MS;
     };
+    session.profile = saved.profile;
+    if keeps_own_definitions {
+        complete_session_state(collector, key, encoded, true);
+        return true;
+    }
     let templates = saved.templates.into_iter();
     session
         .templates
         .extend(templates.map(|(id, definition)| (id, definition.into())));
-    session.profile = saved.profile;
     session
         .template_history
         .restore_doubts(saved.template_history, session.templates.keys().copied());

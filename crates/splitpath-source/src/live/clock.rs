@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use tokio::time::Instant;
 
 /// NTP slews the monotonic clock along with the wall clock, so a larger difference is a step.
-const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
+pub(super) const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
 
 pub(super) fn read_wall_clock_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64

@@ -1,6 +1,7 @@
 //! Turns the spool's entries into the records of one link. Its output is a function of its snapshot and the entries.
 
 use super::LiveOptions;
+use super::clock::MAX_CLOCK_DIFFERENCE_MS;
 use super::spool_directory::FORMAT_VERSION;
 use super::spool_entry::{RunSettings, SpoolEntry};
 use crate::defects::CollectorOutput;
@@ -249,7 +250,12 @@ impl SpoolDecoder {
             Some(SpoolEntry::TextEnd(end)) => progress.add_text_end(end),
             Some(SpoolEntry::Defects(quality)) => output.defects.quality += quality,
             Some(SpoolEntry::Drained(time_ms)) => {
-                *drained_ms = time_ms;
+                // Only in an overlap can the position be later without a step of the clock.
+                if std::mem::replace(drained_ms, time_ms) > time_ms + MAX_CLOCK_DIFFERENCE_MS
+                    || !handover.as_ref().is_some_and(Handover::is_overlapping)
+                {
+                    progress.limit_arrival_times(time_ms);
+                }
                 handover.take_if(|handover| !handover.advance_to(collector, progress, time_ms, output));
                 progress.report_missed_messages(collector, time_ms, output);
                 progress.move_final_gaps(collector, time_ms);

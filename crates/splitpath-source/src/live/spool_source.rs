@@ -18,7 +18,7 @@ use crate::Defects;
 use crate::link_decoder::LinkFilter;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use splitpath_netflow::{DecoderCheckpoint, LinkOptions};
+use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
     AlarmKind, BatchBuilder, DatedQuality, InputOverrunError, LedgerStore, SequenceSet, Source, SourceProgress,
     TapDiagnostics,
@@ -344,9 +344,13 @@ impl Source for SpoolSource {
 
     fn set_cluster_time(&mut self, cluster_ms: u64) {
         let intake = &self.spool.intake;
-        intake
-            .clock
-            .follow_confirmed_step(intake.host.get_wall_time_ms(), cluster_ms);
+        let wall_ms = intake.host.get_wall_time_ms();
+        let handover = (self.cursor.as_ref()).map(|cursor| cursor.decoder.handover.as_ref());
+        let is_following = handover.is_none_or(|handover| handover.is_some_and(Handover::is_for_standby));
+        // A takeover compares the arrival times of unread messages, so a standby's clock must not step back.
+        if !is_following || wall_ms > intake.clock.get_time_ms() {
+            intake.clock.follow_confirmed_step(wall_ms, cluster_ms);
+        }
     }
 
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
