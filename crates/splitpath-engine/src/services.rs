@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_classify::RuleSet;
 use splitpath_control::state::processing::{
-    CorrectionChange, ProcessingCommand, Revision, TrackChange, get_closed_until_ms,
+    CorrectionChange, CorrectionKind, ProcessingCommand, Revision, TrackChange, find_hour_awaiting_withdrawal,
+    get_closed_until_ms,
 };
 use splitpath_control::{ClusterState, Command, Conflict, Control, ControlError, Rejection};
 use splitpath_join::{ClockSamples, KeyFilter};
@@ -120,16 +121,27 @@ impl Services {
     }
 
     /// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for
-    /// it.
+    /// it, or it would queue behind the long computations of a preemptible correction.
     pub fn get_work_class(&self, revision: Revision) -> WorkClass {
         let state = self.control.get_state();
         let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
-        let is_urgent = state
-            .processing
-            .find_correction(revision)
-            .map_or(state.processing.live.revision == revision, |correction| {
-                correction.pauses_live_track() || correction.delays_publication(closed_until_ms)
-            });
+        let processing = &state.processing;
+        let is_urgent =
+            processing
+                .find_correction(revision)
+                .map_or(state.processing.live.revision == revision, |correction| {
+                    let is_awaited_withdrawal = matches!(*correction.kind, CorrectionKind::Withdrawals)
+                        && find_hour_awaiting_withdrawal(&state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
+                    let preempts_other = !processing.is_preemptible(correction)
+                        && processing
+                            .corrections
+                            .iter()
+                            .any(|other| processing.is_preemptible(other));
+                    correction.pauses_live_track()
+                        || correction.delays_publication(closed_until_ms)
+                        || is_awaited_withdrawal
+                        || preempts_other
+                });
         if is_urgent {
             WorkClass::Compute
         } else {

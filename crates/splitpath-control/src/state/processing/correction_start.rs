@@ -84,6 +84,15 @@ impl ProcessingState {
         }
     }
 
+    /// Whether `correction` is a dry run or restores labels. Corrections that change counts do not wait for those.
+    pub fn is_preemptible(&self, correction: &Correction) -> bool {
+        match *correction.kind {
+            CorrectionKind::DryRun { .. } => true,
+            CorrectionKind::Policies(_) => self.rules.replaced_schedule.is_none(),
+            _ => false,
+        }
+    }
+
     /// Whether an operator's command caused `correction`.
     pub fn is_cancellable(&self, correction: &Correction) -> bool {
         match *correction.kind {

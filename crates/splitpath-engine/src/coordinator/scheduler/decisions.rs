@@ -254,15 +254,20 @@ impl Scheduler {
         // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
         if requested == Some(CorrectionScope::Withdrawals) {
             // Like urgent late records, a withdrawal that delays a report interrupts a reclassification.
-            let can_interrupt = find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms)
-                && list_running(state).all(|running| matches!(*running.kind, CorrectionKind::Policies(_)));
-            return requested.filter(|_| is_idle || can_interrupt);
+            let delays_report = find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
+            let can_start = list_running(state).all(|running| {
+                matches!(*running.kind, CorrectionKind::Policies(_))
+                    && (delays_report || state.processing.is_preemptible(running))
+            });
+            return requested.filter(|_| can_start);
         }
-        let read_until_ms = list_running(state).map(|running| {
-            running
-                .get_stage()
-                .map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end)
-        });
+        let read_until_ms = list_running(state)
+            .filter(|running| !state.processing.is_preemptible(running))
+            .map(|running| {
+                running
+                    .get_stage()
+                    .map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end)
+            });
         if running_late.is_empty()
             && conditions.now >= self.late_throttle.get_deadline()
             && let Some(scope) = self.select_complete_hours(state, conditions, read_until_ms.max().unwrap_or(0))
