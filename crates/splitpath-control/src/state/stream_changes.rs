@@ -1,10 +1,11 @@
 //! Applies the commands of streams. They also depend on the progress of processing.
 
-use super::streams::{COPY_COUNT, StreamKind, StreamStatus, StreamsCommand, check_position};
+use super::processing::get_closed_until_ms;
+use super::streams::{COPY_COUNT, StreamKind, StreamStatus, StreamsCommand, Tap, check_position};
 use super::tap_changes::{TapChange, TapChangeKind};
 use super::tap_registry::change_tap;
 use super::{ClusterState, Rejection};
-use splitpath_record::{NodeId, SavedPrefix, StreamId, TapId};
+use splitpath_record::{NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
 use std::collections::BTreeSet;
 
 const MAX_ELIGIBLE_COUNT: usize = 12;
@@ -146,11 +147,14 @@ fn change_registry(
         .find_tap(name)
         .is_some_and(|tap| change_index < state.streams.taps[&tap].changes.len());
     let TapChange { kind, time_ms, .. } = change;
-    change_tap(&mut state.streams, name, change_index, change)?;
+    let known_tap = state.streams.find_tap(name).map(|tap| &state.streams.taps[&tap]);
+    let inactive_ms = known_tap.map_or_else(|| (0..u64::MAX).into(), Tap::get_inactive_ms);
+    change_tap(&mut state.streams, name, change_index, change, state.cluster_version)?;
     if state.cluster_version >= 4 && !is_repeated && kind != TapChangeKind::Retired {
         let tap = state.streams.require_tap(name)?;
         super::tap_changes::repeat_scheduled_retirements(&mut state.streams.get_tap_mut(tap)?.changes);
         state.record_tap_activation(tap, time_ms);
+        record_closed_hours(state, tap, &inactive_ms)?;
     }
     if state.cluster_version < 3 {
         state.links.record_inactive_periods(&state.streams);
@@ -159,6 +163,21 @@ fn change_registry(
         let tap = &state.streams.taps[&state.streams.require_tap(name)?];
         state.links.write_inactive_periods(version, tap, &mut state.documents);
     }
+    Ok(())
+}
+
+/// Records the unpublished hours that closed before `tap` became active in them. It was inactive in `inactive_ms`.
+fn record_closed_hours(state: &mut ClusterState, tap: TapId, inactive_ms: &SequenceSet) -> Result<(), Rejection> {
+    let tap = state.streams.get_tap_mut(tap)?;
+    let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
+    let unpublished_ms = state.archive.published_until_ms.min(closed_until_ms)..closed_until_ms;
+    let closed_ms = inactive_ms
+        .difference(&tap.get_inactive_ms())
+        .intersection(&unpublished_ms.into());
+    tap.closed_before_activation_ms = tap.closed_before_activation_ms.union(&closed_ms);
+    // Discards a watermark that the planner has computed without `tap`, and a publication that lacks the note.
+    state.processing.live.plan_count += 1;
+    state.processing.sums_version += 1;
     Ok(())
 }
 

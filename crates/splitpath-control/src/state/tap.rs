@@ -5,7 +5,7 @@ use super::file_ledger::LedgerState;
 use super::tap_changes::{TapChange, TapChangeKind, find_inactive_periods};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{SavedPrefix, SourceQuality};
+use splitpath_record::{SavedPrefix, SequenceSet, SourceQuality};
 use std::collections::BTreeMap;
 
 const RECENT_FENCE_MS: u64 = 600_000;
@@ -30,6 +30,9 @@ pub struct Tap {
     pub interrupted_epoch: Option<u32>,
     #[serde(with = "splitpath_record::since_v4")]
     pub decoder_checkpoint: DecoderBlobs,
+    /// The time that had closed without this tap, but was not published, when the tap was added or restored for it.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub closed_before_activation_ms: SequenceSet,
 }
 
 impl Tap {
@@ -65,16 +68,36 @@ impl Tap {
         Some(current.map_or(saved_watermark_ms, |(period_ms, _)| period_ms.end)).filter(|&from_ms| from_ms < u64::MAX)
     }
 
-    /// Returns a sentence for each change within the hour, and for each retirement that lasts into it.
+    /// Returns the event time in which reports do not wait for this tap.
+    pub(super) fn get_inactive_ms(&self) -> SequenceSet {
+        let periods = find_inactive_periods(&self.changes);
+        periods
+            .iter_periods(0..u64::MAX)
+            .map(|(period_ms, _)| period_ms)
+            .collect()
+    }
+
+    /// Returns a sentence for each change within the hour, and for each cause for which it has not waited for this tap.
     pub fn list_hour_notes(&self, hour_start_ms: u64) -> impl Iterator<Item = String> {
-        self.changes.iter().enumerate().filter_map(move |(index, change)| {
+        let hour_ms = SequenceSet::from(hour_start_ms..hour_start_ms + HOUR_MS);
+        let has_inactive_time = !self.get_inactive_ms().is_disjoint(&hour_ms);
+        let closing_note = (!self.closed_before_activation_ms.is_disjoint(&hour_ms)).then(|| {
+            format!(
+                "this hour closed before reports waited for tap {}, so it may lack its records",
+                self.name
+            )
+        });
+        let change_notes = self.changes.iter().enumerate().filter_map(move |(index, change)| {
             let note = format!("tap {} was {change}", self.name);
             if change.kind != TapChangeKind::Retired {
                 return (align_down(change.time_ms, HOUR_MS) == hour_start_ms).then_some(note);
             }
             let ends_later = |next: &TapChange| next.kind == TapChangeKind::Restored && next.time_ms > hour_start_ms;
-            (change.time_ms < hour_start_ms + HOUR_MS && self.changes.get(index + 1).is_none_or(ends_later))
-                .then(|| note + ", so this hour does not wait for its later records")
-        })
+            (has_inactive_time
+                && change.time_ms < hour_start_ms + HOUR_MS
+                && self.changes.get(index + 1).is_none_or(ends_later))
+            .then(|| note + ", so this hour does not wait for its later records")
+        });
+        change_notes.chain(closing_note)
     }
 }

@@ -4,6 +4,7 @@ use super::Rejection;
 use super::streams::StreamsState;
 use super::tap_changes::{TapChange, TapChangeKind};
 use splitpath_record::time::{MAX_TIME_MS, format_time};
+use splitpath_runtime::ClusterVersion;
 
 const MAX_CHANGE_COUNT: usize = 1000;
 
@@ -13,6 +14,7 @@ pub(super) fn change_tap(
     name: &str,
     change_index: usize,
     change: TapChange,
+    cluster_version: ClusterVersion,
 ) -> Result<(), Rejection> {
     let is_new = state.find_tap(name).is_none();
     let tap_id = if change.kind == TapChangeKind::Added {
@@ -24,9 +26,14 @@ pub(super) fn change_tap(
     if tap.changes.get(change_index) == Some(&change) {
         return Ok(());
     }
+    let shortens_retirement = cluster_version >= 4
+        && tap.get_inactive_ms().contains(change.time_ms)
+        && tap.changes.iter().any(|earlier| earlier.kind == TapChangeKind::Retired);
     let cause = match change.kind {
         TapChangeKind::Added if !is_new => "is already registered".to_owned(),
-        TapChangeKind::Restored if tap.get_retirement_ms().is_none() => "is not retired".to_owned(),
+        TapChangeKind::Restored if tap.get_retirement_ms().is_none() && !shortens_retirement => {
+            "is not retired".to_owned()
+        }
         _ if change_index != tap.changes.len() => "was changed by a concurrent command".to_owned(),
         _ if change_index >= MAX_CHANGE_COUNT => format!("has reached the limit of {MAX_CHANGE_COUNT} changes"),
         _ if change.time_ms > MAX_TIME_MS => format!("cannot be {change}, which is after {}", format_time(MAX_TIME_MS)),
@@ -53,6 +60,7 @@ mod tests {
                 kind,
                 time_ms: hour * HOUR_MS,
             },
+            splitpath_runtime::NEWEST_CLUSTER_VERSION,
         )
     }
 
