@@ -5,5 +5,7 @@
 - **Cause.** The fix of N223 polls all nodes, and still counts the former member as a missing copy.
 - **Fix.** One response suffices from each pair of nodes that can have acknowledged a batch, because repair only adds copies.
   That also permits a withdrawal while a zone is down.
-- **Cost.** None.
+- **What remains.** As before N223, the command is refused while a second node of the stream is down, since those two may have
+  had the last batch alone. The state does not record that repair has finished. Such a record was not tried: a removed node that is
+  cut off together with the tap can still acknowledge batches, which a withdrawal would then miss. The case `node-of-stream` fails.
 - **Test.** `faults/storage/test_withdrawal_beside_unrelated_node.py`.

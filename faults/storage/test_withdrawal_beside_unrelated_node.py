@@ -9,8 +9,12 @@ from flow_encoding import HOUR, START, build_records, encode_csv
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_replaced", [False, True], ids=["control", "replaced-disk"])
-def test_withdrawal_succeeds_beside_one_stopped_node(cluster, is_replaced):
+@pytest.mark.parametrize(
+    ("is_replaced", "stopped_index"),
+    [(False, 5), (True, 5), (True, 2)],
+    ids=["control", "replaced-disk", "node-of-stream"],
+)
+def test_withdrawal_succeeds_beside_one_stopped_node(cluster, is_replaced, stopped_index):
     """The stream of the failed tap is on the nodes 1 to 4."""
     nodes = NodeGroup(cluster, node_count=5)
     path = cluster.add_watched_file("flows.csv", encode_csv(build_records(range(120), 1000)))
@@ -20,7 +24,7 @@ def test_withdrawal_succeeds_beside_one_stopped_node(cluster, is_replaced):
     if is_replaced:
         nodes.replace_disk(1)
         nodes.wait_until_replicated()
-    nodes.kill_nodes(5)
+    nodes.kill_nodes(stopped_index)
     cluster.wait_until(cluster.has_leader, "a leader")
     options = ["--tap", "a", "--from", START, "--to", START + HOUR, "--reason", "test"]
     assert cluster.query_json("records", "withdraw", *options, "--confirm")["total_bytes"] == 120_000
