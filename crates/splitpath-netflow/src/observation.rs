@@ -9,6 +9,8 @@ use wide::i32x4;
 
 /// The two high bits of element 89 (forwardingStatus, RFC 7270 section 4.12).
 const DROPPED_STATUS: u8 = 2;
+/// The value of that element for packets that are addressed to the router itself.
+const FOR_US_STATUS: u8 = 195;
 /// A value of element 233 (firewallEvent).
 const DENIED_EVENT: u8 = 3;
 /// The parts of a `RouterPath` word above its interface index.
@@ -38,7 +40,7 @@ pub struct Observation {
     pub ingress_vlan: Option<u16>,
     pub egress_vlan: Option<u16>,
     pub metering_point: Option<MeteringPoint>,
-    /// The router dropped the packets, so they never left by the egress interface.
+    /// The router dropped or consumed the packets, so they never left by the egress interface.
     #[serde(skip)]
     pub is_dropped: bool,
     /// The packets are the reverse half of a two-way record.
@@ -208,7 +210,7 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
         let mut statuses = [0; CHUNK_ROW_COUNT];
         chunk.read_values(ForwardingStatus, &mut statuses, u8::from_field);
         for ((path, status), event) in paths.iter_mut().zip(&statuses).zip(chunk.read_codes(FirewallEvent, 0)) {
-            let is_dropped = status >> 6 == DROPPED_STATUS || event == DENIED_EVENT;
+            let is_dropped = status >> 6 == DROPPED_STATUS || *status == FOR_US_STATUS || event == DENIED_EVENT;
             path.0 = path.0.map(|word| word | (IS_DROPPED * u64::from(is_dropped)));
         }
     }

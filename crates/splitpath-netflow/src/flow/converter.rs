@@ -293,7 +293,9 @@ impl FlowConverter<'_, '_> {
             let halves = Vec::from_iter(paths.map(|path| path.to_observation(exporter, *domain)));
             let is_counted = defect.time_ms.clone().filter(|_| has_paths).is_some_and(|time_ms| {
                 let quality = defect.to_quality();
-                output.reject_on_links(&halves, stated_exporter, &DatedQuality { time_ms, quality })
+                let is_intact =
+                    !chunk.has_target(Target::SourceAddress) && !chunk.has_target(Target::DestinationAddress);
+                output.reject_on_links(&halves, stated_exporter, &DatedQuality { time_ms, quality }, is_intact)
             });
             let no_loss = SourceQuality::default();
             let kind = if is_counted {

@@ -205,6 +205,8 @@ pub(super) struct Meter {
     pub is_reverse: bool,
     pub is_dropped: bool,
     pub has_unknown_interface: bool,
+    /// The ingress and the egress interface.
+    pub interface_indexes: [u32; 2],
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -273,6 +275,8 @@ impl CopyFilter {
         let entry = self.pairs.entry(key);
         let pair_index = entry.index() as u32;
         entry.or_insert(PairState::new(schedule)).initialize_history();
+        let interface_indexes =
+            [observation.ingress_interface, observation.egress_interface].map(Option::unwrap_or_default);
         Some(Meter {
             pair_index,
             point,
@@ -280,11 +284,15 @@ impl CopyFilter {
             is_followed: false,
             is_reverse: observation.is_reverse,
             is_dropped: observation.is_dropped,
-            has_unknown_interface: [observation.ingress_interface, observation.egress_interface]
-                .iter()
-                .any(|index| index.unwrap_or(0) == 0)
-                && !observation.is_dropped,
+            interface_indexes,
+            has_unknown_interface: interface_indexes.contains(&0) && !observation.is_dropped,
         })
+    }
+
+    /// Returns whether both points of the pair of `meter` have reported.
+    #[inline(always)]
+    pub fn has_copies(&self, meter: Meter) -> bool {
+        self.pairs[meter.pair_index as usize].has_copies
     }
 
     /// Returns the meter under which `metered` is selected, or `None` if the other class of its pair has counted it.

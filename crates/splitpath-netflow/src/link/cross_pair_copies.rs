@@ -141,6 +141,10 @@ pub(super) struct CrossPairDetector {
     /// Like `tables`, for discarded packets alone. They are no copies of their flow's forwarded ones.
     discard_tables: [SampleTable; 3],
     has_reverse_halves: bool,
+    /// The flows of the pairs in which only one point has reported.
+    single_meter_table: SampleTable,
+    /// Whether such a pair has had the ingress and the egress point, for inbound and for outbound records.
+    has_single_points: [[bool; 2]; 2],
 }
 
 fn add_remote_samples(tables: &mut [SampleTable; 3], sample: FlowSample, findings: &mut LinkFindings) {
@@ -192,6 +196,33 @@ impl CrossPairDetector {
         };
         let key = SampleKey::RemoteEndpointAndBytes;
         (self.tables[key as usize].find_sample(key, &RecordSignature::new(&opposite_half, exporter))).is_some()
+    }
+
+    /// Like `check_record`, for a pair without copies. Its other meter may state another VLAN id or opposite interface.
+    #[inline(always)]
+    pub fn check_single_meter(
+        &mut self,
+        record: &Record,
+        exporter: Option<Address>,
+        meter: Meter,
+        findings: &mut LinkFindings,
+    ) {
+        if meter.has_unknown_interface || meter.is_reverse || meter.is_dropped {
+            return;
+        }
+        let side = usize::from(record.direction == Direction::Out);
+        self.has_single_points[side][meter.point as usize] = true;
+        if self.has_single_points[side] == [true; 2] {
+            let mut signature = RecordSignature::new(record, exporter);
+            // Multicast leaves by several interfaces of one link.
+            signature.flow_hash = mix_words(signature.flow_hash, meter.interface_indexes[side].into());
+            let sample = FlowSample {
+                signature,
+                meter,
+                is_ambiguous: true,
+            };
+            self.single_meter_table.add_sample(SampleKey::Flow, sample, findings);
+        }
     }
 
     /// Takes a counted record with its direction, and marks it if the other meter's record of its flow was counted too.

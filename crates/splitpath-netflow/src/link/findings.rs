@@ -89,7 +89,8 @@ impl LinkFindings {
         quality.rejected_bytes += u128::from(record.byte_count);
     }
 
-    /// See `RecordOutput::reject_on_links`. A record on no link may be corrupt as a whole, so it concerns all links.
+    /// See `RecordOutput::reject_on_links`. A record on no link may be corrupt as a whole, so it concerns all links,
+    /// unless `is_intact` states that its template alone makes it invalid.
     #[cold]
     pub fn reject_on_links(
         &mut self,
@@ -97,6 +98,7 @@ impl LinkFindings {
         halves: &[Observation],
         stated_exporter: Option<Address>,
         rejection: &DatedQuality,
+        is_intact: bool,
     ) -> bool {
         let stated_exporter = stated_exporter.filter(|&address| options.names_exporter(address));
         let mut mappings = Vec::new();
@@ -115,7 +117,7 @@ impl LinkFindings {
         if mappings.iter().any(|mapping| options.is_selected(mapping)) {
             *self.open_quality(rejection.time_ms.clone()) += rejection.quality;
         }
-        !mappings.is_empty()
+        !mappings.is_empty() || is_intact && !options.mappings().is_empty()
     }
 
     #[cold]

@@ -43,6 +43,13 @@ struct DroppedTraffic {
     record_count: i64,
     byte_count: i128,
     packet_count: i128,
+    /// The greatest common divisor of the packet counts if the records are sampled, and otherwise 1.
+    sampling_interval: u64,
+}
+
+fn compute_gcd(left: u64, right: u64) -> u64 {
+    left.checked_rem(right)
+        .map_or(left, |remainder| compute_gcd(right, remainder))
 }
 
 impl DroppedTraffic {
@@ -53,6 +60,11 @@ impl DroppedTraffic {
             record_count: 1,
             byte_count: record.byte_count.into(),
             packet_count: record.packet_count.max(1).into(),
+            sampling_interval: if record.is_estimate {
+                record.packet_count.max(1)
+            } else {
+                1
+            },
         }
     }
 
@@ -63,6 +75,7 @@ impl DroppedTraffic {
         self.record_count += sign * other.record_count;
         self.byte_count += i128::from(sign) * other.byte_count;
         self.packet_count += i128::from(sign) * other.packet_count;
+        self.sampling_interval = compute_gcd(self.sampling_interval, other.sampling_interval);
     }
 
     fn overlaps_range(&self, time_ms: &Range<u64>) -> bool {
@@ -225,6 +238,7 @@ impl MeterHistory {
             record_count: record_count as i64,
             byte_count: byte_count as i128,
             packet_count: record_count.into(),
+            sampling_interval: 1,
         });
     }
 
@@ -241,7 +255,13 @@ impl MeterHistory {
 
     fn has_significant_traffic(&self, gap: &Range<u64>) -> bool {
         let packet_count: i128 = self.iter_dropped(gap).map(|traffic| traffic.packet_count).sum();
-        packet_count / i128::from(MIN_UNMATCHED_COUNT) >= self.min_packet_count.unwrap_or(1).into()
+        // The interval can have risen since the smallest counted record.
+        let sampling_interval = self
+            .iter_dropped(gap)
+            .map(|traffic| traffic.sampling_interval)
+            .fold(0, compute_gcd);
+        packet_count / i128::from(MIN_UNMATCHED_COUNT)
+            >= self.min_packet_count.unwrap_or(1).max(sampling_interval).into()
     }
 
     fn take_dropped(

@@ -97,10 +97,11 @@ impl RecordOutput for MemberOutput {
         halves: &[Observation],
         stated_exporter: Option<Address>,
         rejection: &DatedQuality,
+        is_intact: bool,
     ) -> bool {
         // All members have the same mappings.
         self.iter_outputs()
-            .all(|mut output| output.reject_on_links(halves, stated_exporter, rejection))
+            .all(|mut output| output.reject_on_links(halves, stated_exporter, rejection, is_intact))
     }
 
     fn report_notice(&mut self, domain: ExportDomain, notice: &ExporterNotice) {
