@@ -141,18 +141,17 @@ fn check_version_chain(versions: &Versions, expectation: &Expectation, violation
         if !expectation.allows_corrections && !is_first {
             violations.add_violation(Promise::Publication, format!("{name} is unexpected: {}", report.reason));
         }
-        let previous = versions.get(&(report.version - 1));
-        if previous.is_some_and(|(_, previous)| Some(&previous.digest) != report.previous_digest.as_ref()) {
+        let previous = versions
+            .range(..report.version)
+            .next_back()
+            .map(|(_, &(_, previous))| previous);
+        if previous.is_some_and(|previous| Some(&previous.digest) != report.previous_digest.as_ref()) {
             violations.add_violation(
                 Promise::Publication,
                 format!("{name} does not name its predecessor's digest"),
             );
         }
-        let earlier_taps = versions
-            .range(..report.version)
-            .next_back()
-            .into_iter()
-            .flat_map(|(_, (_, earlier))| &earlier.taps);
+        let earlier_taps = previous.into_iter().flat_map(|previous| &previous.taps);
         for row in earlier_taps.filter(|row| row.bytes + row.withdrawn_bytes > get_saved_bytes(report, &row.tap)) {
             violations.add_violation(Promise::Counting, format!("{name} has lost bytes of tap {}", row.tap));
         }

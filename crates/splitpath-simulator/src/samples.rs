@@ -5,6 +5,7 @@ use crate::world::World;
 use anyhow::Result;
 use splitpath_archive::fetch_result;
 use splitpath_control::ControlClient;
+use splitpath_control::state::tap_changes::TapChangeKind;
 use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, format_time};
 use splitpath_report::range::{
@@ -41,6 +42,18 @@ pub(crate) fn compare_samples(world: &World, scenario: &Scenario) -> Vec<String>
     let taps = &world.processing.state.streams.taps;
     for (tap_index, tap) in scenario.taps.iter().enumerate() {
         let sent_files = scenario.files[tap_index].as_ref().filter(|_| !tap.is_live);
+        // A statement omits only the empty intervals of a retired tap.
+        let was_retired = (taps.values().filter(|state| state.name == tap.name))
+            .flat_map(|state| &state.changes)
+            .any(|change| change.kind == TapChangeKind::Retired);
+        for time in scenario.interval_bytes[tap_index].keys().copied().map(format_time) {
+            if !was_retired && world.samples[tap_index].iter().all(|sample| sample.time != time) {
+                differences.push(format!(
+                    "the statement of tap {} lacks the interval at {time}",
+                    tap.name
+                ));
+            }
+        }
         for sample in &world.samples[tap_index] {
             let start_ms = parse_utc_time(&sample.time).expect("a sample has a valid time");
             let actual = sample.in_bytes + sample.out_bytes + sample.unknown_direction_bytes;

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use splitpath_report::output::{Format, Report, render_report, render_selection};
+use std::fs::File;
 use std::io::{IsTerminal, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 /// The output formats of results that are not reports.
@@ -43,7 +45,15 @@ impl OutputArguments {
         let Some(path) = &self.output else {
             return print_content(&content, self.get_format());
         };
-        std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
+        // Written in place, because `path` can be a device, a pipe, or a file whose mode the user has set.
+        (File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(path))
+        .and_then(|mut file| file.write_all(&content))
+        .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::arguments::DecodeArguments;
 use anyhow::{Context, Result, ensure};
+use splitpath_deployment::config::create_directory;
 use splitpath_deployment::progress::Progress;
 use splitpath_source::{FlowHistory, TraceWriter, read_continuing_records};
 use std::collections::BTreeSet;
@@ -42,8 +43,7 @@ fn convert_files(arguments: &Arguments) -> Result<()> {
             output_path.display()
         );
     }
-    std::fs::create_dir_all(output_directory)
-        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    create_directory(output_directory)?;
     let progress = Progress::new("converting");
     let mut record_count = 0;
     let mut history = FlowHistory::default();
