@@ -4,12 +4,12 @@
 
 **Symptom.** The default range moved with later records, and hours that closed empty became samples.
 
-**Cause.** Both bounds came from the present state.
+**Cause.** Both bounds came from the present state, and an hour that closed empty had no publication number.
 
-**Fix.** The default range is that of the publications up to `as_of`. An hour that closes empty has no publication number, so a statement before it and one after it print the same two numbers, and no rule can reproduce both. A result with unpublished hours therefore also prints `--unpublished-from`.
+**Fix.** The default range is that of the publications up to `as_of`. From cluster version 4 on, each close after the first
+publication is a publication, even without versions, and its manifest states the first hour that was unpublished before it.
+For earlier closes, a result with unpublished hours also prints `--unpublished-from`.
 
-**Cost.** One more option.
+**Cost.** Publication format 4, one small file for each close without records, and one more option.
 
-**Test.** faults/planning/test_as_of_reproduction.py, which now passes the printed third option.
-
-**What remains.** For hours that close from now on, a publication without versions could give each empty close a number. That needs a new format of the manifest, and was not attempted.
+**Test.** faults/planning/test_as_of_reproduction.py.

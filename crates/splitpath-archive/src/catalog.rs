@@ -85,6 +85,8 @@ pub struct VersionCatalog {
     pub chain: Vec<PublicationId>,
     /// By hour start. Oldest first. A restore leaves a gap in their numbers.
     hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
+    /// The number and [`Manifest::unpublished_from_ms`] of each publication that states it. Neither decreases.
+    boundaries: Vec<(u64, u64)>,
 }
 
 impl VersionCatalog {
@@ -96,6 +98,12 @@ impl VersionCatalog {
         restores: &RestoreHistory,
     ) {
         self.chain.push(publication);
+        let publication_number = restores.get_publication_number(Some(publication));
+        self.boundaries.extend(
+            manifest
+                .unpublished_from_ms
+                .map(|from_ms| (publication_number, from_ms)),
+        );
         for (body_offset, header) in manifest.into_located_headers() {
             let versions = self.hours.entry(header.hour_start_ms).or_default();
             if versions.is_empty() && header.previous_digest.is_some() {
@@ -103,7 +111,7 @@ impl VersionCatalog {
             }
             versions.push(Arc::new(ArchivedVersion::Stored {
                 store: store.clone(),
-                publication_number: restores.get_publication_number(Some(publication)),
+                publication_number,
                 publication,
                 body_offset,
                 header,
@@ -126,6 +134,18 @@ impl VersionCatalog {
         let mut hours = self.hours.iter().filter(|(_, versions)| versions.iter().any(is_stored));
         let first_ms = *hours.next()?.0;
         Some(first_ms..hours.next_back().map_or(first_ms, |(&last_ms, _)| last_ms) + HOUR_MS)
+    }
+
+    /// Returns the first hour that was unpublished when `as_of` was the newest publication, if a later one states it.
+    pub fn find_unpublished_hour(&self, as_of: u64) -> Option<u64> {
+        let index = self.boundaries.partition_point(|&(number, _)| number <= as_of);
+        self.boundaries.get(index).map(|&(_, from_ms)| from_ms)
+    }
+
+    /// Returns the number of the publication that closed the last hour before `end_ms`, if it states its boundary.
+    pub fn find_closing_publication(&self, end_ms: u64) -> Option<u64> {
+        let count = self.boundaries.partition_point(|&(_, from_ms)| from_ms < end_ms);
+        self.boundaries[..count].last().map(|&(number, _)| number)
     }
 
     pub fn get_latest_version(&self, hour_start_ms: u64) -> Option<&Arc<ArchivedVersion>> {

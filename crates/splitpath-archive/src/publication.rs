@@ -14,7 +14,9 @@ const MAGIC: &[u8; 4] = b"SPAR";
 pub const PREFIX_LENGTH: usize = 8;
 
 /// The first byte of a manifest. Headers and sections have their own versions.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
+/// Lacks `unpublished_from_ms`. It is written before cluster version 4.
+const PREVIOUS_FORMAT_VERSION: u8 = 3;
 /// Has the headers inline, without their own length and format version.
 const LEGACY_FORMAT_VERSION: u8 = 2;
 
@@ -23,6 +25,8 @@ const LEGACY_FORMAT_VERSION: u8 = 2;
 pub struct Manifest {
     pub previous: Option<PublicationId>,
     pub headers: Vec<VersionHeader>,
+    /// The first hour that was unpublished before this publication.
+    pub unpublished_from_ms: Option<u64>,
     /// A publication has either versions or documents.
     pub documents: Vec<DocumentHeader>,
     /// The file offset of the first version's body.
@@ -37,16 +41,16 @@ pub struct StoredManifest {
 }
 
 impl StoredManifest {
-    fn decode(encoded: &[u8]) -> Result<Self> {
+    /// Also returns [`Manifest::unpublished_from_ms`].
+    fn decode(encoded: &[u8]) -> Result<(Self, Option<u64>)> {
         match encoded.split_first().context("the manifest is empty")? {
             (&FORMAT_VERSION, body) => Ok(postcard::from_bytes_exact(body)?),
+            (&PREVIOUS_FORMAT_VERSION, body) => Ok((postcard::from_bytes_exact(body)?, None)),
             (&LEGACY_FORMAT_VERSION, body) => {
                 let ((previous, header_count), mut rest) = postcard::take_from_bytes::<(_, usize)>(body)?;
                 let headers = (0..header_count).map(|_| take_legacy_header(&mut rest).map(Bytes::from));
-                Ok(Self {
-                    previous,
-                    headers: headers.collect::<Result<_, _>>()?,
-                })
+                let headers = headers.collect::<Result<_, _>>()?;
+                Ok((Self { previous, headers }, None))
             }
             (version, _) => bail!("the publication has format version {version}, which this release does not know"),
         }
@@ -72,7 +76,7 @@ impl Manifest {
                 ..Self::default()
             });
         }
-        let StoredManifest { previous, headers } = StoredManifest::decode(encoded)?;
+        let (StoredManifest { previous, headers }, unpublished_from_ms) = StoredManifest::decode(encoded)?;
         let headers = headers
             .iter()
             .map(|header| VersionHeader::decode(header))
@@ -80,6 +84,7 @@ impl Manifest {
         Ok(Self {
             previous,
             headers,
+            unpublished_from_ms,
             documents: Vec::new(),
             body_offset,
         })
@@ -106,13 +111,21 @@ impl Manifest {
 }
 
 /// Returns the identifier and file content of the publication of `versions` that follows `previous`.
-pub fn encode_publication(previous: Option<PublicationId>, versions: Vec<ReportVersion>) -> (PublicationId, Vec<u8>) {
+pub fn encode_publication(
+    previous: Option<PublicationId>,
+    versions: Vec<ReportVersion>,
+    unpublished_from_ms: Option<u64>,
+) -> (PublicationId, Vec<u8>) {
     let (headers, bodies): (_, Vec<_>) = versions
         .into_iter()
         .map(|version| (Bytes::from(encode_versioned(&version.header)), version.body))
         .unzip();
-    let manifest =
-        postcard::to_vec(&(FORMAT_VERSION, StoredManifest { previous, headers })).expect("a manifest is serializable");
+    let stored = StoredManifest { previous, headers };
+    let manifest = match unpublished_from_ms {
+        Some(_) => postcard::to_vec(&(FORMAT_VERSION, stored, unpublished_from_ms)),
+        None => postcard::to_vec(&(PREVIOUS_FORMAT_VERSION, stored)),
+    }
+    .expect("a manifest is serializable");
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
     encode_file(sequence, &manifest, &bodies)
 }
@@ -204,7 +217,7 @@ mod tests {
 
     #[test]
     fn detects_every_flipped_bit_and_truncation() {
-        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into());
+        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into(), Some(0));
         verify_publication(id, &content).unwrap();
         for index in 0..content.len() {
             assert!(

@@ -111,8 +111,13 @@ impl PublicationDraft<'_> {
             published_until_ms,
             ..expected.clone()
         };
-        if !versions.is_empty() {
-            let encode_file = move || encode_publication(expected.latest_id, versions);
+        let unpublished_from_ms =
+            (archive.control.get_state().cluster_version >= 4).then_some(expected.published_until_ms);
+        // Hours that close without records get a number too, so that `as_of` determines which hours were published.
+        let closes_hours =
+            expected.latest_id.is_some() && unpublished_from_ms.is_some_and(|from_ms| from_ms < published_until_ms);
+        if !versions.is_empty() || closes_hours {
+            let encode_file = move || encode_publication(expected.latest_id, versions, unpublished_from_ms);
             let (id, content) = archive.environment.run_blocking(WorkClass::Urgent, encode_file).await;
             next.holders = archive.store_publication(id, content).await?;
             next.latest_id = Some(id);

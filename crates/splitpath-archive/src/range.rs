@@ -107,7 +107,8 @@ impl Archive {
             .get_stored_range(as_of)
             .unwrap_or(current_hour_ms..current_hour_ms + HOUR_MS);
         let range = parameters.resolve_range(stored_ms.clone())?;
-        let mut published_until_ms = state.archive.published_until_ms;
+        let mut published_until_ms =
+            (catalog.find_unpublished_hour(as_of).unwrap_or(u64::MAX)).min(state.archive.published_until_ms);
         let mut hours_ms = range.get_hour_starts_ms();
         if let Some(text) = &parameters.unpublished_from {
             let end_ms = align_down(parse_utc_time(text)?, HOUR_MS);
@@ -115,7 +116,7 @@ impl Archive {
             hours_ms.end = hours_ms.end.min(end_ms);
         }
         let mut selected = Vec::new();
-        for versions in catalog.iter_hours(hours_ms) {
+        for versions in catalog.iter_hours(hours_ms.clone()) {
             match versions
                 .iter()
                 .rfind(|version| version.get_publication_number() <= as_of)
@@ -136,10 +137,14 @@ impl Archive {
                 .iter()
                 .find(|version| version.get_publication().is_some())
         });
+        let closing_publication = catalog
+            .find_closing_publication(hours_ms.end.min(published_until_ms))
+            .filter(|_| hours_ms.start < published_until_ms);
         let as_of = selected
             .iter()
             .chain(first_version.flatten())
             .map(|version| version.get_publication_number())
+            .chain(closing_publication)
             .max()
             .unwrap_or(0);
         let taps = state.streams.taps.iter().map(|(&id, tap)| {

@@ -18,7 +18,7 @@ impl Coverage {
     /// Names the versions, what is missing, and how to reproduce the result.
     pub fn format_footer(&self) -> String {
         let mut options = format!("--as-of {} --links-version {}", self.as_of, self.links_version);
-        // An hour that closes without records has no publication number.
+        // An hour that closes without records has no publication number before cluster version 4.
         options.extend(
             self.unpublished_hours
                 .first()
