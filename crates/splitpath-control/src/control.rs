@@ -317,6 +317,7 @@ async fn run_consensus_tasks(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
+        recovery::demotion::record_demotions(&service),
         recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
         standby_leader::start_proposal_forwarding(&service, &router),

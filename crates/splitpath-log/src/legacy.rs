@@ -4,10 +4,11 @@
 //! start.
 
 use crate::frame::{EntryDecoder, FrameBounds, LogEntry, decode_checked};
-use crate::index::{SegmentIndex, decode_rows};
+use crate::index::{IndexFile, IndexSection, QualityRow, SegmentIndex, decode_rows};
 use crate::segment::{LEGACY_FORMAT_VERSION, SegmentDirectory, SegmentId};
 use serde::Deserialize;
 use splitpath_record::legacy::{BatchHeaderV1, BlockInfoV1, SavedPrefixV1, SourceQualityV1};
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeMap;
 
@@ -78,6 +79,25 @@ pub(crate) fn get_entry_decoder(segment: SegmentId) -> EntryDecoder {
         LEGACY_FORMAT_VERSION => |content| decode_checked::<EntryV1>(content).map(|(old, length)| (old.into(), length)),
         _ => |content| decode_checked(content),
     }
+}
+
+/// Returns whether 0.2.0 or 0.3.0 has converted `index`, which dated a loss by its slice instead of its hour.
+pub(crate) fn lacks_legacy_marks(segment: SegmentId, index: &IndexFile) -> bool {
+    let lacks_marks = |&stream: &StreamId| {
+        let key = (stream, IndexSection::Quality);
+        let (mut has_loss, mut has_marks) = (false, false);
+        decode_rows(&index.read_sections(key..=key)?, |_, row: QualityRow| {
+            has_loss |= row.quality.has_loss();
+            has_marks |= row.time_ms.end - row.time_ms.start > SLICE_MS;
+        })?;
+        anyhow::Ok(has_loss && !has_marks)
+    };
+    segment.format_version == LEGACY_FORMAT_VERSION
+        && index
+            .summary
+            .streams
+            .keys()
+            .any(|stream| lacks_marks(stream).unwrap_or(true))
 }
 
 /// Returns the converted index of `segment`, if it has an intact one of version 1.

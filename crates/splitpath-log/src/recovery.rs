@@ -5,7 +5,7 @@ use crate::damage::{DamagedBatches, add_damaged_batches};
 use crate::expiry::remove_file_if_present;
 use crate::frame::{is_truncated_frame, scan_frames};
 use crate::index::{IndexFile, SegmentIndex};
-use crate::legacy::{convert_index, get_entry_decoder};
+use crate::legacy::{convert_index, get_entry_decoder, lacks_legacy_marks};
 use crate::segment::{SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, File, OpenMode};
@@ -31,7 +31,8 @@ fn load_segment(directory: &SegmentDirectory, id: SegmentId, catalog: &mut Segme
     let file = directory.open_segment(id, OpenMode::Existing)?;
     let file_length = file.get_length()?;
     match IndexFile::open(&*directory.disk, &directory.get_index_path(id)) {
-        Ok(IndexFile { summary, length, .. }) if summary.length <= file_length => {
+        Ok(index) if index.summary.length <= file_length && !lacks_legacy_marks(id, &index) => {
+            let IndexFile { summary, length, .. } = index;
             for (stream, prefix) in &summary.saved_prefixes {
                 catalog.add_stored_prefix(id, *stream, prefix);
             }

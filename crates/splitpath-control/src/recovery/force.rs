@@ -31,6 +31,9 @@ pub struct ForceVoters {
     /// Every majority includes a remaining voter whose disk is known to be current, so no command is lost.
     #[serde(with = "splitpath_record::since_v4")]
     has_all_commands: bool,
+    /// Every node that answers runs this release or a later one.
+    #[serde(with = "splitpath_record::since_v4")]
+    is_upgraded: bool,
 }
 
 impl ForceVoters {
@@ -66,6 +69,7 @@ impl ForceVoters {
         voters.insert(source.node.id, source.node.address.clone());
         let is_current = |id| states.0.get(&id).is_some_and(|state| !state.is_recovering);
         let request = Self {
+            is_upgraded: states.0.values().all(|state| state.records_recovery),
             has_all_commands: source.intersects_every_majority(is_current),
             voters: voters
                 .into_iter()
@@ -84,6 +88,7 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         term,
         last_log_id,
         has_all_commands,
+        is_upgraded,
     } = request;
     let local = read_voter_state(service).await?;
     ensure!(
@@ -93,6 +98,12 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     ensure!(
         voters.contains_key(&service.node.id),
         "this node is not one of the new voters"
+    );
+    ensure!(
+        !super::demotion::is_demoted(service, last_log_id.index).await?,
+        "node {:?} is a former voter, and its log lacks every change since it was replaced. Start a current voter \
+         with its data directory or, if all are lost, restore a backup. Nothing was changed",
+        service.node.name
     );
     tracing::warn!(
         "an operator has forced the voters to {:?}",
@@ -108,13 +119,19 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     } else {
         Some(RecoverySource::Minority)
     };
+    // The state of cluster version 2 cannot record skipped numbers.
+    let raise = (is_upgraded && source == Some(RecoverySource::Minority))
+        .then(|| EncodedCommand::from_command(&Command::RaiseClusterVersion(3), *SUPPORTED_CLUSTER_VERSIONS.start()))
+        .transpose()?;
     // The recovery is recorded first, so that no leader serves a tap from the old state.
     let commands = source
         .map(|source| create_recovery_commands(service, source))
         .transpose()?
         .into_iter()
         .flatten();
-    let payloads = commands
+    let payloads = raise
+        .into_iter()
+        .chain(commands)
         .map(EntryPayload::Normal)
         .chain([EntryPayload::Membership(voters.into())]);
     let create_entry = |(payload, index)| RaftEntry {

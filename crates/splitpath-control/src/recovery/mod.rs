@@ -8,6 +8,7 @@
 //! *fence*: each voter first adopts a higher term, after which that majority can no longer form.
 
 pub mod backup;
+pub(crate) mod demotion;
 pub mod force;
 pub mod gate;
 pub mod moved_voters;

@@ -96,6 +96,14 @@ impl RestoreHistory {
         })
     }
 
+    /// Returns the time up to which a restore has marked the loss of a stream that was open in its backup, by `epoch`.
+    pub(super) fn find_marked_until_ms(&self, epoch: u32) -> Option<u64> {
+        // From cluster version 4 on, the epochs of later streams are at least `first_number`.
+        let restore =
+            (self.0.iter()).rfind(|restore| restore.ledger_versions.is_some() && epoch < restore.first_number)?;
+        Some(restore.hours_ms.end).filter(|&end_ms| end_ms < u64::MAX)
+    }
+
     /// Returns `number` or, if that may have been issued before the last restore, the first one that was not.
     pub fn raise_number<N: From<u32> + Ord>(&self, number: N) -> N {
         number.max(self.0.last().map_or(0, |restore| restore.first_number).into())

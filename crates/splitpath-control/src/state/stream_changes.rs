@@ -275,7 +275,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
             seal_stream(state, stream, saved_prefix)?;
             // Files are read again from the position of the seal.
             if kind == Some(StreamKind::Live) {
-                state.report_lost_end(stream.tap, late_from_ms, &marked_ms.unwrap_or_default(), wall_time_ms);
+                state.report_lost_end(stream, late_from_ms, &marked_ms.unwrap_or_default(), wall_time_ms);
             }
         }
         StreamsCommand::AnnounceLateRecords { stream, announcement } => {

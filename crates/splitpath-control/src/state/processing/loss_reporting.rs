@@ -4,7 +4,7 @@ use super::reported_losses::ReportedLoss;
 use crate::state::archive::ArchiveCommand;
 use crate::state::{ClusterState, Rejection};
 use splitpath_record::time::{DAY_MS, format_time};
-use splitpath_record::{SequenceSet, TapId};
+use splitpath_record::{SequenceSet, StreamId, TapId};
 
 /// How long before the creation of the cluster the on-time records of a live tap can start.
 const MAX_EXPORT_DELAY_MS: u64 = DAY_MS;
@@ -86,21 +86,27 @@ pub(crate) fn report_lost_records(state: &mut ClusterState, mut loss: ReportedLo
 }
 
 impl ClusterState {
-    /// Reports that both copies of the last batches of a live stream of `tap` may be lost, with marks in `marked_ms`.
+    /// Reports that both copies of the last batches of the live `stream` may be lost, with marks in `marked_ms`.
     pub(crate) fn report_lost_end(
         &mut self,
-        tap: TapId,
+        stream: StreamId,
         late_from_ms: Option<u64>,
         marked_ms: &SequenceSet,
         wall_time_ms: u64,
     ) {
+        let tap = stream.tap;
         let name = &self.streams.taps[&tap].name;
         let text = format!(
             "the last batches that tap {name:?} saved before {} were lost with their nodes",
             format_time(wall_time_ms)
         );
-        report_unknown_batches(self, tap, late_from_ms, wall_time_ms, &text);
-        for time_ms in marked_ms.ranges().iter().cloned() {
+        // A second report of a restore's loss would mark the time again that was withdrawn and sent since.
+        let restored_at_ms = self.restores.find_marked_until_ms(stream.epoch);
+        if restored_at_ms.is_none() {
+            report_unknown_batches(self, tap, late_from_ms, wall_time_ms, &text);
+        }
+        let later_ms = restored_at_ms.map(|time_ms| time_ms.max(get_known_watermark_ms(self, tap))..wall_time_ms);
+        for time_ms in marked_ms.ranges().iter().cloned().chain(later_ms) {
             report_loss(
                 self,
                 ReportedLoss {
