@@ -3,10 +3,9 @@
 import signal
 
 from cluster_driver import MAX_DELAY, send_datagrams
-from flow_encoding import START, Exporter, build_key, build_record, encode_csv
+from flow_encoding import START, Exporter, build_flow, build_key, build_record, encode_csv
 from interval_checker import assert_measured_intervals_exact, encode_messages
 from known_support import assert_exact, assert_exact_and_unmarked
-from test_decoder_checkpoint import encode_named_totals
 from test_known_takeover import start_standby_tap, stop_when_saved
 from test_open_cluster import start_unfinished_upgrade
 from test_open_live import take_over_pending_sets
@@ -51,7 +50,13 @@ def test_pending_set_that_standby_lacks_survives_takeover(cluster):
 def test_application_names_continue_before_upgrade_is_finished(cluster):
     """K15: only the active tap has had the table of applications."""
     start_unfinished_upgrade(cluster, "a")
-    messages, sender, active = encode_named_totals(), cluster.open_sender(), cluster.start_listener("--standby")
+    exporter, sender, active = Exporter(), cluster.open_sender(), cluster.start_listener("--standby")
+    table = [(95, 4, 7), (96, 16, b"bittorrent")]
+    messages = [exporter.encode_records(table, template_id=300, scope_count=1, export_time=START)]
+    for index in range(600):
+        key, start = build_key(index), START + 5 * index
+        halves = [[*build_flow(500, half, start, 1), (95, 4, 7)] for half in (key, key.swap_endpoints())]
+        messages.append(exporter.encode_records(*halves, export_time=start + 2))
     send_datagrams(sender, messages[:1], active)
     cluster.wait_until_saved(active)
     standby = start_standby_tap(cluster)

@@ -49,4 +49,10 @@ def test_overlapping_nfdump_runs_with_repeated_starts_count_once(cluster):
 def test_overlapping_ipfix_run_counts_once(cluster):
     pipe_minutes(cluster, [slice(30), slice(25, 60)])
     cluster.publish_hours()
+    assert (cluster.get_total_bytes(), cluster.is_complete()) == (60_000, True)
+
+
+def test_long_overlap_of_ipfix_run_counts_once(cluster):
+    pipe_minutes(cluster, [slice(30), slice(15, 60)])
+    assert_measured_intervals_exact(cluster, 5000)
     assert cluster.get_total_bytes() == 60_000

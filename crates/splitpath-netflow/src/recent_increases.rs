@@ -37,22 +37,22 @@ pub(crate) struct RecentIncreases {
     /// In input order.
     increases: VecDeque<CountedIncrease>,
     /// Those of earlier runs that this run has not repeated, by `total_digest`.
-    #[serde(skip)]
     earlier_increases: BTreeMap<u128, CountedIncrease>,
+    /// Without it, only deltas are listed.
     #[serde(skip)]
-    withdrawal_check: Option<WithdrawalCheck>,
+    pub withdrawal_check: Option<WithdrawalCheck>,
 }
 
 impl RecentIncreases {
     /// `increase` is what the interim table has left of `total`, whose half has `key`. If an earlier run has counted that
-    /// total, and it is a delta or withdrawn, restores what that run has left.
+    /// total, and it is a delta or withdrawn, restores what that run has left, and returns true.
     #[inline(never)]
-    pub fn record_or_restore(&mut self, key: HalfKey, total: &Record, increase: &mut Record) {
+    pub fn record_or_restore(&mut self, key: HalfKey, total: &Record, increase: &mut Record) -> bool {
         let words = [key[0], key[1], total.start_ms, total.end_ms, total.byte_count];
         let total_digest = xxh3_128(words.map(u64::to_le_bytes).as_flattened());
         if let Some(earlier) = self.earlier_increases.remove(&total_digest)
-            && let Some(is_withdrawn) = &self.withdrawal_check
-            && (increase.byte_count > 0 || is_withdrawn(earlier.start_ms..total.end_ms.max(earlier.start_ms + 1)))
+            && let time_ms = (earlier.start_ms..total.end_ms.max(earlier.start_ms + 1))
+            && (increase.byte_count > 0 || self.withdrawal_check.as_ref().is_some_and(|check| check(time_ms)))
         {
             *increase = Record {
                 start_ms: earlier.start_ms,
@@ -62,7 +62,9 @@ impl RecentIncreases {
                 is_estimate: earlier.is_estimate,
                 ..*increase
             };
-        } else if increase.byte_count > 0 {
+            return true;
+        }
+        if increase.byte_count > 0 {
             let latest_end_ms =
                 (self.increases.back()).map_or(total.end_ms, |last| last.latest_end_ms.max(total.end_ms));
             let is_old = |first: &CountedIncrease| first.latest_end_ms + MAX_ROW_OVERLAP_MS < latest_end_ms;
@@ -79,6 +81,13 @@ impl RecentIncreases {
                 is_estimate: increase.is_estimate,
             });
         }
+        false
+    }
+
+    pub fn begin_run(&mut self) {
+        self.earlier_increases = (self.increases.iter())
+            .map(|increase| (increase.total_digest, *increase))
+            .collect();
     }
 }
 
@@ -87,9 +96,7 @@ impl Collector {
     /// The caller must leave out the pieces that are still saved.
     pub fn begin_piped_run(&mut self, withdrawal_check: WithdrawalCheck) {
         let recent = self.interim_table.recent_increases.get_or_insert_default();
-        recent.earlier_increases = (recent.increases.iter())
-            .map(|increase| (increase.total_digest, *increase))
-            .collect();
+        recent.begin_run();
         recent.withdrawal_check = Some(withdrawal_check);
     }
 }

@@ -30,5 +30,6 @@ impl PipedStreams {
             collector.interim_table = InterimTable::default();
         }
         self.latest = (!has_sockets).then(|| (digest, collector.interim_table.encode()));
+        (collector.interim_table.recent_increases.get_or_insert_default()).begin_run();
     }
 }

@@ -69,6 +69,9 @@ impl ExportProgress {
         if is_other_protocol(bytes) && self.sessions.keys().all(|key| key.exporter != exporter) {
             return output.report_defect(&Defect::from_other_protocol(bytes));
         }
+        if exporter != Exporter::Local {
+            collector.interim_table.recent_increases = None;
+        }
         let selection = collector.decode_in_session(exporter, bytes, received_ms, output);
         let (Some(selection), Ok(message)) = (selection, ExportMessage::parse(bytes)) else {
             return;
