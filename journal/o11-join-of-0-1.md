@@ -10,8 +10,9 @@
   gone.
 - **Second cause.** If the floor was inside such an interval, a late record of it never finished its correction: a counter
   became negative. That interval now gets the replay's cells, plus the differences of the versions that added records past retention.
-- **What remains.** Records that arrived past retention before their hour was published have no such version. Their interval
-  keeps the old cells, since only the join of 0.1.0 could tell them from the others (read, not run).
+- **What remains.** Records that 0.1.0 received past retention before their hour was published have no such version, and the
+  next correction past retention drops their stored sums. Their interval then keeps the old cells. No fix was tried, and the case
+  `both-releases` fails.
 - **Test.** `faults/operations/test_upgraded_corrections.py`, `test_upgraded_floor_interval.py`, `test_reclassification_is_exact_after_indirect_upgrade` and
   `test_replay_after_indirect_upgrade_keeps_records_past_retention`. `samples::cluster_keeps_its_digests_and_continues_exactly` checks the
   marks.

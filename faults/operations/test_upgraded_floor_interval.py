@@ -1,5 +1,7 @@
 """After an upgrade from 0.1.0 through 0.3.0, corrections of the interval of the retention floor are exact (CORE-8)."""
 
+from collections import Counter
+
 import pytest
 
 from flow_encoding import HOUR, REPLY, REQUEST, START, build_key, build_record, encode_csv
@@ -18,9 +20,16 @@ def send_late_records(cluster, records):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("expired_bytes", [0, 500], ids=["control", "expired-records"])
-def test_late_reply_joins_connection_that_first_release_had_merged(cluster, expired_bytes):
-    """0.1.0 takes the request for meeting.example for a part of the earlier connection."""
+@pytest.mark.parametrize(
+    ("unjoined_bytes", "expired_bytes"),
+    [(0, 0), (0, 500), (300, 0), (300, 500)],
+    ids=["control", "expired-records", "before-publication", "both-releases"],
+)
+def test_late_reply_joins_connection_that_first_release_had_merged(cluster, unjoined_bytes, expired_bytes):
+    """0.1.0 takes the request for meeting.example for a part of the earlier connection.
+
+    Past retention, 0.1.0 receives `unjoined_bytes` before the hour is published, and 0.3.0 `expired_bytes` after it.
+    """
     start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
     set_node_settings(cluster, "engine", retention_ms=1000, checkpoint_interval_ms=1)
     cluster.send_file("first.csv", encode_csv(build_connection(START, build_key(1), "video.example", 2)))
@@ -34,6 +43,8 @@ def test_late_reply_joins_connection_that_first_release_had_merged(cluster, expi
     records = build_connection(FLOOR_HOUR + 70, REQUEST, "video.example", 1000)
     records.append(build_record(FLOOR_HOUR + 170, 10_000, server_name="meeting.example"))
     cluster.send_file("flows.csv", encode_csv(records))
+    if unjoined_bytes:
+        cluster.send_file("unjoined.csv", encode_csv([build_record(FLOOR_HOUR + 5, unjoined_bytes, build_key(3))]))
     cluster.publish_hours()
     cluster.stop_nodes()
     start_release(cluster, "SPLITPATH_0_3_BINARY")
@@ -42,4 +53,5 @@ def test_late_reply_joins_connection_that_first_release_had_merged(cluster, expi
     upgrade_nodes(cluster)
     cluster.publish_hours(START + 4 * HOUR)
     send_late_records(cluster, [build_record(FLOOR_HOUR + 170, 10_000, REPLY)])
-    assert cluster.get_label_bytes() == {"video": 1002 + expired_bytes, "conferencing": 20_000}
+    expected = {"video": 1002 + expired_bytes, "conferencing": 20_000, "unclassified-one-sided": unjoined_bytes}
+    assert Counter(cluster.get_label_bytes()) == Counter(expected)
