@@ -57,3 +57,23 @@ def test_override_during_upgrade_reuses_no_version(cluster, variable_name):
     wait_for_success(cluster, "nodes", "finish-upgrade")
     report = publish_correction(cluster, 70_000)
     assert report["version"] != lost_report["version"], (lost_report["total_bytes"], report["total_bytes"])
+
+
+@pytest.mark.parametrize("is_drained", [False, True], ids=["control", "drained-node"])
+def test_override_on_last_node_loses_no_earlier_report(cluster, is_drained):
+    """Three of four nodes are destroyed. A drain has taken the vote of the fourth."""
+    cluster.start_nodes(node_count=4)
+    if is_drained:
+        cluster.run_command("nodes", "drain", "node-4")
+        cluster.wait_until(lambda: cluster.query_json("status")["nodes"][3]["role"] == "observer", "an observer")
+    for index in range(3):
+        publish_hour(cluster, START + 2 * index * HOUR)
+    cluster.destroy_nodes(1, 2, 3)
+    command = ["nodes", "force-quorum", "--accept-data-loss"]
+    if not poll_until(lambda: not cluster.run_command(*command, check=False).returncode, 20):
+        return
+    cluster.stop_node(4, signal.SIGKILL)
+    for index in (4, 1, 2, 3):
+        cluster.start_node(index)
+    wait_for_success(cluster, "release-lost-data", "--confirm")
+    assert cluster.get_hourly_bytes().get(START) == 100_000

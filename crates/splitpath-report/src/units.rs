@@ -85,6 +85,11 @@ pub fn quote_argument(text: &str) -> String {
 
 /// Parses bits per second with an optional decimal prefix and unit, such as `100G` or `2.5 Gbit/s`.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
+    if text.trim().ends_with("Bps") {
+        return Err(format!(
+            "{text:?} is in bytes per second; give the rate in bit/s, such as 100Gbps"
+        ));
+    }
     let lowercase = text.trim().to_ascii_lowercase();
     let number = lowercase.trim_end_matches("bit/s").trim_end_matches("bps");
     let prefixes = [('k', 1e3), ('m', 1e6), ('g', 1e9), ('t', 1e12)];

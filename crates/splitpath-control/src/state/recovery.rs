@@ -117,9 +117,9 @@ impl ClusterState {
         }
     }
 
-    /// `tap` was just added or restored from the event time `from_ms`. A lost part of the log may have had the same
+    /// `tap` has just become active in the event times `active_ms`. A lost part of the log may have had the same
     /// change, and streams of that tap.
-    pub(super) fn record_tap_activation(&mut self, tap: TapId, from_ms: u64) {
+    pub(super) fn record_tap_activation(&mut self, tap: TapId, active_ms: std::ops::Range<u64>) {
         let first_epoch = self.get_first_epoch();
         let registration = self.streams.taps.get_mut(&tap).expect("the tap is registered");
         registration.next_epoch = registration.next_epoch.max(first_epoch);
@@ -127,7 +127,7 @@ impl ClusterState {
         for time_ms in Vec::from_iter(self.restores.list_lost_times_ms()) {
             let loss = ReportedLoss {
                 taps: vec![tap],
-                time_ms: time_ms.start.max(from_ms)..time_ms.end,
+                time_ms: time_ms.start.max(active_ms.start)..time_ms.end.min(active_ms.end),
                 text: format!(
                     "what tap {name:?} had saved before the restore or forced quorum at {} may be lost",
                     format_time(time_ms.end)

@@ -153,8 +153,18 @@ fn change_registry(
     if state.cluster_version >= 4 && !is_repeated && kind != TapChangeKind::Retired {
         let tap = state.streams.require_tap(name)?;
         super::tap_changes::repeat_scheduled_retirements(&mut state.streams.get_tap_mut(tap)?.changes);
-        state.record_tap_activation(tap, time_ms);
+        state.record_tap_activation(tap, time_ms..u64::MAX);
         record_closed_hours(state, tap, &inactive_ms)?;
+    } else if state.cluster_version >= 4 && !is_repeated {
+        // A postponed retirement activates the tap too.
+        let tap = state.streams.require_tap(name)?;
+        for active_ms in inactive_ms
+            .difference(&state.streams.taps[&tap].get_inactive_ms())
+            .ranges()
+        {
+            state.record_tap_activation(tap, active_ms.clone());
+            record_closed_hours(state, tap, &inactive_ms)?;
+        }
     }
     if state.cluster_version < 3 {
         state.links.record_inactive_periods(&state.streams);

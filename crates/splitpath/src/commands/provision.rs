@@ -186,8 +186,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             );
         }
     }
-    let authority = AuthorityDirectory::open_or_create(&client_path)?;
     let has_node_file = |host: &HostAddress| get_directory(host).join("node.toml").exists();
+    for host in hosts
+        .iter()
+        .filter(|host| !is_new && arguments.vote_only.contains(&host.name) && has_node_file(host))
+    {
+        let path = get_directory(host).join("node.toml");
+        ensure!(
+            config::read_config::<NodeFile>(&path)?.vote_only,
+            "host {:?} of --vote-only already stores records; drain it, and then set `vote_only = true` in {}",
+            host.name,
+            path.display()
+        );
+    }
+    let authority = AuthorityDirectory::open_or_create(&client_path)?;
     for host in hosts
         .iter()
         .filter(|host| !is_new && host.zone.is_some() && has_node_file(host))

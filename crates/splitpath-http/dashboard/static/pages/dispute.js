@@ -190,10 +190,11 @@ export async function loadDispute(routeParameters) {
   const request = { path: "dispute", method: "POST", parameters, body: peerFile };
   /** @type {Dispute} */
   const dispute = await requestJson(request);
+  const versions = { as_of: dispute.range.as_of, links_version: dispute.range.links_version };
   return {
     title: `Dispute about ${parameters.link}`,
     subtitle: `${formatPeriod(dispute.range)} · ${peerFile.name}`,
-    exports: { Export: request },
+    exports: { Export: { ...request, parameters: { ...parameters, ...versions } } },
     createControls,
     content: createResults(dispute),
   };
