@@ -10,7 +10,7 @@ live input at the watermark. 0.2.0 did not record live input after a withdrawal.
 
 **Fix.** Each of these times is now unknown, so such files are refused, or their totals are estimates.
 
-**Cost.** Past retention, more files for times before the upgrade are refused until those are withdrawn. A cluster that 0.3.0
-has already upgraded keeps what it imported.
+**Cost.** Past retention, more files for times before the upgrade are refused until those are withdrawn. For a cluster that 0.3.0
+has already upgraded, see [N483](n483-successive-upgrades.md).
 
 **Test.** `faults/operations/test_upgraded_ledger.py`.

@@ -105,9 +105,27 @@ impl FileGaps {
 
     pub fn add_message(&mut self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) {
         self.live_gaps.add_message(message);
-        let latest = self.received_ranges.iter_mut().find(|range| range.domain == domain);
-        match latest.filter(|range| range.last.precedes(message) && sequence.is_consecutive(range.last, message)) {
-            Some(range) => range.last = message,
+        let is_continued =
+            |range: &MessageRange| range.last.precedes(message) && sequence.is_consecutive(range.last, message);
+        let mut ranges = self
+            .received_ranges
+            .iter()
+            .enumerate()
+            .filter(|(_, range)| range.domain == domain);
+        // The files of routers with one domain id alternate. Only a step by a known count identifies an older range.
+        let continued = ranges.next().filter(|(_, range)| is_continued(range)).or_else(|| {
+            ranges.find(|(_, range)| {
+                is_continued(range)
+                    && range.last.sequence != message.sequence
+                    && !range.last.counts.is_incomplete
+                    && !message.counts.is_incomplete
+            })
+        });
+        match continued
+            .map(|(index, _)| index)
+            .and_then(|index| self.received_ranges.remove(index))
+        {
+            Some(range) => self.received_ranges.push_front(MessageRange { last: message, ..range }),
             None => {
                 self.received_ranges.truncate(MAX_ENTRY_COUNT - 1);
                 self.received_ranges.push_front(MessageRange {
@@ -161,6 +179,28 @@ impl FileGaps {
         };
         let starts_ms = ranges.iter().map(|range| range.first.time.unix_ms.max(from_ms));
         starts_ms.filter(has_all_sequences).min()
+    }
+
+    /// Returns the intervals in which `domain` has two ranges at once, and the whole ones in which those are certainly
+    /// from two routers, because they end at about the same time with contradictory numbers.
+    pub fn find_shared_intervals(&self, domain: u32) -> [SequenceSet; 2] {
+        let [mut possible, mut certain] = <[SequenceSet; 2]>::default();
+        let ranges = Vec::from_iter(self.received_ranges.iter().filter(|range| range.domain == domain));
+        for (index, left) in ranges.iter().enumerate() {
+            for right in ranges[..index].iter().filter(|right| left.overlaps_times(right)) {
+                let start_ms = left.first.time.unix_ms.max(right.first.time.unix_ms);
+                let end_ms = left.last.time.unix_ms.min(right.last.time.unix_ms);
+                possible.insert_range(start_ms / INTERVAL_MS..end_ms / INTERVAL_MS + 1);
+                if left.last.time.unix_ms.abs_diff(right.last.time.unix_ms) < INTERVAL_MS
+                    && !left.last.precedes(right.last)
+                    && !right.last.precedes(left.last)
+                    && start_ms.div_ceil(INTERVAL_MS) < end_ms / INTERVAL_MS
+                {
+                    certain.insert_range(start_ms.div_ceil(INTERVAL_MS)..end_ms / INTERVAL_MS);
+                }
+            }
+        }
+        [possible, certain]
     }
 
     pub fn contains_message(&self, domain: u32, message: MessageSummary) -> bool {

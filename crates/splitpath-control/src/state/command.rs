@@ -119,15 +119,16 @@ impl ClusterState {
                         registration
                             .ledger
                             .add_unrecorded_loss(self.cluster_version, self.processing.released.has_batches(tap));
-                        // A node of 0.3.0 must apply a raise to version 3 alike.
-                        if version >= 4 {
-                            registration.ledger.presume_refilled_withdrawals();
-                        }
                     }
                     self.compact_history();
                 }
                 if self.cluster_version < 4 && version >= 4 {
+                    // The state does not tell which withdrawals precede a raise to version 3.
+                    for registration in self.streams.taps.values_mut() {
+                        registration.ledger.presume_refilled_withdrawals();
+                    }
                     processing::replay_legacy_log(self);
+                    self.report_legacy_losses();
                 }
                 self.cluster_version = self.cluster_version.max(version);
                 Ok(())

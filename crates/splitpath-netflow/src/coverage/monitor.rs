@@ -368,6 +368,30 @@ impl Collector {
     /// Tells the monitor which routers with equal domain ids the sequence numbers of the files show.
     pub fn apply_file_sequences(&mut self) {
         self.coverage_monitor.inherited_faults.apply_sequences(&self.file_gaps);
+        // The state of an earlier release has no process index.
+        if self.interim_table.omits_stated_exporters {
+            return;
+        }
+        // Files name no router, so a second process stands for the time in which both have sent files.
+        let domains = &mut self.coverage_monitor.domains;
+        for key in Vec::from_iter(
+            domains
+                .keys()
+                .copied()
+                .filter(|key| (key.exporter, key.process_index) == (None, 0)),
+        ) {
+            let [possible, certain] = self.file_gaps.find_shared_intervals(key.id);
+            let carried = certain.intersection(&domains[&key].carried_intervals);
+            let second_key = ExportDomain {
+                process_index: 1,
+                ..key
+            };
+            if !carried.is_empty() || domains.contains_key(&second_key) {
+                let second = domains.entry(second_key).or_default();
+                second.received_intervals = second.received_intervals.union(&possible);
+                second.carried_intervals = second.carried_intervals.union(&carried);
+            }
+        }
     }
 }
 

@@ -14,7 +14,7 @@ impl MessageRange {
         self.last.sequence == 0 && !self.first.precedes(self.last)
     }
 
-    fn overlaps_times(&self, other: &Self) -> bool {
+    pub(super) fn overlaps_times(&self, other: &Self) -> bool {
         self.domain == other.domain
             && self.first.time.unix_ms < other.last.time.unix_ms
             && other.first.time.unix_ms < self.last.time.unix_ms

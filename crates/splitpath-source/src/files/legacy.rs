@@ -1,6 +1,6 @@
 //! Reads the lists of files that a523f5e kept in its source positions.
 
-use super::entry::{EntryKind, FileSummary};
+use super::entry::{EntryKind, FileEntry, FileSummary};
 use crate::input::Prefix;
 use crate::position_encoding::decode_position;
 use anyhow::Result;
@@ -53,6 +53,32 @@ fn describe_file(prefix: Prefix, record_count: u64, time_ms: Range<u64>) -> File
     }
 }
 
+fn describe_unidentified_files(until_ms: u64) -> FileSummary {
+    FileSummary {
+        kind: EntryKind::Unidentified,
+        record_count: u64::MAX,
+        time_ms: (MIN_TIME_MS..until_ms).into(),
+        ..FileSummary::default()
+    }
+}
+
+/// Completes the `entries` of a page into which 0.2.0 or 0.3.0 has imported watched files, whose records are unknown.
+pub(super) fn add_unidentified_time(mut entries: Vec<FileEntry>) -> Vec<FileEntry> {
+    let find_end_ms = |kind, record_count| {
+        let summaries = entries.iter().map(|entry| &entry.summary);
+        let selected = summaries.filter(|summary| (summary.kind, summary.record_count) == (kind, record_count));
+        selected
+            .map(|summary| summary.time_ms.get_bounds().end)
+            .max()
+            .unwrap_or(0)
+    };
+    let imported_ms = find_end_ms(EntryKind::Legacy, 0).saturating_sub(DAY_MS);
+    if imported_ms > find_end_ms(EntryKind::Unidentified, u64::MAX).max(MIN_TIME_MS) {
+        entries.push(describe_unidentified_files(imported_ms).into());
+    }
+    entries
+}
+
 /// Returns the files that `position` lists, if it has a released format. `watermark_ms` is the tap's.
 pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Vec<FileSummary>> {
     let mut files = Vec::new();
@@ -86,13 +112,7 @@ pub(super) fn list_legacy_files(position: &[u8], watermark_ms: u64) -> Result<Ve
         files.extend(prefixes.map(|prefix| describe_file(prefix, 0, MIN_TIME_MS..end_ms)));
     }
     if unidentified_until_ms > MIN_TIME_MS {
-        let time_ms = (MIN_TIME_MS..unidentified_until_ms).into();
-        files.push(FileSummary {
-            kind: EntryKind::Unidentified,
-            record_count: u64::MAX,
-            time_ms,
-            ..FileSummary::default()
-        });
+        files.push(describe_unidentified_files(unidentified_until_ms));
     }
     Ok(files)
 }

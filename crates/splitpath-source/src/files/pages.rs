@@ -2,6 +2,7 @@
 //! their identity.
 
 use super::entry::{EntryKind, FileEntry};
+use super::legacy::add_unidentified_time;
 use crate::position_encoding::{decode_position, encode_position};
 use crate::tally::digest_record;
 use anyhow::{Context, Result};
@@ -51,7 +52,7 @@ fn encode_page(entries: &[Arc<FileEntry>], cluster_version: u8) -> Bytes {
 
 fn decode_page(encoded: &[u8]) -> Result<Vec<FileEntry>> {
     if encoded.starts_with(VERSION_1_TAG) {
-        return decode_position(VERSION_1_TAG, encoded);
+        return decode_position(VERSION_1_TAG, encoded).map(add_unidentified_time);
     }
     let join_entry = |(mut entry, records): (FileEntry, Bytes)| {
         entry.records = Vec::from(records).into();

@@ -229,6 +229,13 @@ impl FileSender {
         self.unscanned_files.extend(files);
     }
 
+    /// Returns the times of the records of a file that is not queued, or none if it is unreadable.
+    pub fn read_file_times(&self, version: &FileVersion) -> SequenceSet {
+        let reader = FileReader::open(version, &self.read_options, &<_>::default(), false);
+        let times = reader.and_then(|mut reader| reader.scan_times(&SequenceSet::default()));
+        times.map(|times| times.time_ms).unwrap_or_default()
+    }
+
     /// Returns the ledger while it is locked and no request is outstanding.
     pub fn get_ledger(&self) -> Option<&Ledger> {
         self.round.as_ref().map(|round| &*round.ledger)

@@ -41,6 +41,8 @@ pub struct DirectorySource {
     saved_marks: Vec<u8>,
     /// They are moved once their marks are saved.
     refused_files: Vec<FileVersion>,
+    /// Those of the directory that this run has yet to check.
+    legacy_refused_files: Vec<FileVersion>,
     clock: LiveClock,
     watermark_ms: u64,
     /// Every file that existed at this time is queued or read.
@@ -101,6 +103,7 @@ impl DirectorySource {
         let handle = directory.clone();
         sender.is_possible_archive = Box::new(move |file| handle.is_possible_archive(file));
         Self {
+            legacy_refused_files: directory.legacy_refused_files.clone(),
             directory,
             link_index,
             file_options: options.clone(),
@@ -200,6 +203,20 @@ impl DirectorySource {
         self.refused_files.push(file.clone());
     }
 
+    fn mark_legacy_refusals(&mut self, builder: &mut BatchBuilder) {
+        for file in std::mem::take(&mut self.legacy_refused_files) {
+            let ids = self.directory.predict_refused_ids(&file);
+            if file.is_current() && !ids.iter().any(|&id| self.marks.may_contain_file(id)) {
+                let mut time_ms = self.sender.read_file_times(&file);
+                if time_ms.is_empty() {
+                    time_ms = self.estimate_record_times(&file, &time_ms, UnreadablePart::End);
+                }
+                ids.into_iter()
+                    .for_each(|id| self.marks.add_file(id, &time_ms, builder));
+            }
+        }
+    }
+
     fn run_sender_step(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<SenderEvent> {
         let event = self.sender.run_step(builder, piece_limit)?;
         if let Some(ledger) = self.sender.get_ledger() {
@@ -292,6 +309,7 @@ impl Source for DirectorySource {
             SenderEvent::FileChanged => self.listed_ms = 0,
             SenderEvent::Idle if !self.refused_files.is_empty() => progress.is_awaiting_save = true,
             SenderEvent::Idle => {
+                self.mark_legacy_refusals(builder);
                 if !self.marks.is_empty() && self.directory.has_refusal_history() {
                     self.marks.retain_files(&self.directory.list_unsent_ids()?, builder);
                 }

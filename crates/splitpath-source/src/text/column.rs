@@ -42,6 +42,7 @@ pub(super) enum Column {
     /// These apply only to a row without IPv4 addresses, since a template can have fields of both families.
     SourceIpv6Address,
     DestinationIpv6Address,
+    SystemId,
     Sampled,
 }
 
@@ -101,6 +102,7 @@ const NFDUMP_NAMES: &[(&str, Column)] = &[
     ("stos src_tos srctos", Column::TypeOfService),
     ("src6_addr", Column::SourceIpv6Address),
     ("dst6_addr", Column::DestinationIpv6Address),
+    ("export_sysid", Column::SystemId),
     ("sampled", Column::Sampled),
 ];
 

@@ -73,6 +73,15 @@ const OPTIONAL_ELEMENTS: [(Column, u16); 11] = [
     (Column::FirewallEvent, 233),
     (Column::TranslatedDestinationPort, 228),
 ];
+/// An exporter can sample for some values of these columns, and not for others.
+const SAMPLING_SCOPE_COLUMNS: [Column; 6] = [
+    Column::Exporter,
+    Column::SystemId,
+    Column::IngressInterface,
+    Column::EgressInterface,
+    Column::IngressVlan,
+    Column::MeteringPoint,
+];
 
 /// Presents nfdump's fields as the standard ones, without those that `NfdumpReader` parses itself.
 struct StandardFields<'a, F>(&'a F);
@@ -248,6 +257,10 @@ fn fill_row<'a>(
     row.clear_fields();
     row.exporter = parse_address(fields.get_field(Column::Exporter));
     row.is_scaled = get_text(Column::Sampled) == b"1";
+    let hash_column = |seed, column| xxhash_rust::xxh3::xxh3_64_with_seed(get_text(column), seed);
+    let is_ipv6 = StandardFields(fields).is_ipv6();
+    row.sampling_scope = (!get_text(Column::Sampled).is_empty())
+        .then(|| SAMPLING_SCOPE_COLUMNS.into_iter().fold(is_ipv6.into(), hash_column));
     row.type_of_service = parse_integer(fields.get_field(Column::TypeOfService), u8::MAX.into()).unwrap_or(0) as u8;
     row.end_ms = parse_end(parser, fields)?;
     let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags)).ok_or(FieldError {
@@ -264,6 +277,7 @@ fn fill_row<'a>(
             destination,
             ..
         } = *record;
+        row.start_ms = start_ms;
         row.is_inverted = start_ms > row.end_ms;
         let values = [
             start_ms,

@@ -23,16 +23,7 @@ impl From<ReleasedLossesV1> for ReleasedLosses {
 
 /// The old notes name their taps only in their texts, and have marked no interval, so they are published again.
 pub(super) fn convert_notes(old: &ReleasedLossesV1, streams: &StreamsState) -> ReportedLosses {
-    let convert_note = |(time_ms, text): (_, String)| {
-        let lacks_traffic =
-            |name: &str| text.starts_with("unpublished totals") || text.contains(&format!("of tap {name:?}"));
-        let taps = streams.taps.iter().filter(|(_, tap)| lacks_traffic(&tap.name));
-        ReportedLoss {
-            taps: taps.map(|(&id, _)| id).collect(),
-            time_ms,
-            text,
-        }
-    };
+    let convert_note = |(time_ms, text)| ReportedLoss::from_legacy_note(time_ms, text, streams);
     let entries = Vec::from_iter(old.notes.iter().cloned().map(convert_note));
     ReportedLosses {
         published_count: entries.iter().take_while(|loss| loss.taps.is_empty()).count(),

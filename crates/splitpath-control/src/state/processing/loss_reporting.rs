@@ -86,6 +86,16 @@ pub(crate) fn report_lost_records(state: &mut ClusterState, mut loss: ReportedLo
 }
 
 impl ClusterState {
+    /// Reports again, with their taps, the losses of 0.1.0 that an earlier release has converted to notes without marks.
+    pub(crate) fn report_legacy_losses(&mut self) {
+        for ReportedLoss { taps, time_ms, text } in self.processing.losses.entries.clone() {
+            let loss = ReportedLoss::from_legacy_note(time_ms, text, &self.streams);
+            if taps.is_empty() && !loss.taps.is_empty() {
+                report_loss(self, loss);
+            }
+        }
+    }
+
     /// Reports that both copies of the last batches of the live `stream` may be lost, with marks in `marked_ms`.
     pub(crate) fn report_lost_end(
         &mut self,

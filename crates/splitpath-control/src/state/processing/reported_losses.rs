@@ -2,6 +2,7 @@
 
 use super::state::ProcessingState;
 use super::withdrawal::Withdrawal;
+use crate::state::streams::StreamsState;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{DAY_MS, HOUR_MS, align_down};
 use splitpath_record::{SequenceSet, StreamId, TapId};
@@ -23,6 +24,18 @@ pub struct ReportedLoss {
 }
 
 impl ReportedLoss {
+    /// Converts a note of 0.1.0, which names its tap only in `text`.
+    pub(crate) fn from_legacy_note(time_ms: Range<u64>, text: String, streams: &StreamsState) -> Self {
+        let lacks_traffic =
+            |name: &str| text.starts_with("unpublished totals") || text.contains(&format!("of tap {name:?}"));
+        let taps = streams.taps.iter().filter(|(_, tap)| lacks_traffic(&tap.name));
+        Self {
+            taps: taps.map(|(&id, _)| id).collect(),
+            time_ms,
+            text,
+        }
+    }
+
     pub fn format_note(&self) -> String {
         format!("Data loss: {}.", self.text)
     }

@@ -43,6 +43,10 @@ impl RefusalMarks {
         self.files.is_empty()
     }
 
+    pub fn may_contain_file(&self, id: u64) -> bool {
+        self.files.contains_key(&id) || self.files.contains_key(&OVERFLOW_ID)
+    }
+
     pub fn add_file(&mut self, id: u64, time_ms: &SequenceSet, builder: &mut BatchBuilder) {
         self.change_files(builder, |files| {
             let key = if files.len() < MAX_ID_COUNT || files.contains_key(&id) {

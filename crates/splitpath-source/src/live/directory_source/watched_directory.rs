@@ -38,6 +38,8 @@ pub(super) struct WatchedDirectory {
     _spool_lock: SpoolDirectory,
     _directory_lock: File,
     link_count: usize,
+    /// The files in `refused/` at the start, if only earlier releases have refused any. 0.2.0 made no marks.
+    pub legacy_refused_files: Vec<FileVersion>,
     /// The files that some links have finished: the outcomes by link index.
     outcomes: Mutex<BTreeMap<FileVersion, BTreeMap<usize, FileOutcome>>>,
     commits: Mutex<CommitHistory>,
@@ -129,7 +131,12 @@ impl WatchedDirectory {
         );
         let reject_file = RejectFile::new(&spool);
         let unmoved_path = spool.path.join(UNMOVED_MANIFEST_NAME);
+        let legacy_refused_files = match path.join(REFUSAL_MARKER_NAME).exists() {
+            true => Vec::new(),
+            false => list_directory(&path.join(REFUSED_DIRECTORY)).unwrap_or_default(),
+        };
         Ok(Self {
+            legacy_refused_files,
             unmoved_files: Manifest::read_file(unmoved_path.clone())
                 .with_context(|| format!("cannot read {}", unmoved_path.display()))?
                 .into(),
