@@ -8,7 +8,7 @@ use crate::protocol::{Announcement, POLL_DURATION};
 use crate::service::{ControlService, commit_command};
 use crate::{Command, Member, MembershipCommand};
 use splitpath_record::NodeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +39,31 @@ struct MemberTicks {
     is_connecting: bool,
 }
 
+/// Notices the members that keep restarting, each time before their silence counts as a failure.
+#[derive(Default)]
+struct RestartDetector {
+    /// The members that have sent a heartbeat since their last first poll.
+    running_nodes: BTreeSet<NodeId>,
+    restart_ticks: BTreeMap<NodeId, u64>,
+}
+
+impl RestartDetector {
+    /// Returns those of `restarted_nodes` that have restarted before, within [`STABLE_TICK_COUNT`].
+    fn select_repeated(
+        &mut self,
+        tick: u64,
+        mut restarted_nodes: BTreeSet<NodeId>,
+        heartbeats: &BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
+        self.restart_ticks
+            .retain(|_, restart_tick| tick - *restart_tick < STABLE_TICK_COUNT);
+        restarted_nodes
+            .retain(|&node| self.running_nodes.remove(&node) && self.restart_ticks.insert(node, tick).is_some());
+        self.running_nodes.extend(heartbeats);
+        restarted_nodes
+    }
+}
+
 pub async fn detect_failures(service: &ControlService, term: u64) {
     let mut observations = BTreeMap::new();
     let first_tick = MAX_INHERITED_TICK_COUNT;
@@ -58,9 +83,12 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
     let mut acknowledging_since = BTreeMap::new();
     // Polls that were recorded in an earlier term of this node say nothing about the present.
     service.heartbeats.take_nodes();
+    let mut restarts = RestartDetector::default();
     for tick in first_tick.. {
         let state = service.get_applied_state();
         let heartbeats = service.heartbeats.take_nodes();
+        restarts.running_nodes.retain(|&node| state.membership.is_up(node));
+        let restarting_nodes = restarts.select_repeated(tick, service.heartbeats.take_starting_nodes(), &heartbeats);
         observations.retain(|node, _| state.membership.members.contains_key(node));
 
         let member_count = state.membership.members.len();
@@ -91,6 +119,11 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
                 observation.down_tick = tick;
             } else if silent_tick_count >= timeout_tick_count && node != service.node.id {
                 tracing::warn!("node {:?} is down", member.name);
+                failed_nodes.push(node);
+            } else if restarting_nodes.contains(&node) && node != service.node.id {
+                tracing::warn!("node {:?} has restarted again, which counts as a failure", member.name);
+                // It can be up again before the next tick.
+                observation.down_tick = tick;
                 failed_nodes.push(node);
             } else {
                 commands.extend(release_damping(node, member, tick - observation.down_tick));

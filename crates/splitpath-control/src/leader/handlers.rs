@@ -302,6 +302,8 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
             register_node(service, node).await?;
         }
         wait_for_version_after(service, version).await;
+    } else if version == 0 {
+        service.heartbeats.record_first_poll(node.id);
     }
     let applied = service.applied.borrow();
     let update = match applied.list_commands_after(version) {
