@@ -106,6 +106,16 @@ impl Locator {
             .collect();
     }
 
+    /// Appends the `addresses` that are no candidates yet. They stay until the next `update_addresses`.
+    pub fn add_addresses(&self, addresses: impl IntoIterator<Item = String>) {
+        let candidates = &mut self.candidates.lock().addresses;
+        for address in addresses {
+            if !candidates.contains(&address) {
+                candidates.push_back(address);
+            }
+        }
+    }
+
     pub fn accept_announcement(&self, Announcement { term, address }: Announcement) {
         self.term.send_if_modified(|highest_term| {
             if term < *highest_term {

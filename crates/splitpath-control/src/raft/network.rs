@@ -83,6 +83,11 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
         },
     );
     service.register_handler(router, async |service, request: Request<Envelope<RequestVote>>| {
+        service
+            .gate
+            .candidate_addresses
+            .lock()
+            .insert(request.header.source_address.clone());
         let RequestVote { request, is_pre_vote } = open_envelope(&service, request.header)?;
         service.gate.check_candidate(request.last_log_id)?;
         Ok(if is_pre_vote {

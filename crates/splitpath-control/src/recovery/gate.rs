@@ -2,6 +2,7 @@
 
 use crate::raft::LogId;
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use tokio::sync::Notify;
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +24,8 @@ pub struct RecoveryGate {
     pub(super) refusal: Notify,
     /// The last leader or candidate that was refused. It can be a voter that the local log does not name yet.
     pub(super) refused_address: Mutex<Option<String>>,
+    /// The senders of vote requests since the last search for moved voters.
+    pub(crate) candidate_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl RecoveryGate {
@@ -37,6 +40,7 @@ impl RecoveryGate {
             phase: phase.into(),
             refusal: Notify::new(),
             refused_address: Mutex::default(),
+            candidate_addresses: Mutex::default(),
         }
     }
 

@@ -31,6 +31,14 @@ pub async fn follow_moved_voters(service: &ControlService) -> Result<()> {
             leaderless_count = 0;
             continue;
         }
+        // The seeds and the last known members may all have moved, and this node too.
+        let recorded_addresses = group.nodes().map(|(_, node)| node.addr.clone());
+        let moved_addresses = Vec::from_iter(service.moved_addresses.lock().values().cloned());
+        service.locator.add_addresses(
+            recorded_addresses
+                .chain(moved_addresses)
+                .chain([service.node.address.clone()]),
+        );
         if metrics.current_leader == Some(service.node.id) {
             release_former_address(service).await;
         }
@@ -47,7 +55,13 @@ async fn search_seeds(service: &ControlService) -> Result<()> {
     let recorded_addresses = local.group.nodes().map(|(_, node)| node.addr.clone());
     let mut states = VoterStates::collect(&service.environment, recorded_addresses.collect(), local.cluster_id).await;
     if local.group.nodes().any(|(node, _)| !states.0.contains_key(node)) {
-        let seeds = service.config.seeds.iter().filter(|seed| !is_recorded(seed));
+        let candidates = std::mem::take(&mut *service.gate.candidate_addresses.lock());
+        let seeds = service
+            .config
+            .seeds
+            .iter()
+            .chain(&candidates)
+            .filter(|seed| !is_recorded(seed));
         let found = VoterStates::collect(&service.environment, seeds.cloned().collect(), local.cluster_id).await;
         // A voter at its recorded address takes precedence over a copy of its data directory.
         states.0 = found.0.into_iter().chain(states.0).collect();
