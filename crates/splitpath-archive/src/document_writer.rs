@@ -3,10 +3,11 @@
 use crate::archive::Archive;
 use crate::publication::encode_documents;
 use anyhow::Result;
-use splitpath_control::Command;
 use splitpath_control::state::documents::ArchivedDocuments;
+use splitpath_control::{ClusterState, Command};
 use splitpath_record::Digest;
 use splitpath_runtime::{RetryPolicy, get_limits};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Documents wait this long for further ones, so that a series of edits makes few files.
@@ -27,7 +28,7 @@ impl Archive {
             .await
             .is_ok()
         {
-            let urgency = states.wait_for(|state| {
+            let is_urgent = |state: &Arc<ClusterState>| {
                 state
                     .documents
                     .pending
@@ -35,8 +36,13 @@ impl Archive {
                     .map(|content| content.len())
                     .sum::<usize>()
                     > urgent_bytes
-            });
-            _ = tokio::time::timeout(BATCH_DELAY, urgency).await;
+            };
+            _ = tokio::time::timeout(BATCH_DELAY, states.wait_for(is_urgent)).await;
+            // While only one zone stores data, documents survive its loss only in the state, which all voters have.
+            let is_durable = |state: &Arc<ClusterState>| {
+                state.membership.has_two_zones() || state.membership.list_storage_zones().len() < 2
+            };
+            _ = states.wait_for(|state| is_durable(state) || is_urgent(state)).await;
             if let Err(error) = self.archive_pending_documents().await {
                 tracing::warn!("cannot move documents into the archive: {error:#}");
                 tokio::time::sleep(RetryPolicy::BACKGROUND.get_delay(Duration::MAX)).await;
