@@ -25,6 +25,7 @@ use std::time::Duration;
 use zone_traffic::ZoneTrafficMeter;
 
 const COMPACTIONS_PER_RETENTION_PERIOD: u64 = 20;
+const SEAL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const READY_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Default)]
@@ -75,6 +76,7 @@ impl Node {
             .run_blocking(WorkClass::Io, move || detect_unpacked_backup(&*disk, &data_directory))
             .await
             .with_context(|| format!("cannot open {}", directory.display()))?;
+        let client = splitpath_control::ControlClient::new(environment.clone(), vec![address.clone()]);
         let control_config = ControlConfig {
             name,
             address,
@@ -116,6 +118,7 @@ impl Node {
             router,
         )?;
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
+        tokio::spawn(seal_streams_while_leader(control.clone(), client));
         let node = Self {
             control: control.clone(),
             storage,
@@ -133,4 +136,14 @@ impl Node {
         });
         Ok(node)
     }
+}
+
+async fn seal_streams_while_leader(control: Control, client: splitpath_control::ControlClient) {
+    let seal_streams = || async {
+        loop {
+            tokio::time::sleep(client.environment().host.align_delay(SEAL_CHECK_INTERVAL)).await;
+            splitpath_tap::seal_degraded_streams(&client, control.get_state()).await;
+        }
+    };
+    control.run_while_leader(seal_streams).await;
 }

@@ -48,6 +48,13 @@ impl ReplicationStatus {
                     .map(|alarm| format!("node {:?}: {alarm}", member.name)),
             );
         }
+        // Only the remaining nodes can prove where such a stream ends.
+        for stream in state.list_degraded_streams() {
+            status.under_replicated_batch_count += 1;
+            status
+                .under_replicated_taps
+                .insert(state.streams.taps[&stream.tap].name.clone());
+        }
         for deficit in deficits {
             let unavailable_factor = u64::from(deficit.holders.is_empty());
             match &deficit.data {

@@ -1,7 +1,7 @@
 //! The tap: saves the records of a source on two nodes.
 //!
 //! A run seals the tap's previous stream, resumes the source from that seal, opens a new stream, sends batches until
-//! the source ends, and seals its own stream. It keeps no state on the tap's disk, which may be old or empty.
+//! the source ends, and seals its own stream. It resumes from no state on the tap's disk, which may be old or empty.
 
 mod activity;
 mod cancellation;
@@ -37,6 +37,7 @@ pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use registry::{change_tap, find_running_watermark, retire_tap_now, seal_tap_streams};
 pub use resumption::run_resuming_tap;
 pub use run::{fetch_clock, fetch_join_settings, run_tap};
+pub use seal::seal_degraded_streams;
 pub use sender::FencedError;
 pub use sibling_links::{fetch_sibling_exporter_state, is_link_active};
 pub use standby::run_standby_tap;

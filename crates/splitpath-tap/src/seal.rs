@@ -1,5 +1,6 @@
 //! Seals a stream whose writer has gone: fences it, finds its end, and gives every batch two copies.
 
+use crate::activity::{WriterStatus, wait_for_writer};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -50,6 +51,19 @@ pub(crate) async fn seal_stream(
     stream_id: StreamId,
 ) -> Result<Arc<ClusterState>> {
     fence_and_seal(client, state, stream_id, true).await
+}
+
+/// Seals each of [`ClusterState::list_degraded_streams`] whose writer is silent. A running one replaces its lost node.
+pub async fn seal_degraded_streams(client: &ControlClient, state: Arc<ClusterState>) {
+    let state = &state;
+    let seal_if_silent = |stream| async move {
+        if let WriterStatus::Silent = wait_for_writer(client, state, stream).await
+            && let Err(error) = seal_stream(client, state.clone(), stream).await
+        {
+            tracing::info!("cannot seal stream {stream}: {error:#}");
+        }
+    };
+    join_all(state.list_degraded_streams().into_iter().map(seal_if_silent)).await;
 }
 
 /// Like [`seal_stream`], with the `is_temporary` of [`StreamsCommand::Fence`].

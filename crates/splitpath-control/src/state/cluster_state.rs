@@ -1,12 +1,13 @@
 //! The whole replicated state, and the blobs that it refers to.
 
 use super::processing::BlobPurpose;
+use super::streams::StreamKind;
 use super::{
     archive, billing, credentials, documents, encoding, links, membership, processing, requests, restores, settings,
     streams,
 };
 use serde::{Deserialize, Serialize};
-use splitpath_record::BlobRef;
+use splitpath_record::{BlobRef, NodeId, StreamId};
 use splitpath_runtime::ClusterVersion;
 
 /// All replicated metadata. Every node holds a copy in memory.
@@ -35,6 +36,20 @@ pub struct ClusterState {
 }
 
 impl ClusterState {
+    /// Returns the unsealed live streams that have lost an eligible node, but no pair of them. After the loss of another,
+    /// a seal could not rule out that their last batches are lost. Taps of earlier releases do not resume after a seal.
+    pub fn list_degraded_streams(&self) -> Vec<StreamId> {
+        let is_removed = |node: &NodeId| !self.membership.members.contains_key(node);
+        let degraded = self.streams.streams.iter().filter(|(_, stream)| {
+            self.cluster_version >= 4
+                && stream.kind == StreamKind::Live
+                && !stream.has_known_end()
+                && stream.eligible.iter().any(is_removed)
+                && !stream.list_copy_pairs().any(|pair| pair.iter().all(is_removed))
+        });
+        degraded.map(|(&id, _)| id).collect()
+    }
+
     pub fn is_initialized(&self) -> bool {
         self.version > 0
     }
