@@ -1,10 +1,12 @@
 //! Empties the expired blocks of batches that must stay for their later ones.
 //!
-//! A record with a future date keeps its batch until that time. The other records of the batch must not stay that long.
+//! A record with a future date keeps its batch until that time. The other records of the batch must not stay that long,
+//! and nor must that record once it is withdrawn.
 
 use bytes::Bytes;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{Batch, BlockInfo, DatedQuality, SequenceSet, SourceQuality};
+use std::ops::Range;
 
 /// Replaces the source position of a batch with expired blocks. No source accepts it.
 const EXPIRED_POSITION: &[u8] = b"expired";
@@ -16,13 +18,15 @@ pub struct BlockExpiry {
     pub floor_ms: u64,
     /// No tap resumes from the position of a batch before this one.
     pub resumable_sequence: u64,
+    /// The blocks of these times are expired too, in the batches before this sequence.
+    pub withdrawn: Vec<(u64, Range<u64>)>,
 }
 
 impl BlockExpiry {
     /// Returns the expired prefix of `blocks`, which are those of one batch in slice order.
     ///
     /// Consecutive intervals that reach the floor stay, since such a batch usually expires soon, without a rewrite.
-    pub(crate) fn select_expired_blocks<'a>(&self, blocks: &'a [BlockInfo]) -> &'a [BlockInfo] {
+    fn select_expired_blocks<'a>(&self, blocks: &'a [BlockInfo]) -> &'a [BlockInfo] {
         let mut retained_from_ms = align_down(self.floor_ms, INTERVAL_MS);
         for (index, block) in blocks.iter().enumerate().rev() {
             if block.slice_start_ms < retained_from_ms {
@@ -34,30 +38,53 @@ impl BlockExpiry {
         &[]
     }
 
+    /// Returns for each of `blocks`, which are those of the batch `sequence`, whether it is expired.
+    pub(crate) fn list_expiry_flags(&self, sequence: u64, blocks: &[BlockInfo]) -> Vec<bool> {
+        let prefix_length = match self.sequences.contains(sequence) {
+            true => self.select_expired_blocks(blocks).len(),
+            false => 0,
+        };
+        let is_expired = |(index, block): (usize, &BlockInfo)| {
+            index < prefix_length
+                || (self.withdrawn.iter())
+                    .any(|(end, time_ms)| sequence < *end && time_ms.contains(&block.slice_start_ms))
+        };
+        blocks.iter().enumerate().map(is_expired).collect()
+    }
+
     /// The blocks stay in the header with the length 0, so that a reader with an outdated floor fails. Their time gets a
-    /// mark, which counts only if a forced quorum returns to an earlier floor.
+    /// mark, which counts only if a forced quorum returns to an earlier floor, or loses their withdrawal.
     pub(crate) fn empty_expired_blocks(&self, sequence: u64, Batch { header, payload }: &mut Batch) {
-        if !self.sequences.contains(sequence) {
+        let prefix = self.select_expired_blocks(&header.blocks);
+        let mut marked_ms = SequenceSet::default();
+        if self.sequences.contains(sequence) {
+            if prefix.iter().any(|block| block.length > 0) {
+                marked_ms.insert_range(prefix[0].slice_start_ms..prefix[prefix.len() - 1].slice_start_ms + SLICE_MS);
+            }
+            if sequence < self.resumable_sequence && (!prefix.is_empty() || header.blocks.is_empty()) {
+                header.source_position = Bytes::from_static(EXPIRED_POSITION);
+            }
+        }
+        let flags = self.list_expiry_flags(sequence, &header.blocks);
+        if !flags.contains(&true) {
             return;
         }
-        let expired = self.select_expired_blocks(&header.blocks);
-        let (block_count, size_bytes) = (expired.len(), count_block_bytes(expired));
-        if size_bytes > 0 {
-            header.quality.push(DatedQuality {
-                time_ms: expired[0].slice_start_ms..expired[block_count - 1].slice_start_ms + SLICE_MS,
-                quality: SourceQuality::new_mark(),
-            });
-            *payload = payload.slice(size_bytes as usize..);
-            for block in &mut header.blocks[..block_count] {
+        let mut retained = Vec::new();
+        for (block, is_expired) in header.blocks.iter_mut().zip(flags) {
+            let content = payload.split_to(block.length as usize);
+            if !is_expired {
+                retained.push(content);
+            } else if !content.is_empty() {
+                marked_ms.insert_range(block.slice_start_ms..block.slice_start_ms + SLICE_MS);
                 (block.length, block.checksum) = (0, crc32fast::hash(&[]));
             }
         }
-        if sequence < self.resumable_sequence && (block_count > 0 || header.blocks.is_empty()) {
-            header.source_position = Bytes::from_static(EXPIRED_POSITION);
-        }
+        *payload = retained.concat().into();
+        header
+            .quality
+            .extend(marked_ms.ranges().iter().map(|time_ms| DatedQuality {
+                time_ms: time_ms.clone(),
+                quality: SourceQuality::new_mark(),
+            }));
     }
-}
-
-pub(crate) fn count_block_bytes(blocks: &[BlockInfo]) -> u64 {
-    blocks.iter().map(|block| u64::from(block.length)).sum()
 }

@@ -1,6 +1,5 @@
 //! Deletes expired batches: whole segments where possible, else after moving the batches that remain.
 
-use crate::block_expiry::count_block_bytes;
 use crate::index::IndexSection;
 use crate::log::Shared;
 use crate::requests::Expiry;
@@ -79,10 +78,22 @@ impl Shared {
     fn count_expired_block_bytes(&self, id: SegmentId, expiry: &Expiry) -> Result<u64> {
         let mut candidates = Vec::new();
         for (&stream, summary) in self.reader.catalog.read().segments[&id].list_streams() {
-            if let Some(expired) = expiry.blocks.get(&stream)
-                && summary.may_have_rows(&(IndexSection::Slice(0)..=IndexSection::Slice(expired.floor_ms)))
-            {
-                candidates.push((stream, summary.held.intersection(&expired.sequences), expired));
+            let Some(expired) = expiry.blocks.get(&stream) else {
+                continue;
+            };
+            let may_have_slices = |first_ms, last_ms| {
+                summary.may_have_rows(&(IndexSection::Slice(first_ms)..=IndexSection::Slice(last_ms)))
+            };
+            let withdrawn = expired
+                .withdrawn
+                .iter()
+                .filter(|(_, time_ms)| may_have_slices(time_ms.start, time_ms.end));
+            let mut sequences = SequenceSet::from_iter(withdrawn.map(|(end, _)| 0..*end));
+            if may_have_slices(0, expired.floor_ms) {
+                sequences = sequences.union(&expired.sequences);
+            }
+            if !sequences.is_empty() {
+                candidates.push((stream, summary.held.intersection(&sequences), expired));
             }
         }
         let mut size_bytes = 0;
@@ -90,7 +101,9 @@ impl Shared {
             let blocks = self.reader.list_blocks(stream, &sequences, &(0..u64::MAX))?;
             for batch in blocks.chunk_by(|left, right| left.sequence == right.sequence) {
                 let infos = Vec::from_iter(batch.iter().map(|block| block.info));
-                size_bytes += count_block_bytes(expired.select_expired_blocks(&infos));
+                for (info, is_expired) in infos.iter().zip(expired.list_expiry_flags(batch[0].sequence, &infos)) {
+                    size_bytes += if is_expired { info.length.into() } else { 0 };
+                }
             }
         }
         Ok(size_bytes)

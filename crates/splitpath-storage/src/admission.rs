@@ -1,7 +1,7 @@
 //! Measures disk use, and decides which writes a node that is filling up still accepts.
 
 use crate::Storage;
-use crate::budget::{DiskUsage, REQUIRED_PERCENT, WritePriority, take_percent};
+use crate::budget::{DiskUsage, ORDINARY_PERCENT, REQUIRED_PERCENT, WritePriority, take_percent};
 use anyhow::{Context, Result, ensure};
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::COPY_COUNT;
@@ -57,12 +57,16 @@ impl Storage {
         let usage = self.get_disk_usage();
         let (is_within_budget, reserve_bytes) = match priority {
             WritePriority::Ordinary => (!usage.is_full(), self.config.reserve_bytes),
-            WritePriority::Required => {
+            WritePriority::Required | WritePriority::FutureDated => {
+                let headroom_bytes = match priority {
+                    WritePriority::FutureDated => take_percent(usage.capacity_bytes, 100 - ORDINARY_PERCENT),
+                    _ => 0,
+                };
                 let has_space = usage.get_committed_bytes() < take_percent(usage.capacity_bytes, REQUIRED_PERCENT);
                 // If the log holds only input that is not ready, a refusal would never end.
                 (
                     has_space || self.control.get_state().processing.is_drained(),
-                    self.config.reserve_bytes,
+                    self.config.reserve_bytes.saturating_add(headroom_bytes),
                 )
             }
             WritePriority::Blob => {

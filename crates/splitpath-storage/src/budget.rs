@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// Above this share of the capacity, the coordinator shortens retention.
 const RETENTION_PERCENT: u64 = 70;
 /// Above this share, the node refuses [`WritePriority::Ordinary`] batches.
-const ORDINARY_PERCENT: u64 = 85;
+pub(crate) const ORDINARY_PERCENT: u64 = 85;
 /// Above this share, the node refuses all batches for as long as processing can free space without them.
 pub(crate) const REQUIRED_PERCENT: u64 = 95;
 /// A checkpoint is deleted only after the next one is stored, which may be larger.
@@ -93,6 +93,8 @@ pub(crate) enum WritePriority {
     Ordinary,
     /// A batch without which processing cannot go on, and so cannot free any space.
     Required,
+    /// Such a batch that advances no watermark, and frees nothing until its date. It leaves space for those that do.
+    FutureDated,
     /// Totals and checkpoints. The budget does not limit them, because they are what lets the log expire.
     Blob,
 }

@@ -1,13 +1,14 @@
 //! Deletes the batches and blobs that the control state no longer needs.
 //!
-//! Each decision follows from committed state that never goes back, and none from a clock. A node whose state lags
-//! therefore deletes too little, never too much.
+//! Each decision follows from committed state that never goes back, and a clock can only defer one. A node whose state
+//! lags therefore deletes too little, never too much.
 
 use crate::Storage;
 use anyhow::Result;
 use splitpath_control::ClusterState;
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_log::{BlockExpiry, Expiry};
+use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{SequenceSet, StreamId};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -96,6 +97,18 @@ impl Storage {
             compacts_all,
             ..Expiry::default()
         };
+        // The reports of their time cannot state the withdrawn bytes of deleted blocks, so those stay while there is space.
+        let has_excess = self.get_disk_usage().get_excess_bytes() > 0;
+        let present_ms = self
+            .environment
+            .host
+            .get_wall_time_ms()
+            .max(state.processing.live.ready_until_ms);
+        let future_from_ms = if has_excess {
+            align_down(present_ms, HOUR_MS).saturating_add(2 * HOUR_MS)
+        } else {
+            u64::MAX
+        };
         for stream_id in self.log.describe_streams().into_keys() {
             let expired = state.processing.get_expired_sequences(stream_id);
             let sequences = match state.streams.streams.get(&stream_id) {
@@ -116,7 +129,7 @@ impl Storage {
                 None => SequenceSet::default(),
             };
             expiry.sequences.insert(stream_id, sequences);
-            if let Some(blocks) = find_expired_blocks(state, stream_id) {
+            if let Some(blocks) = find_expired_blocks(state, stream_id, future_from_ms) {
                 expiry.blocks.insert(stream_id, blocks);
             }
         }
@@ -124,22 +137,28 @@ impl Storage {
     }
 }
 
-/// Returns the batches of `stream` that are retained only for their blocks from the floor on, if there are any.
-fn find_expired_blocks(state: &ClusterState, stream: StreamId) -> Option<BlockExpiry> {
+/// Returns the batches of `stream` that are retained only for their blocks from the floor on, and the blocks from
+/// `future_from_ms` on whose withdrawal cannot be cancelled, if there are any.
+fn find_expired_blocks(state: &ClusterState, stream: StreamId, future_from_ms: u64) -> Option<BlockExpiry> {
     let (floor_ms, floor) = state.processing.live.get_floor();
-    let last_saved = state
-        .streams
-        .streams
-        .get(&stream)?
-        .saved_prefix
-        .batch_count
-        .checked_sub(1)?;
+    let saved_count = state.streams.streams.get(&stream)?.saved_prefix.batch_count;
     let uncounted = state.processing.get_uncounted_sequences(stream);
-    let sequences = floor.position.get(&stream)?.remaining.difference(&uncounted);
+    let position = floor.position.get(&stream).filter(|_| saved_count > 0);
+    let sequences = position
+        .map(|position| position.remaining.difference(&uncounted))
+        .unwrap_or_default();
+    let mut withdrawn = Vec::new();
+    for entry in state.processing.withdrawals.list_for_tap(stream.tap) {
+        let time_ms = entry.request.time_ms.start.max(future_from_ms)..entry.request.time_ms.end;
+        if !time_ms.is_empty() && entry.pending_ms.is_empty() {
+            withdrawn.push((entry.get_batch_count(stream), time_ms));
+        }
+    }
     // An earlier release takes an empty block for a damaged one.
-    (state.cluster_version >= 4 && !sequences.is_empty()).then(|| BlockExpiry {
-        resumable_sequence: last_saved.min(sequences.get_bounds().end),
+    (state.cluster_version >= 4 && !(sequences.is_empty() && withdrawn.is_empty())).then(|| BlockExpiry {
+        resumable_sequence: saved_count.saturating_sub(1).min(sequences.get_bounds().end),
         sequences,
         floor_ms,
+        withdrawn,
     })
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_control::state::streams::StreamStatus;
 use splitpath_log::{Append, DiskDurations};
-use splitpath_record::time::SLICE_MS;
+use splitpath_record::time::{DAY_MS, SLICE_MS};
 use splitpath_record::{Batch, NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Peer, Request, Router};
 use std::collections::{BTreeMap, BTreeSet};
@@ -196,12 +196,22 @@ impl StreamService {
     ) -> Result<DiskDurations> {
         let ready_until_ms = self.storage.control.get_state().processing.live.ready_until_ms;
         let is_awaited = |watermark_ms| watermark_ms < ready_until_ms + SLICE_MS;
+        let wall_time_ms = self.storage.environment.host.get_wall_time_ms();
+        let is_future_dated = |(_, Batch { header, .. }): &(u64, Batch)| {
+            header.watermark_ms <= saved_prefix.watermark_ms
+                && header
+                    .blocks
+                    .first()
+                    .is_some_and(|block| block.slice_start_ms > wall_time_ms.max(header.watermark_ms) + DAY_MS)
+        };
         // While the other holder refuses a tap, its saved watermark stays behind however much this node accepts.
         let is_required = is_awaited(saved_prefix.watermark_ms)
             && batches.first().is_some_and(|(sequence, batch)| {
                 *sequence <= saved_prefix.batch_count || is_awaited(batch.header.watermark_ms)
             });
-        let priority = if is_required {
+        let priority = if is_required && batches.iter().all(is_future_dated) {
+            WritePriority::FutureDated
+        } else if is_required {
             WritePriority::Required
         } else {
             WritePriority::Ordinary

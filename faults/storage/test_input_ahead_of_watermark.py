@@ -1,0 +1,78 @@
+"""Records ahead of their tap's watermark do not fill the disks for good (LIM-1, FAULT-17, CORR-18, CORR-20)."""
+
+import re
+from contextlib import suppress
+
+import pytest
+
+from cluster_driver import Cluster
+from configured_cluster import start_configured_nodes
+from flow_encoding import DAY, HOUR, START, build_records, encode_csv, format_time
+
+NEXT_YEAR = START + 365 * DAY
+# The default reserve_bytes, and 24 MiB for the log.
+DISK_MIB = 256 + 24
+
+
+def generate_trace(cluster: Cluster, start: int, rate: int) -> str:
+    """Returns the path of a trace of 10 hours. Its log has about 0.5 MB for each unit of `rate`."""
+    options = ["--format", "trace", "--taps", 2, "--start", format_time(start), "--rate", rate, "--duration", "10h"]
+    cluster.run_command("generate", "--output-dir", "trace", *options, timeout=240)
+    return "trace/link01.trace"
+
+
+def count_segment_bytes(cluster: Cluster) -> int:
+    total_bytes = 0
+    for path in cluster.data_directory.glob("node-*/storage/log/*.segment"):
+        with suppress(FileNotFoundError):
+            total_bytes += path.stat().st_size
+    return total_bytes
+
+
+def withdraw_trace(cluster: Cluster, start: int) -> None:
+    options = ["--tap", "a", "--from", start, "--to", start + DAY, "--reason", "wrong file", "--confirm"]
+    cluster.run_command("records", "withdraw", *options, timeout=120)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variant", ["control", "future"])
+def test_other_tap_saves_after_file_larger_than_disks(cluster: Cluster, variant: str) -> None:
+    """Tap a sends a small file of the first hour, and a large one of later hours or of next year."""
+    cluster.start_nodes("a", "b")
+    for path in cluster.data_directory.glob("node-?.toml"):
+        config = re.sub(r"compute_threads = \d+", "compute_threads = 1", path.read_text())
+        path.write_text(config.replace("[storage]", "[storage]\nsegment_bytes = 1000000"))
+    cluster.mount_node_disks(DISK_MIB, DISK_MIB, DISK_MIB)
+    cluster.run_tap("--until", START + 11 * HOUR, name="b")
+    start = NEXT_YEAR if variant == "future" else START + HOUR
+    files = [cluster.write_file("a.csv", encode_csv(build_records(range(100), 5))), generate_trace(cluster, start, 100)]
+    command = cluster.start_process("tap", "--name", "a", *files)
+    cluster.wait_until(
+        lambda: command.poll() is not None or cluster.tap_log_path.read_text().count("retrying") >= 3,
+        "the file to be saved or refused",
+        timeout=180,
+    )
+
+    command.kill()
+    withdraw_trace(cluster, start)
+    cluster.run_command("taps", "retire", "a")
+
+    content = encode_csv(build_records(range(1), 7, START + 11 * HOUR))
+    cluster.send_file("b.csv", content, name="b", timeout=150)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("start", [pytest.param(START, id="control"), pytest.param(NEXT_YEAR, id="future")])
+def test_withdrawn_records_leave_full_disks(cluster: Cluster, start: int) -> None:
+    start_configured_nodes(cluster, ["a"], thread_count=1, storage_settings={"disk_budget_bytes": 16_000_000})
+    cluster.run_tap("--until", START, generate_trace(cluster, start, 50), timeout=120)
+
+    withdraw_trace(cluster, start)
+    for hour_count in range(1, 12):
+        content = encode_csv(build_records(range(100), 5, START + (hour_count - 1) * HOUR))
+        cluster.send_file("hour.csv", content, "--until", START + hour_count * HOUR + 30, timeout=150)
+
+    cluster.wait_until(lambda: cluster.query_json("status")["retained_from"], "the floor to advance", timeout=120)
+    cluster.wait_until(
+        lambda: count_segment_bytes(cluster) < 16_000_000, "the log to shrink to its budget", timeout=120
+    )
