@@ -5,6 +5,9 @@ use crate::{BatchBuilder, DatedQuality, LedgerStore, TapDiagnostics};
 use anyhow::Result;
 use std::sync::Arc;
 
+/// The epoch of a batch's stream, and its sequence in that stream.
+pub type BatchNumber = (u32, u64);
+
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
     /// Called once, before `resume_from`. A method that has made a request returns without its answer, and is called
@@ -57,6 +60,16 @@ pub trait Source: Send {
     /// Returns whether the source receives input before it is read.
     fn has_spool(&self) -> bool {
         false
+    }
+
+    /// Called before a live batch is sent whose records, from `from_ms` on, are later than the stream's earlier ones.
+    fn record_late_batch(&mut self, _sequence: u64, _from_ms: u64) -> Result<()> {
+        Ok(())
+    }
+
+    /// Returns the least `from_ms` of the recorded batches in `lost` whose input the source does not send again.
+    fn find_lost_late_ms(&mut self, _lost: &std::ops::Range<BatchNumber>) -> Result<Option<u64>> {
+        Ok(None)
     }
 
     /// Returns the state of the link that a later live run continues, if a file has changed it since the last call.

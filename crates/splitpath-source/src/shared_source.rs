@@ -157,6 +157,14 @@ impl Source for SharedPositionSource {
         self.source.get_diagnostics()
     }
 
+    fn record_late_batch(&mut self, sequence: u64, from_ms: u64) -> Result<()> {
+        self.source.record_late_batch(sequence, from_ms)
+    }
+
+    fn find_lost_late_ms(&mut self, lost: &std::ops::Range<splitpath_record::BatchNumber>) -> Result<Option<u64>> {
+        self.source.find_lost_late_ms(lost)
+    }
+
     fn has_spool(&self) -> bool {
         self.source.has_spool()
     }

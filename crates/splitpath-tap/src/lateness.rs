@@ -2,12 +2,14 @@
 //!
 //! If those batches are lost with their nodes, nothing else shows which intervals to mark.
 
+use crate::retry::retry_operation;
 use crate::window::PendingBatch;
 use splitpath_control::state::announced_marks::MarkAnnouncement;
+use splitpath_control::state::restores::ForgottenBatches;
 use splitpath_control::state::streams::{LateAnnouncement, StreamKind, StreamsCommand};
 use splitpath_control::{Command, ControlClient, ControlError};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{BatchHeader, SavedPrefix, SequenceSet, StreamId};
+use splitpath_record::{BatchHeader, SavedPrefix, SequenceSet, Source, StreamId, StreamTotals};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -23,6 +25,46 @@ const MARK_TIMEOUT: Duration = Duration::from_millis(300);
 struct Announcements {
     late: Option<LateAnnouncement>,
     marks: Option<MarkAnnouncement>,
+}
+
+/// Returns the earliest time of the late records from `header` on, if they are later than those of `previous`.
+pub(crate) fn find_risen_lateness(previous: &StreamTotals, header: &BatchHeader) -> Option<u64> {
+    let has_risen =
+        header.totals.max_lateness_ms.div_ceil(INTERVAL_MS) > previous.max_lateness_ms.div_ceil(INTERVAL_MS);
+    let from_ms = header.totals.find_late_from_ms().filter(|_| has_risen)?;
+    // `from_ms` is relative to the latest record, which can follow the late ones of this batch.
+    Some(
+        header
+            .blocks
+            .iter()
+            .map(|block| block.slice_start_ms)
+            .fold(from_ms, u64::min),
+    )
+}
+
+/// Extends the marks of each restore to the late records that `source` has saved after its backup.
+pub(crate) async fn report_lost_late_records(
+    client: &ControlClient,
+    stream: StreamId,
+    restores: Vec<(u32, ForgottenBatches)>,
+    source: &mut dyn Source,
+) -> anyhow::Result<()> {
+    for (restore_number, batches) in restores {
+        match source.find_lost_late_ms(&batches.numbers) {
+            Ok(Some(from_ms)) if from_ms < batches.marked_from_ms => {
+                let command = StreamsCommand::ExtendRestoreMarks {
+                    stream,
+                    restore_number,
+                    from_ms,
+                };
+                let propose_command = || client.propose(Command::Streams(command.clone()));
+                retry_operation("mark the late records that a restore has lost", None, propose_command).await?;
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!("cannot list the late records that a restore may have lost: {error:#}"),
+        }
+    }
+    Ok(())
 }
 
 /// Decides which batches need an announcement.
@@ -54,16 +96,12 @@ impl AnnouncementTracker {
                 .merge_later(&announcement);
             wait_duration = Some(MARK_TIMEOUT);
         }
-        let has_risen =
-            header.totals.max_lateness_ms.div_ceil(INTERVAL_MS) > previous.max_lateness_ms.div_ceil(INTERVAL_MS);
-        let Some(from_ms) = header.totals.find_late_from_ms().filter(|_| self.is_live && has_risen) else {
+        let Some(from_ms) = find_risen_lateness(&previous, header).filter(|_| self.is_live) else {
             return wait_duration;
         };
-        // `from_ms` is relative to the latest record, which can follow the late ones of this batch.
-        let starts_ms = header.blocks.iter().map(|block| block.slice_start_ms);
         pending.late = Some(LateAnnouncement {
             batch_count,
-            from_ms: (starts_ms.chain(pending.late.map(|earlier| earlier.from_ms))).fold(from_ms, u64::min),
+            from_ms: pending.late.map_or(from_ms, |earlier| earlier.from_ms.min(from_ms)),
         });
         Some(ANNOUNCEMENT_TIMEOUT)
     }

@@ -5,6 +5,7 @@ use crate::cancellation::CancellationGate;
 use crate::checkpoint::CheckpointStore;
 use crate::extra_delay::{ExtraDelay, split_position};
 use crate::forwarded_input::take_forwarded_input;
+use crate::lateness::find_risen_lateness;
 use crate::ledger::RequestSlot;
 use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
@@ -325,6 +326,7 @@ impl SourceReader {
         let max_record_count = paced_count.min(config.max_batch_records as u64).max(1);
         let mut schedule_start = None;
         let mut total_record_count = 0;
+        let mut totals = self.saved_prefix.borrow().totals.clone();
         while !config.shutdown.is_cancelled() {
             if let Some(id) = gate.get_unacknowledged_id()
                 && self
@@ -350,6 +352,18 @@ impl SourceReader {
             let end = (batch.header.watermark_ms, batch.header.source_position.clone());
             if !batch.header.blocks.is_empty() || end != self.end || !batch.header.quality.is_empty() {
                 self.end = end;
+                let previous_totals = std::mem::replace(&mut totals, batch.header.totals.clone());
+                if let Some(from_ms) = find_risen_lateness(&previous_totals, &batch.header).filter(|_| config.is_live) {
+                    let sequence = self.sent_batch_count;
+                    if let Err(error) = self
+                        .access_input(move |input| input.source.record_late_batch(sequence, from_ms))
+                        .await
+                    {
+                        tracing::warn!(
+                            "a restore could lose the late records of batch {sequence} without a mark: {error:#}"
+                        );
+                    }
+                }
                 let SourceProgress {
                     record_count,
                     completed_fraction,

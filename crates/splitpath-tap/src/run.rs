@@ -5,7 +5,7 @@ use crate::cancellation::{CancellationGate, PreparedCancellation, find_prepared_
 use crate::checkpoint::CheckpointStore;
 use crate::diagnostics::DiagnosticsReporter;
 use crate::eligible::maintain_eligible_set;
-use crate::lateness::announce_late_batches;
+use crate::lateness::{announce_late_batches, report_lost_late_records};
 use crate::ledger::{ClusterLedgerStore, LedgerFollower, RequestSlot, describe_run_start};
 use crate::placement::{Placement, collect_nodes, collect_zones};
 use crate::reader::SourceReader;
@@ -18,6 +18,7 @@ use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::FutureExt;
 use splitpath_control::ClusterClock;
+use splitpath_control::state::restores::ForgottenBatches;
 use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
 use splitpath_record::{JoinSettings, RunStart, Source, StreamId, TapId};
@@ -37,6 +38,7 @@ struct OpenedStream {
     has_live_tap: bool,
     resume_point: SavedPrefix,
     run_start: RunStart,
+    forgotten_batches: Vec<(u32, ForgottenBatches)>,
     cancellation: Option<PreparedCancellation>,
     destinations: Vec<Destination>,
     cluster_version: u8,
@@ -69,6 +71,7 @@ pub async fn run_tap(
         has_live_tap,
         resume_point,
         run_start,
+        forgotten_batches,
         cancellation,
         destinations,
         cluster_version,
@@ -80,6 +83,7 @@ pub async fn run_tap(
         resume_point: &resume_point,
     });
 
+    report_lost_late_records(&client, stream, forgotten_batches, &mut *source).await?;
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
     let requests = RequestSlot::default();
     let follower = Arc::new(LedgerFollower::default());
@@ -357,6 +361,7 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         has_live_tap,
         resume_point,
         cancellation: find_prepared_cancellation(&state, stream.tap),
+        forgotten_batches: state.restores.list_forgotten_batches(tap),
         run_start: describe_run_start(&state, stream, kind, tap_position),
         destinations,
         cluster_version: state.cluster_version,

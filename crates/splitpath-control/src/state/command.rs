@@ -44,6 +44,7 @@ impl Command {
             Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
             Self::Request(_) | Self::Streams(streams::StreamsCommand::AnnounceMarks { .. }) => 4,
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
+            Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
             Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
             Self::Streams(

@@ -1,7 +1,8 @@
 //! Takes into account that the cluster may have done more than a restored or forced state knows.
 
 use super::ClusterState;
-use super::processing::{ReportedLoss, report_lost_records, report_unknown_batches};
+use super::processing::{ReportedLoss, get_known_watermark_ms, report_lost_records, report_unknown_batches};
+use super::restores::ForgottenBatches;
 use super::streams::{StreamKind, StreamStatus};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, format_time};
@@ -50,9 +51,10 @@ impl ClusterState {
     /// `loss_text` is the note for the records that may be lost, if any.
     pub(super) fn skip_lost_commands(&mut self, wall_time_ms: u64, loss_text: Option<String>) {
         let is_lossless = loss_text.is_none();
+        let next_epochs = Vec::from_iter(self.streams.taps.iter().map(|(&id, tap)| (id, tap.next_epoch)));
         self.skip_used_names(wall_time_ms, is_lossless);
         if let Some(text) = loss_text {
-            self.report_forgotten_batches(wall_time_ms, &text);
+            self.report_forgotten_batches(next_epochs, wall_time_ms, &text);
         }
         // Nodes may hold batches by which a paused stream was continued.
         for stream in Vec::from_iter(self.streams.streams.keys().copied()) {
@@ -108,13 +110,45 @@ impl ClusterState {
         }
     }
 
-    fn report_forgotten_batches(&mut self, wall_time_ms: u64, text: &str) {
-        for tap in Vec::from_iter(self.streams.taps.keys().copied()) {
+    /// `next_epochs` are those before the recovery.
+    fn report_forgotten_batches(&mut self, next_epochs: Vec<(TapId, u32)>, wall_time_ms: u64, text: &str) {
+        for (tap, next_epoch) in next_epochs {
             let end_ms = wall_time_ms.min(self.streams.taps[&tap].get_retirement_ms().unwrap_or(u64::MAX));
             let live = (self.streams.list_unsealed_streams(tap)).find(|(_, stream)| stream.kind == StreamKind::Live);
             let late_from_ms = live.and_then(|(_, stream)| stream.find_late_from_ms(&stream.saved_prefix));
+            if self.cluster_version >= 4 {
+                let first_number = live.map_or((next_epoch, 0), |(id, stream)| {
+                    (id.epoch, stream.saved_prefix.batch_count)
+                });
+                let batches = ForgottenBatches {
+                    numbers: first_number..(self.streams.taps[&tap].next_epoch, 0),
+                    marked_from_ms: get_known_watermark_ms(self, tap).min(late_from_ms.unwrap_or(u64::MAX)),
+                };
+                self.restores.set_forgotten_batches(tap, batches);
+            }
             report_unknown_batches(self, tap, late_from_ms, end_ms, text);
         }
+    }
+
+    pub(super) fn extend_restore_marks(&mut self, tap: TapId, restore_number: u32, from_ms: u64) {
+        let Some(batches) = self.restores.find_forgotten_batches(restore_number, tap) else {
+            return;
+        };
+        let time_ms = from_ms.min(batches.marked_from_ms)..batches.marked_from_ms;
+        batches.marked_from_ms = time_ms.start;
+        let text = format!(
+            "late records that tap {:?} had saved before a restore or a forced quorum may be lost",
+            self.streams.taps[&tap].name
+        );
+        report_lost_records(
+            self,
+            ReportedLoss {
+                taps: vec![tap],
+                time_ms,
+                text,
+            },
+            0,
+        );
     }
 
     /// `tap` has just become active in the event times `active_ms`. A lost part of the log may have had the same

@@ -7,7 +7,7 @@
 use super::archive::{ArchiveState, PublicationId};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::MAX_TIME_MS;
-use splitpath_record::{LedgerCommit, TapId};
+use splitpath_record::{BatchNumber, LedgerCommit, TapId};
 use splitpath_runtime::ClusterVersion;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,6 +28,16 @@ struct Restore {
     /// The version and last withdrawal number of each tap's ledger in the backup, unless the restore is lossless.
     #[serde(with = "splitpath_record::since_v4")]
     ledger_versions: Option<BTreeMap<TapId, (u64, u32)>>,
+    #[serde(with = "splitpath_record::since_v4")]
+    forgotten_batches: BTreeMap<TapId, ForgottenBatches>,
+}
+
+/// The live batches that a tap may have saved between a backup and its restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgottenBatches {
+    pub numbers: Range<BatchNumber>,
+    /// The start of the reported loss.
+    pub marked_from_ms: u64,
 }
 
 /// Oldest first.
@@ -63,6 +73,7 @@ impl RestoreHistory {
             hours_ms: archive.published_until_ms..unpublished_from_ms,
             is_lossless,
             ledger_versions: None,
+            forgotten_batches: BTreeMap::new(),
         });
     }
 
@@ -71,6 +82,28 @@ impl RestoreHistory {
         if let Some(restore) = self.0.last_mut() {
             restore.ledger_versions = Some(versions);
         }
+    }
+
+    /// Adds `batches` to the last restore.
+    pub(super) fn set_forgotten_batches(&mut self, tap: TapId, batches: ForgottenBatches) {
+        if let Some(restore) = self.0.last_mut() {
+            restore.forgotten_batches.insert(tap, batches);
+        }
+    }
+
+    /// Returns those of each restore, with its number.
+    pub fn list_forgotten_batches(&self, tap: TapId) -> Vec<(u32, ForgottenBatches)> {
+        let find_batches =
+            |restore: &Restore| Some((restore.first_number, restore.forgotten_batches.get(&tap)?.clone()));
+        self.0.iter().filter_map(find_batches).collect()
+    }
+
+    pub(super) fn find_forgotten_batches(&mut self, restore_number: u32, tap: TapId) -> Option<&mut ForgottenBatches> {
+        let restore = self
+            .0
+            .iter_mut()
+            .find(|restore| restore.first_number == restore_number)?;
+        restore.forgotten_batches.get_mut(&tap)
     }
 
     /// Returns [`RunStart::restores`](splitpath_record::RunStart::restores) for `tap`.

@@ -294,6 +294,11 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
         StreamsCommand::AnnounceMarks { stream, announcement } => {
             (state.streams.get_open_mut(stream)?.announced_marks).add_announcement(announcement);
         }
+        StreamsCommand::ExtendRestoreMarks {
+            stream,
+            restore_number,
+            from_ms,
+        } => state.extend_restore_marks(stream.tap, restore_number, from_ms),
         StreamsCommand::ExtendSavedPrefixes(prefixes) => {
             prefixes
                 .keys()

@@ -227,6 +227,12 @@ pub enum StreamsCommand {
         version: u64,
         blobs: Vec<BlobRef>,
     },
+    /// States that the batches which the restore `restore_number` has lost had late records from `from_ms` on.
+    ExtendRestoreMarks {
+        stream: StreamId,
+        restore_number: u32,
+        from_ms: u64,
+    },
 }
 
 impl StreamsCommand {
@@ -246,6 +252,7 @@ impl StreamsCommand {
             | Self::ReportFence { stream, .. }
             | Self::AnnounceLateRecords { stream, .. }
             | Self::AnnounceMarks { stream, .. }
+            | Self::ExtendRestoreMarks { stream, .. }
             | Self::SealAfterLoss { stream, .. }
             | Self::Seal { stream, .. } => Some(stream.tap),
             Self::ChangeTap { .. } | Self::ExtendSavedPrefixes(_) => None,

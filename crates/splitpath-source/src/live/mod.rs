@@ -10,6 +10,7 @@ mod directory_source;
 mod input_barrier;
 mod intake;
 mod intake_threads;
+mod late_batches;
 mod link_group;
 mod link_runs;
 mod receiver;

@@ -3,6 +3,7 @@
 use super::input_barrier::InputBarrier;
 use super::intake::{Intake, IntakeHandle};
 use super::intake_threads::{LiveInputs, start_threads};
+use super::late_batches::{LateBatch, LateBatchLog};
 use super::link_group::{GroupMembership, LinkGroup};
 use super::link_runs::LinkRuns;
 use super::spool_cursor::SpoolCursor;
@@ -20,8 +21,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
-    AlarmKind, BatchBuilder, DatedQuality, InputOverrunError, LedgerStore, SequenceSet, Source, SourceProgress,
-    TapDiagnostics,
+    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, SequenceSet, Source,
+    SourceProgress, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
@@ -72,6 +73,8 @@ pub struct SpoolSource {
     standby: StandbyState,
     barrier: Option<InputBarrier>,
     cluster_version: u8,
+    /// That of the link's stream.
+    epoch: u32,
 }
 
 impl SpoolSource {
@@ -143,6 +146,7 @@ impl SpoolSource {
             barrier: None,
             standby: StandbyState::default(),
             cluster_version: NEWEST_CLUSTER_VERSION,
+            epoch: 0,
         }
     }
 
@@ -329,6 +333,7 @@ impl Clone for SpoolSource {
 
 impl Source for SpoolSource {
     fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
+        self.epoch = store.get_run_start().epoch;
         let link = self.options.get_extra_link_name().map(str::to_owned);
         let mut withdrawals = self.spool.withdrawals.lock();
         withdrawals.insert(link, store.get_run_start().status.ledger.get_all_withdrawn_ms());
@@ -404,6 +409,27 @@ impl Source for SpoolSource {
             }
             checkpoint.encode()
         })
+    }
+
+    fn record_late_batch(&mut self, sequence: u64, from_ms: u64) -> Result<()> {
+        let intake = &self.spool.intake;
+        LateBatchLog::open(&intake.directory, self.options.get_extra_link_name())?.add_batch(LateBatch {
+            number: (self.epoch, sequence),
+            from_ms,
+            oldest_segment: intake.list_segments().into_keys().next(),
+        })
+    }
+
+    fn find_lost_late_ms(&mut self, lost: &std::ops::Range<BatchNumber>) -> Result<Option<u64>> {
+        let intake = &self.spool.intake;
+        // A standby skips the input that precedes the position of another spool.
+        let resent_segment = intake
+            .list_segments()
+            .into_keys()
+            .next()
+            .filter(|_| !self.options.is_standby);
+        LateBatchLog::open(&intake.directory, self.options.get_extra_link_name())?
+            .find_deleted_from_ms(lost, resent_segment)
     }
 
     fn has_spool(&self) -> bool {
