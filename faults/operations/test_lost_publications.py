@@ -42,7 +42,8 @@ def test_reports_continue_after_loss_of_last_running_site(cluster, change):
         publish_hour(cluster, START + 2 * HOUR)
     elif change == "capacity":
         cluster.run_command("links", "set-capacity", "100G", "a")
-        cluster.wait_until(lambda: count_publications(cluster) > file_count, "the document")
+        # The document may also stay in the control state.
+        poll_until(lambda: count_publications(cluster) > file_count, 40)
         cluster.run_tap("--until", START + 2 * HOUR)
     cluster.destroy_nodes(1, 2)
     cluster.start_node(3)
@@ -58,3 +59,4 @@ def test_reports_continue_after_loss_of_last_running_site(cluster, change):
     publish_hour(cluster, START + 4 * HOUR)
     hourly_bytes = cluster.get_hourly_bytes()
     assert [hourly_bytes[START], hourly_bytes[START + 4 * HOUR]] == [100_000, 100_000]
+    assert bool(cluster.query_json("links", "list")["capacities"]) == (change == "capacity")

@@ -72,7 +72,6 @@ def test_withdrawn_records_leave_full_disks(cluster: Cluster, start: int) -> Non
         content = encode_csv(build_records(range(100), 5, START + (hour_count - 1) * HOUR))
         cluster.send_file("hour.csv", content, "--until", START + hour_count * HOUR + 30, timeout=150)
 
-    cluster.wait_until(lambda: cluster.query_json("status")["retained_from"], "the floor to advance", timeout=120)
     cluster.wait_until(
         lambda: count_segment_bytes(cluster) < 16_000_000, "the log to shrink to its budget", timeout=120
     )

@@ -1,7 +1,7 @@
 //! Passes a client's requests on to the leader, if the client reaches only other nodes.
 
 use crate::Command;
-use crate::leader::diagnostics::DiagnosticsReport;
+use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::leader::handlers::{audit_command, authorize_command, create_redirection};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState};
 use crate::service::ControlService;
@@ -29,6 +29,7 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     register_handler(service, router, |_, _, _: &ReadState| true);
     register_handler(service, router, |_, _, _: &ReadMembership| true);
     register_handler(service, router, |_, _, _: &ListVoters| true);
+    register_handler(service, router, |_, _, _: &ListDiagnostics| true);
     register_handler(service, router, |_, peer, report: &DiagnosticsReport| {
         peer.authorize_tap(&report.tap).is_ok()
     });
