@@ -50,7 +50,10 @@ impl Command {
             Self::Streams(
                 streams::StreamsCommand::ReserveTimes { .. } | streams::StreamsCommand::RequestLedgerRelease { .. },
             ) => 4,
-            Self::Processing(processing::ProcessingCommand::CancelCorrectionInSteps { .. }) => 4,
+            Self::Processing(
+                processing::ProcessingCommand::CancelCorrectionInSteps { .. }
+                | processing::ProcessingCommand::DiscardCorrection { .. },
+            ) => 4,
             Self::Processing(command) if command.needs_version_3() => 3,
             Self::ChangeLinks(_)
             | Self::ArchiveDocuments(_)

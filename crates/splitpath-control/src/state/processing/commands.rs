@@ -56,6 +56,10 @@ pub enum ProcessingCommand {
         correction_id: Revision,
         step: CancellationStep,
     },
+    /// Ends the correction `id` without any effect, if it is preemptible.
+    DiscardCorrection {
+        id: Revision,
+    },
 }
 
 impl ProcessingCommand {
@@ -90,6 +94,12 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
                 .processing
                 .drop_corrections(|correction| correction.get_dry_run_id() == Some(id));
             rule_changes::drop_unused_rules(state);
+        }
+        ProcessingCommand::DiscardCorrection { id } => {
+            let processing = &mut state.processing;
+            if (processing.corrections.iter()).any(|running| running.id == id && processing.is_preemptible(running)) {
+                processing.drop_corrections(|running| running.id == id);
+            }
         }
         ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command)?,
         ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost)?,

@@ -43,6 +43,13 @@ pub(super) struct Conditions {
     pub max_watermark_ms: u64,
 }
 
+impl Conditions {
+    /// Whether a node refuses batches, and the floor must advance for it.
+    fn needs_space(&self) -> bool {
+        self.has_full_disk && self.excess_bytes > 0
+    }
+}
+
 /// What earlier decisions have observed. A new leader starts without it.
 pub(super) struct Scheduler {
     config: EngineConfig,
@@ -102,6 +109,17 @@ fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)>
     }
 }
 
+/// Returns a preemptible correction that keeps the floor from `floor_target_ms`, unless an operator's change does too.
+fn find_blocking_correction(state: &ClusterState, floor_target_ms: u64) -> Option<u64> {
+    list_running(state)
+        .find(|running| {
+            state.processing.is_preemptible(running)
+                && running.time_ms.start < state.processing.live.find_checkpoint(floor_target_ms).0
+        })
+        .filter(|_| state.cluster_version >= 4 && find_requested_change(state).is_none())
+        .map(|running| running.id)
+}
+
 /// Returns the checkpoint after the floor while the control state has too many sealed streams, and otherwise 0.
 fn find_stream_excess_until_ms(state: &ClusterState) -> u64 {
     let next_checkpoint = state.processing.live.list_usable_checkpoints().nth(1);
@@ -143,11 +161,14 @@ impl Scheduler {
             .max(find_stream_excess_until_ms(state));
         // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
         let target_ms = target_ms.min(conditions.max_watermark_ms);
-        if let Some(floor_ms) = self.choose_floor(state, conditions.now, target_ms) {
+        if let Some(floor_ms) = self.choose_floor(state, conditions, target_ms) {
             return Some(ProcessingCommand::Track {
                 revision,
                 change: TrackChange::AdvanceFloor { floor_ms },
             });
+        }
+        if let Some(id) = find_blocking_correction(state, target_ms).filter(|_| conditions.needs_space()) {
+            return Some(ProcessingCommand::DiscardCorrection { id });
         }
         if processing.get_track_state() != TrackState::Replaying
             && let Some(scope) = self
@@ -157,8 +178,7 @@ impl Scheduler {
             return Some(ProcessingCommand::StartCorrection(scope));
         }
         // A correction holds the floor back, so the checkpoints after it must free space for the log.
-        let needs_space =
-            conditions.has_full_disk && conditions.excess_bytes > 0 && !processing.list_spare_checkpoints().is_empty();
+        let needs_space = conditions.needs_space() && !processing.list_spare_checkpoints().is_empty();
         needs_space.then_some(ProcessingCommand::Track {
             revision,
             change: TrackChange::DropSpareCheckpoints,
@@ -187,14 +207,14 @@ impl Scheduler {
     }
 
     /// Returns the first time whose shed labels can be restored now.
-    fn find_restorable_from_ms(&self, state: &ClusterState, now: Instant) -> Option<u64> {
+    fn find_restorable_from_ms(&self, state: &ClusterState, conditions: &Conditions) -> Option<u64> {
         list_stale_policies(state)
             .first()
             .map(|(time_ms, _)| time_ms.start)
-            .filter(|_| now - self.busy_at >= IDLE_DURATION)
+            .filter(|_| conditions.now - self.busy_at >= IDLE_DURATION && !conditions.needs_space())
     }
 
-    fn choose_floor(&mut self, state: &ClusterState, now: Instant, target_ms: u64) -> Option<u64> {
+    fn choose_floor(&mut self, state: &ClusterState, conditions: &Conditions, target_ms: u64) -> Option<u64> {
         let late_from_ms = list_queued(state, false)
             .map(|late| late.slices_ms.start)
             .min()
@@ -203,14 +223,14 @@ impl Scheduler {
         let limits_ms = [
             late_from_ms,
             requested_from_ms,
-            self.find_restorable_from_ms(state, now),
+            self.find_restorable_from_ms(state, conditions),
         ];
         let limit_ms = limits_ms.into_iter().flatten().fold(target_ms, u64::min);
         let (floor_ms, _) = state
             .processing
             .list_floor_candidates()
             .rfind(|&(time_ms, _)| time_ms <= limit_ms)?;
-        self.last_advance = Some((now, state.processing.live.get_recovery_checkpoint().0));
+        self.last_advance = Some((conditions.now, state.processing.live.get_recovery_checkpoint().0));
         self.has_floor_waited = false;
         Some(floor_ms)
     }
@@ -284,7 +304,7 @@ impl Scheduler {
             self.has_floor_waited = floor_target_ms > state.processing.live.get_floor().0;
             return Some(scope);
         }
-        self.find_restorable_from_ms(state, conditions.now)
+        self.find_restorable_from_ms(state, conditions)
             .map(|_| CorrectionScope::Policies)
     }
 
