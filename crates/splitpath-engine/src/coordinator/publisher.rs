@@ -28,7 +28,7 @@ const MAX_NOTED_HOUR_COUNT: usize = 31 * 24;
 pub(super) const INCOMPLETE_NOTE: &str =
     "Late records in the covered batches may be missing from this version, and await a correction.";
 pub(super) const NEIGHBOUR_NOTE: &str =
-    "Records of an adjacent hour arrived past retention, and could not be joined with this one.";
+    "Records of an adjacent hour arrived or were withdrawn past retention, so this one could not be joined again.";
 const CLOSING_REASON: &str = "hour closed";
 
 impl Coordinator {

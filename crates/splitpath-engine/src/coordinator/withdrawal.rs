@@ -367,8 +367,13 @@ pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent)
             let name = &state.streams.taps[tap].name;
             push_unique(&mut hour.notes, &format_withdrawal_note(name, time_ms, reason));
             let mask_ms = withdrawal.get_mask_ms();
-            let has_other_taps = hour.tap_counters.keys().any(|(_, other)| other != tap);
-            if has_other_taps && mask_ms.start.max(hour.hour_start_ms) < mask_ms.end.min(hour.hour_start_ms + HOUR_MS) {
+            let has_other_records = hour
+                .tap_counters
+                .keys()
+                .any(|(interval, other)| other != tap || !time_ms.contains(&interval.start_ms()));
+            if has_other_records
+                && mask_ms.start.max(hour.hour_start_ms) < mask_ms.end.min(hour.hour_start_ms + HOUR_MS)
+            {
                 push_unique(&mut hour.notes, &MASK_NOTE.to_owned());
             }
         }

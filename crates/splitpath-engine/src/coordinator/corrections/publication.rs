@@ -171,13 +171,18 @@ fn describe_reason(
         let [first_ms, last_ms] = [time_ms.start, time_ms.end - 1].map(|time_ms| align_down(time_ms, HOUR_MS));
         hour_start_ms.abs_diff(hour_start_ms.clamp(first_ms, last_ms))
     };
+    let has_late_blocks = !correction.get_late_blocks().is_empty();
     let withdrawals = state
         .processing
         .withdrawals
         .entries
         .iter()
         .filter(|entry| match correction.is_expired() {
-            true => entry.is_mask_pending && entry.index < correction.withdrawal_count && get_distance(entry) == 0,
+            true => {
+                entry.is_mask_pending
+                    && entry.index < correction.withdrawal_count
+                    && (get_distance(entry) == 0 || !has_late_blocks)
+            }
             false => entry.is_applied_by(correction),
         });
     let min_distance = withdrawals.clone().map(|entry| get_distance(&entry)).min();
@@ -186,7 +191,6 @@ fn describe_reason(
         push_unique(&mut reasons, &withdrawal.format_reason());
     }
     let has_records = |extent: &SliceExtent| extent.record_count > 0 || extent.withdrawn.is_some();
-    let has_late_blocks = !correction.get_late_blocks().is_empty();
     if has_late_blocks && !changes.added.values().any(has_records) {
         reasons.push(MARKS_REASON.to_owned());
     } else if has_late_blocks && correction.is_expired() {
@@ -288,7 +292,7 @@ impl SumsEditor<'_> {
         let processing = &self.state.processing;
         let published_until_ms = self.state.archive.published_until_ms;
         let added_ms = (reader.changes.record_counts.keys()).map(|&slice_ms| slice_ms..slice_ms + SLICE_MS);
-        let changed_ms = SequenceSet::from_iter(added_ms);
+        let mut changed_ms = SequenceSet::from_iter(added_ms);
         reader.advance_to(u64::MAX).await?;
         let mut differences = reader.differences;
         let settings = &self.state.settings.join;
@@ -314,6 +318,18 @@ impl SumsEditor<'_> {
         let mut hours_ms: BTreeSet<_> = differences.added.0.keys().copied().collect();
         for mask in &masks {
             let mask_ms = mask.get_mask_ms();
+            // Only the records of its first and last hour can reach an hour that the mask does not change.
+            for time_ms in [mask_ms.start, mask_ms.end.saturating_sub(1)] {
+                let content = services
+                    .archive
+                    .read_latest_content(align_down(time_ms, HOUR_MS))
+                    .await?;
+                for (interval, tap) in content.into_iter().flat_map(|hour| hour.tap_counters.into_keys()) {
+                    if tap == mask.request.tap && mask_ms.contains(&interval.start_ms()) {
+                        changed_ms.insert_range(interval.start_ms()..interval.start_ms() + INTERVAL_MS);
+                    }
+                }
+            }
             hours_ms.extend(
                 services
                     .archive
