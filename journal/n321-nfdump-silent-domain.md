@@ -3,6 +3,6 @@
 - **Found by.** The model tester of input.
 - **Symptom.** 300,000 of 600,000 bytes in complete intervals.
 - **Cause.** All rows of a router have domain 0.
-- **Fix.** None; considered, not built. `export_sysid` is no domain id: nfcapd numbers the exporters as they appear, so after its restart (read, not run) a healthy router can lose an id or exchange two, which would mark it until the operator intervenes.
+- **Fix.** None; not built. `export_sysid` is no domain id: two runs of nfcapd 1.7.1 gave the same two domains the ids 1, 2 and 2, 1, in the order of their first datagrams. After its restart a healthy router can therefore lose an id, which would mark it until the operator intervenes. Counting a router's concurrent ids avoids that, but cannot tell which link the lost one carried.
 - **Cost.** None.
 - **Test.** `faults/formats/test_nfdump_silent_domain.py`, which still fails.

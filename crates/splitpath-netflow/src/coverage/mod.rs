@@ -6,9 +6,11 @@ mod mark_set;
 mod missing_directions;
 mod monitor;
 mod options;
+mod row_files;
 mod withdrawn_silences;
 
 pub use findings::CoverageFindings;
 pub(crate) use findings::DomainTraffic;
 pub use monitor::CoverageMonitor;
 pub use options::CoverageOptions;
+pub use row_files::{FileRows, RowFiles};

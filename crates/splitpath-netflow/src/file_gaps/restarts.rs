@@ -9,9 +9,9 @@ use crate::{Defect, DefectKind, Output};
 use splitpath_record::{DatedQuality, SequenceSet, SourceQuality};
 
 impl MessageRange {
-    /// For a gap, returns whether it ends with the first message of another sequence.
+    /// For a gap, returns whether its numbers begin again, or are too far apart for `MessageSummary::precedes`.
     pub(super) fn is_restart(&self) -> bool {
-        self.last.sequence == 0 && !self.first.precedes(self.last)
+        self.first.time.unix_ms < self.last.time.unix_ms && !self.first.precedes(self.last)
     }
 
     pub(super) fn overlaps_times(&self, other: &Self) -> bool {
@@ -21,6 +21,10 @@ impl MessageRange {
     }
 }
 
+fn is_next_message(previous: MessageSummary, next: MessageSummary, sequence: &SequenceTracker) -> bool {
+    next.sequence > 0 && previous.precedes(next) && sequence.is_consecutive(previous, next)
+}
+
 impl FileGaps {
     /// Adds the messages that one session has had in one file.
     pub fn add_file_range(&mut self, domain: u32, [first, last]: [MessageSummary; 2]) {
@@ -28,6 +32,19 @@ impl FileGaps {
         self.file_ranges.retain(|known| !known.has_same_bounds(&range));
         self.file_ranges.truncate(MAX_ENTRY_COUNT - 1);
         self.file_ranges.push_front(range);
+    }
+
+    /// Returns whether a file reaches into `gap`, or adjoins a bound, which shows that the bounds are from two routers.
+    fn is_outdated_restart(&self, gap: &MessageRange, sequence: &SequenceTracker) -> bool {
+        self.file_ranges
+            .iter()
+            .filter(|file| file.domain == gap.domain)
+            .any(|file| {
+                file.overlaps_times(gap)
+                    || file.last.time.unix_ms > gap.first.time.unix_ms
+                        && is_next_message(gap.first, file.first, sequence)
+                    || file.first.time.unix_ms < gap.last.time.unix_ms && is_next_message(file.last, gap.last, sequence)
+            })
     }
 
     /// Returns the gap before `file`, if that begins with a restart.
@@ -43,28 +60,27 @@ impl FileGaps {
             last: file.first,
         };
         let silence_ms = gap.first.time.unix_ms..gap.last.time.unix_ms;
-        let continues_file = |next: &MessageRange| {
-            next.first.sequence > 0
-                && files().any(|other| {
-                    other.first.sequence != next.first.sequence
-                        && other.last.precedes(next.first)
-                        && sequence.is_consecutive(other.last, next.first)
+        let has_continued = || {
+            previous.first.sequence > 0
+                // Such a file is from another exporter, to which `file` can belong too.
+                && !files().any(|other| other.first.sequence == 0 && other.overlaps_times(previous))
+                && files().any(|next| {
+                    next.first.precedes(previous.first) && files().any(|other| is_next_message(other.last, next.first, sequence) && other.first.sequence != next.first.sequence)
                 })
         };
+        let is_forward_step =
+            gap.last.sequence > 0 && gap.last.sequence.wrapping_sub(gap.first.sequence).cast_signed() > 0;
         let mut live_bounds = [&self.live_gaps.starts, &self.live_gaps.ends]
             .into_iter()
             .filter_map(|bounds| bounds.get(&domain));
         (gap.is_restart()
-            && !silence_ms.is_empty()
-            && previous.first.sequence > 0
-            // Such a file is from another exporter, to which `file` can belong too.
-            && !files().any(|other| other.first.sequence == 0 && other.overlaps_times(previous))
             && !live_bounds.any(|message| silence_ms.contains(&message.time.unix_ms))
-            && files().any(|other| other.first.precedes(previous.first) && continues_file(other)))
+            && !self.is_outdated_restart(&gap, sequence)
+            && (is_forward_step || has_continued()))
         .then_some(gap)
     }
 
-    /// Lifts the marks of the restarts of `domain` into whose silence a file reaches, and marks what remains.
+    /// Lifts the marks of the outdated restarts of `domain`, and marks what remains.
     pub fn update_restart_marks(
         &mut self,
         domain: u32,
@@ -73,11 +89,11 @@ impl FileGaps {
         output: &mut dyn Output,
     ) {
         let is_outdated = |gaps: &Self, gap: &MessageRange| {
-            gap.domain == domain && gap.is_restart() && gaps.file_ranges.iter().any(|file| file.overlaps_times(gap))
+            gap.domain == domain && gap.is_restart() && gaps.is_outdated_restart(gap, sequence)
         };
         self.retract_gaps(is_outdated, output);
-        let first_files = (self.file_ranges.iter()).filter(|file| file.domain == domain && file.first.sequence == 0);
-        for gap in Vec::from_iter(first_files.filter_map(|file| self.find_restart_gap(file, sequence))) {
+        let files = self.file_ranges.iter().filter(|file| file.domain == domain);
+        for gap in Vec::from_iter(files.filter_map(|file| self.find_restart_gap(file, sequence))) {
             if self.is_known_gap(domain, [gap.first, gap.last]) {
                 continue;
             }

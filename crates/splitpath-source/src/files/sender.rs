@@ -650,6 +650,7 @@ impl FileSender {
             .link_selector
             .list_exporters(&self.options.decode.link, &self.options.tap_name);
         self.diagnostics.alarms = state.list_alarms();
+        let rows = std::mem::take(&mut state.file_rows);
         if let (Some((_, resent)), None) = (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
             resent.fill_gaps_from(&round.exporter_states.current, output);
         }
@@ -671,6 +672,32 @@ impl FileSender {
         changes
             .dated_quality
             .extend(self.options.decode.link.apply_coverage(monitor, <_>::default()));
+        // Marks that are not stored could not be lifted.
+        if round.store.get_cluster_version() >= 4 {
+            let name = version.path.file_name().unwrap_or_default().as_encoded_bytes();
+            let live_ranges_ms = round
+                .live_history
+                .entries
+                .iter()
+                .flat_map(|entry| entry.summary.time_ms.ranges());
+            let earlier_ms = round.get_entry_times_ms();
+            let row_files = &mut round.exporter_states.current.row_files;
+            row_files.set_earlier_times(earlier_ms);
+            for dated in row_files.add_file(
+                name,
+                rows,
+                &file.tally.get_time_ms(),
+                &live_ranges_ms.cloned().collect(),
+            ) {
+                if !dated.quality.is_retraction() {
+                    let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
+                    tracing::warn!(
+                        "a file of nfdump is missing, so the intervals from {from} to {to} are partial until it is sent"
+                    );
+                }
+                changes.dated_quality.push(dated);
+            }
+        }
         for dated in changes.dated_quality {
             file.has_marks = true;
             builder.add_quality(dated.time_ms, dated.quality);
