@@ -24,3 +24,19 @@ def test_withdrawn_file_is_not_sent_again(cluster, backup_names):
     for backup_name in backup_names:
         processes = restore_cluster(cluster, backup_name, processes)
     assert_exact_or_marked(cluster, 240_000)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("file_name", ["late", "flows"], ids=["control", "reused-name"])
+def test_file_that_follows_first_restore_is_sent_again(cluster, file_name):
+    """The older backup is restored, sent/ is cleaned, and a late file is delivered. Then the newer one is restored."""
+    cluster.start_nodes()
+    deliver_files(cluster, first=build_records(range(20, 30), 1, START + 3 * HOUR + 60))
+    cluster.run_command("backup", "older.tar.gz")
+    deliver_files(cluster, flows=build_records(range(120), 1000))
+    cluster.run_command("backup", "newer.tar.gz")
+    processes = restore_cluster(cluster, "older")
+    (cluster.watched_directory / "sent/flows.csv").unlink()
+    deliver_files(cluster, **{file_name: [build_record(START + 600, 500_000, build_key(999))]})
+    restore_cluster(cluster, "newer", processes)
+    assert_exact_or_marked(cluster, 620_000)

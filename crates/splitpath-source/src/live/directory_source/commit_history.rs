@@ -1,6 +1,7 @@
 //! The ledger commit with which each link finished each moved file. It shows which files a restore has lost.
 
-use super::manifest::Manifest;
+use super::manifest::{Manifest, create_entry};
+use crate::files::FileVersion;
 use crate::shared_position::{SourceKind, decode_shared_position};
 use splitpath_record::{LedgerCommit, RunStart};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,8 @@ use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A manifest whose entries are the key of a link, a file and a restore, the file's id, and its commit: the withdrawal
-/// and restore numbers in the high and low half of one word, and the ledger version.
+/// and restore numbers in the high and low half of one word, and the ledger version. An entry with the key of a file's
+/// version, and no commit, shows that the tap itself has moved that version back.
 const HISTORY_NAME: &str = ".splitpath-commits-1";
 
 pub(super) struct CommitHistory(Manifest);
@@ -18,12 +20,40 @@ fn compute_key(link_name: &str, file_id: u64, commit: LedgerCommit) -> u64 {
     xxh3_64_with_seed(link_name.as_bytes(), file_id ^ commit.restore_number)
 }
 
+/// Returns the file id and commit of an entry, if it is one of the link.
+fn decode_entry(link_name: &str, &[key, file_id, numbers, ledger_version]: &[u64; 4]) -> Option<(u64, LedgerCommit)> {
+    let commit = LedgerCommit {
+        restore_number: (numbers as u32).into(),
+        withdrawal_number: (numbers >> 32) as u32,
+        ledger_version,
+    };
+    (key == compute_key(link_name, file_id, commit)).then_some((file_id, commit))
+}
+
+fn compute_version_key(file_id: u64, file: &FileVersion) -> u64 {
+    let [_, length, _, modified_ns] = create_entry(file_id, file);
+    xxh3_64_with_seed([length, modified_ns].map(u64::to_le_bytes).as_flattened(), file_id)
+}
+
 impl CommitHistory {
     pub fn open(directory: &Path) -> io::Result<Self> {
         Manifest::read_file(directory.join(HISTORY_NAME)).map(Self)
     }
 
-    pub fn insert_commit(&mut self, link_name: &str, file_id: u64, commit: LedgerCommit) {
+    pub fn record_recall(&mut self, file_id: u64, file: &FileVersion) {
+        self.0.insert_entry([compute_version_key(file_id, file), file_id, 0, 0]);
+    }
+
+    /// Unless `file` was recalled, the link's earlier commits are those of another file with its name.
+    pub fn add_commit(&mut self, link_name: &str, file_id: u64, file: &FileVersion, commit: LedgerCommit) {
+        if commit.restore_number > 0 && !self.0.entries.contains_key(&compute_version_key(file_id, file)) {
+            self.0
+                .remove_entries(|entry| entry[1] == file_id && decode_entry(link_name, entry).is_some());
+        }
+        self.insert_commit(link_name, file_id, commit);
+    }
+
+    fn insert_commit(&mut self, link_name: &str, file_id: u64, commit: LedgerCommit) {
         let key = compute_key(link_name, file_id, commit);
         let numbers = u64::from(commit.withdrawal_number) << 32 | commit.restore_number;
         self.0.insert_entry([key, file_id, numbers, commit.ledger_version]);
@@ -36,15 +66,12 @@ impl CommitHistory {
     /// Returns each file's last commit, except one that only repeated an earlier one after the restore of another backup.
     /// The cluster of `start` may have the earlier one, and may have withdrawn its records.
     fn select_commits(&self, link_name: &str, start: &RunStart) -> BTreeMap<u64, LedgerCommit> {
-        let decode_entry = |&[key, file_id, numbers, ledger_version]: &[u64; 4]| {
-            let commit = LedgerCommit {
-                restore_number: (numbers as u32).into(),
-                withdrawal_number: (numbers >> 32) as u32,
-                ledger_version,
-            };
-            (key == compute_key(link_name, file_id, commit)).then_some((file_id, commit))
-        };
-        let mut entries = Vec::from_iter(self.0.entries.values().filter_map(decode_entry));
+        let mut entries = Vec::from_iter(
+            self.0
+                .entries
+                .values()
+                .filter_map(|entry| decode_entry(link_name, entry)),
+        );
         entries.sort_by_key(|(_, commit)| commit.restore_number);
         let mut commits = BTreeMap::new();
         for (file_id, commit) in entries {

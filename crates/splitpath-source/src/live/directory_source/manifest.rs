@@ -29,7 +29,7 @@ pub(super) struct Manifest {
     adopts_files: bool,
 }
 
-fn create_entry(id: u64, file: &FileVersion) -> Entry {
+pub(super) fn create_entry(id: u64, file: &FileVersion) -> Entry {
     let modified_ns = file
         .modified_at
         .duration_since(UNIX_EPOCH)
@@ -74,6 +74,13 @@ impl Manifest {
             Err(error) => return Err(error),
         }
         Ok(manifest)
+    }
+
+    /// The next insertion stores the removal.
+    pub fn remove_entries(&mut self, is_removed: impl Fn(&Entry) -> bool) {
+        if self.entries.extract_if(.., |_, entry| is_removed(entry)).count() > 0 {
+            self.stored_count = None;
+        }
     }
 
     /// Returns whether `file` has another length or was overwritten in place. A copy has another inode.

@@ -226,7 +226,8 @@ impl WatchedDirectory {
             links.retain(|_, outcome| outcome.link_name != link_name || !start.has_lost_commit(outcome.commit));
         }
         let lost_ids = self.commits.lock().list_lost_files(link_name, start);
-        for (_, file) in iter_moved_files(&self.path).filter(|(id, _)| lost_ids.contains(id)) {
+        for (id, file) in iter_moved_files(&self.path).filter(|(id, _)| lost_ids.contains(id)) {
+            self.commits.lock().record_recall(id, &file);
             let path = file.path.display();
             tracing::warn!("{path} was sent after the backup of the restored cluster, so it is sent again");
             self.move_file(&file, None, [])
@@ -328,7 +329,7 @@ impl WatchedDirectory {
             for outcome in outcomes {
                 self.commits
                     .lock()
-                    .insert_commit(&outcome.link_name, id, outcome.commit);
+                    .add_commit(&outcome.link_name, id, file, outcome.commit);
             }
         }
         ignore_not_found(fs::rename(&file.path, path))?;
