@@ -32,16 +32,35 @@ define_rpc!(ProbeLink => (), method = 126, lane = Consensus, access = Node);
 define_rpc!(CountUnreachable => usize, method = 127, lane = Consensus, access = Node);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
-    service.register_handler(router, async |service, request: Request<ProbeLink>| {
-        service
-            .environment
-            .call(&request.header.0, &Identify, CALL_TIMEOUT)
-            .await?;
-        Ok(())
+    let failed_addresses = FailedAddresses::default();
+    service.register_handler(router, move |service, request: Request<ProbeLink>| {
+        probe_caller(service, request.header.0, failed_addresses.clone())
     });
     service.register_handler(router, async |service, request: Request<CountUnreachable>| {
         Ok(list_unreachable(&service, &request.header.0).await.len())
     });
+}
+
+/// The callers whose last probe in the control lane has failed.
+type FailedAddresses = Arc<parking_lot::Mutex<std::collections::BTreeSet<String>>>;
+
+/// A firewall can spare the connection of the polls, and block the one that forwarding needs. That lane is slow under
+/// load, so its probe runs in the background, and decides the next response.
+async fn probe_caller(
+    service: Arc<ControlService>,
+    address: String,
+    failed_addresses: FailedAddresses,
+) -> anyhow::Result<()> {
+    service.environment.call(&address, &Identify, CALL_TIMEOUT).await?;
+    let has_failed = failed_addresses.lock().contains(&address);
+    tokio::spawn(async move {
+        match service.environment.call(&address, &ReadWallClock, CHECK_INTERVAL).await {
+            Ok(_) => failed_addresses.lock().remove(&address),
+            Err(_) => failed_addresses.lock().insert(address),
+        }
+    });
+    anyhow::ensure!(!has_failed, "the caller does not answer in the control lane");
+    Ok(())
 }
 
 async fn list_unreachable(service: &ControlService, nodes: &[NodeId]) -> Vec<NodeId> {
