@@ -17,6 +17,12 @@ WATCH_OPTIONS = ["--watch", "watched", "--home-node", "node-6"]
 def test_watched_files_count_once_after_forced_quorum(cluster, are_survivors_behind):
     """Two voters are down while three late files are saved on node-6 and node-7. The other voters are destroyed."""
     nodes = NodeGroup(cluster, node_count=7)
+    # The leader stores the first copy of each ledger blob. With both copies on the stopped voters, the tap must wait.
+    if nodes.get_leader() in (1, 2):
+        nodes.kill_nodes(1, 2)
+        cluster.wait_until(cluster.has_leader, "another leader")
+        nodes.start_nodes(1, 2)
+        nodes.wait_until_replicated(delay=0)
     cluster.send_file("flows.csv", encode_csv(build_records(range(60), 1000)), "--home-node", "node-6")
     cluster.run_tap("--until", START + 3 * HOUR + 30, "--home-node", "node-6")
     cluster.wait_until_published()
