@@ -39,10 +39,9 @@ impl Archive {
             };
             _ = tokio::time::timeout(BATCH_DELAY, states.wait_for(is_urgent)).await;
             // While only one zone stores data, documents survive its loss only in the state, which all voters have.
-            let is_durable = |state: &Arc<ClusterState>| {
-                state.membership.has_two_zones() || state.membership.list_storage_zones().len() < 2
-            };
-            _ = states.wait_for(|state| is_durable(state) || is_urgent(state)).await;
+            _ = states
+                .wait_for(|state| state.membership.can_store_durably() || is_urgent(state))
+                .await;
             if let Err(error) = self.archive_pending_documents().await {
                 tracing::warn!("cannot move documents into the archive: {error:#}");
                 tokio::time::sleep(RetryPolicy::BACKGROUND.get_delay(Duration::MAX)).await;

@@ -116,7 +116,8 @@ impl PublicationDraft<'_> {
         // Hours that close without records get a number too, so that `as_of` determines which hours were published.
         let closes_hours =
             expected.latest_id.is_some() && unpublished_from_ms.is_some_and(|from_ms| from_ms < published_until_ms);
-        if !versions.is_empty() || closes_hours {
+        // The loss of that file would break the chain, so it is not written to a single zone.
+        if !versions.is_empty() || closes_hours && archive.control.get_state().membership.can_store_durably() {
             let encode_file = move || encode_publication(expected.latest_id, versions, unpublished_from_ms);
             let (id, content) = archive.environment.run_blocking(WorkClass::Urgent, encode_file).await;
             next.holders = archive.store_publication(id, content).await?;

@@ -218,6 +218,11 @@ impl MembershipState {
         self.spans_zones(self.members.keys().copied())
     }
 
+    /// Returns false while only one of several zones stores data.
+    pub fn can_store_durably(&self) -> bool {
+        self.has_two_zones() || self.list_storage_zones().len() < 2
+    }
+
     /// Whether data on `holders` is in two zones, or no second zone is available.
     pub fn has_enough_zones(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
         self.spans_zones(holders) || !self.has_two_zones()
