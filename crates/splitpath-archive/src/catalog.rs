@@ -139,7 +139,11 @@ impl VersionCatalog {
     /// Returns the first hour that was unpublished when `as_of` was the newest publication, if a later one states it.
     pub fn find_unpublished_hour(&self, as_of: u64) -> Option<u64> {
         let index = self.boundaries.partition_point(|&(number, _)| number <= as_of);
-        self.boundaries.get(index).map(|&(_, from_ms)| from_ms)
+        // The version of an hour without records states publication 0, and is published as of that.
+        self.boundaries
+            .get(index)
+            .filter(|_| as_of > 0)
+            .map(|&(_, from_ms)| from_ms)
     }
 
     /// Returns the number of the publication that closed the last hour before `end_ms`, if it states its boundary.

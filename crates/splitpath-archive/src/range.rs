@@ -137,9 +137,7 @@ impl Archive {
                 .iter()
                 .find(|version| version.get_publication().is_some())
         });
-        let closing_publication = catalog
-            .find_closing_publication(hours_ms.end.min(published_until_ms))
-            .filter(|_| hours_ms.start < published_until_ms);
+        let closing_publication = catalog.find_closing_publication(hours_ms.end.min(published_until_ms));
         let as_of = selected
             .iter()
             .chain(first_version.flatten())
