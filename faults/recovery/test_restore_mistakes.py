@@ -1,5 +1,9 @@
 """An operator's mistake during a restore ends in an error that names it (docs/operations.md, "Back up")."""
 
+import json
+
+import pytest
+
 from flow_encoding import HOUR, START, build_records, encode_csv
 
 
@@ -14,14 +18,27 @@ def restore_on_nodes(cluster, *indexes):
         cluster.run_command("restore", "--config", f"cluster/node-{index}.toml", "backup.tar.gz")
 
 
-def test_second_restored_host_exits(cluster):
-    """N511."""
+def has_second_voter(cluster):
+    """The leader adds it only once it has the log, which names the restored node."""
+    result = cluster.run_command("status", "--format", "json", check=False)
+    return not result.returncode and any(node["role"] == "voter" for node in json.loads(result.stdout)["nodes"])
+
+
+@pytest.mark.parametrize("is_first_stopped", [False, True], ids=["first-running", "first-stopped"])
+def test_second_restored_host_exits(cluster, is_first_stopped):
+    """N511, N576."""
     restore_on_nodes(cluster, 1, 2)
     cluster.start_node(1)
     cluster.start_node(3)
     cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
+    if is_first_stopped:
+        cluster.wait_until(lambda: has_second_voter(cluster), "a second voter", timeout=60)
+        cluster.stop_node(1)
     result = cluster.run_command("node", "--config", "cluster/node-2.toml", check=False)
     assert "on only one host" in result.stderr
+    if is_first_stopped:
+        cluster.start_node(1)
+        cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
     assert cluster.get_total_bytes() == 120_000
 
 

@@ -4,7 +4,7 @@ use super::read_voter_state;
 use super::voter_states::{QUERY_TIMEOUT, ReadVoterState, VoterState};
 use crate::service::ControlService;
 use crate::{ClusterState, ControlError, Rejection};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use splitpath_runtime::{Disk, Environment, WorkClass};
 use std::io;
 use std::path::Path;
@@ -45,7 +45,7 @@ pub(crate) async fn read_marker(environment: &Environment, directory: &Path) -> 
         .find(|mode| names.iter().any(|name| name == mode.get_file_name())))
 }
 
-/// Fails if this node is restored and a seed runs with its id. Both would lead the cluster.
+/// Fails if this node is restored and a seed has its id, or knows it at another address. Both would lead the cluster.
 ///
 /// A node answers before it asks, so at least one of two that start together fails.
 pub(crate) async fn check_unique_id(service: &ControlService) -> Result<()> {
@@ -53,16 +53,25 @@ pub(crate) async fn check_unique_id(service: &ControlService) -> Result<()> {
         return Ok(());
     }
     let request = ReadVoterState::default();
-    for VoterState { node, .. } in service
+    for VoterState { node, group, .. } in service
         .broadcast_request(&service.config.seeds, &request, QUERY_TIMEOUT)
         .await
     {
-        ensure!(
-            node.id != service.node.id || node.address == service.node.address,
-            "node {:?} runs with the node id of this backup. Restore a backup on only one host, and start the other \
-             nodes with empty data directories",
-            node.name
-        );
+        // The other host may be stopped. A directory that was unpacked by hand can be that of a voter which has moved.
+        let recorded = group
+            .get_node(&service.node.id)
+            .filter(|_| service.restore_mode == Some(RestoreMode::ForceQuorum));
+        let address = if node.id == service.node.id {
+            Some(&node.address)
+        } else {
+            recorded.map(|node| &node.addr)
+        };
+        if let Some(address) = address.filter(|&address| *address != service.node.address) {
+            bail!(
+                "the node at {address} has the node id of this backup. Restore a backup on only one host, and start \
+                 the other nodes with empty data directories"
+            );
+        }
     }
     Ok(())
 }
