@@ -1,7 +1,8 @@
 //! What options records say about an exporter: clocks, sampling, application names and its own losses.
 
-use crate::element::Target;
+use crate::element::{Element, Target};
 use crate::evidence::{ApplicationNames, hash_application_id, trim_text};
+use crate::rate_history::{ExpiredScopes, RateHistory};
 use crate::sampling::{
     MAX_OPTIONS_INTERVAL_MS, Sampling, SamplingQuery, SamplingScope, SamplingTable, read_exporter,
     read_metering_interface,
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::Range;
 
 const MAX_APPLICATION_COUNT: usize = 16_384;
 const MAX_APPLICATION_NAME_BYTES: usize = 64;
@@ -41,6 +43,8 @@ pub(crate) struct ProcessMetadata {
     /// The export time of the latest change of an application's name, or 0.
     #[serde(with = "splitpath_record::since_v4")]
     pub renamed_ms: u64,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub expired_scopes: ExpiredScopes,
     /// The current message has announced a sampling rate.
     #[serde(skip)]
     pub has_new_rates: bool,
@@ -50,6 +54,7 @@ impl ProcessMetadata {
     pub fn clone_without_names(&self) -> Self {
         Self {
             sampling: self.sampling.clone(),
+            expired_scopes: self.expired_scopes.clone(),
             application_names: ApplicationNames::default(),
             ..*self
         }
@@ -112,6 +117,11 @@ pub(crate) struct Metadata {
     /// Records no longer wait for unknown samplers, until a new one is announced.
     #[serde(with = "splitpath_record::since_v4")]
     pub has_sampler_timed_out: bool,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub rate_history: RateHistory,
+    /// The elements of each options template with sampling fields, by its id.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub announcing_elements: BTreeMap<u16, Vec<Element>>,
 }
 
 fn hash_meter_scope(values: Values) -> u64 {
@@ -232,7 +242,13 @@ impl Metadata {
                 .get(&hash_meter_scope(values))
                 .filter(|_| narrow_scope.is_none());
             let previous = meter_rate.copied().or(self.sampling.get_rate(scope, exporter));
-            self.stale_rate_since_ms = self.take_missed_change_ms((scope, exporter), previous, sampling, export_ms);
+            let is_repeated = previous.is_none_or(|previous| previous.has_same_ratio(sampling));
+            let missed_change_ms = self.take_missed_change_ms((scope, exporter), previous, sampling, export_ms);
+            self.stale_rate_since_ms = self
+                .rate_history
+                .add_announcement((scope, exporter), is_repeated, export_ms)
+                .or(missed_change_ms);
+            process.expired_scopes.remove(&scope);
             self.has_sampler_timed_out &= previous.is_some();
             self.sampling.insert_exporter_rate(scope, exporter, sampling);
             if narrow_scope.is_none() && values.template.has_scope(Target::MeterScope) {
@@ -458,6 +474,32 @@ impl Metadata {
         Some(self.select_table(process))
             .filter(|table| !table.0.is_empty())?
             .infer_rate(query)
+    }
+
+    /// If the rate of `query` is no longer announced, returns the export times in which it may have ended, and the rate of
+    /// a wider scope that still is.
+    #[inline]
+    pub fn find_expiry(
+        &self,
+        query: SamplingQuery,
+        process: &ProcessMetadata,
+    ) -> Option<(Range<u64>, Option<Sampling>)> {
+        let expired = match self.is_sampling_announced {
+            true => &self.rate_history.expired_scopes,
+            false => &process.expired_scopes,
+        };
+        if expired.is_empty() || query.sampler.unwrap_or(0) > 0 {
+            return None;
+        }
+        let table = self.select_table(process);
+        let mut rates = (query.iter_scopes()).filter_map(|scope| Some((scope, table.get_rate(scope, query.exporter)?)));
+        let export_ms = expired.get(&rates.next()?.0)?.clone();
+        Some((
+            export_ms,
+            rates
+                .find(|(scope, _)| !expired.contains_key(scope))
+                .map(|(_, rate)| rate),
+        ))
     }
 
     /// Returns the rate whose scope covers `query`, or else a possible one that is not exact. A possible exact rate

@@ -43,6 +43,13 @@ impl TemplateHistory {
         history.last_change.is_some_and(|change| is_before(current, change))
     }
 
+    /// Records that data of `export_ms` is decoded with a template `id` from before a possible restart.
+    pub fn add_unconfirmed_use(&mut self, id: u16, export_ms: u64) {
+        let history = self.0.entry(id).or_default();
+        history.gap_start_ms = Some(history.gap_start_ms.unwrap_or(export_ms).min(export_ms));
+        history.is_used_after_gap = true;
+    }
+
     /// Records that `message` defines the template `id`. If that `is_changed`, and a gap may have had the same change
     /// before decoded data, returns the export time at which that gap begins.
     pub fn add_definition(&mut self, id: u16, message: &ExportMessage, is_changed: bool) -> Option<u64> {

@@ -7,8 +7,9 @@ use splitpath_record::time::INTERVAL_MS;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-/// Further domains of one link are not monitored.
-pub(super) const MAX_DOMAIN_COUNT: usize = 128;
+/// A tap has no more sessions.
+const MAX_DOMAIN_COUNT: usize = 512;
+const MAX_UNMAPPED_NAME_COUNT: usize = 1 << 16;
 const MAX_NAME_CHANGE_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 64;
 
@@ -50,6 +51,28 @@ pub(super) struct DomainFindings {
     pub direction_intervals: [SequenceSet; 2],
     /// The successive names of each mapped interface index.
     pub interface_names: BTreeMap<u32, Vec<AnnouncedName>>,
+    /// For each name of another index, that index and the last two intervals with its announcement, or 0.
+    pub unmapped_names: BTreeMap<String, (u32, [u64; 2])>,
+}
+
+impl DomainFindings {
+    fn add_unmapped_name(&mut self, name: String, (index, intervals): (u32, [u64; 2])) {
+        if self.unmapped_names.len() < MAX_UNMAPPED_NAME_COUNT || self.unmapped_names.contains_key(&name) {
+            let known = self.unmapped_names.entry(name).or_insert((index, intervals));
+            *known = (index, merge_last_intervals(known.1, intervals));
+        }
+    }
+}
+
+/// Returns the two latest distinct intervals of both arguments, each of which is in ascending order.
+pub(super) fn merge_last_intervals(left: [u64; 2], right: [u64; 2]) -> [u64; 2] {
+    let last = left[1].max(right[1]);
+    let earlier = left.into_iter().chain(right).filter(|&interval| interval < last);
+    [earlier.max().unwrap_or(0), last]
+}
+
+fn escape_name(name: &[u8]) -> String {
+    name[..name.len().min(MAX_NAME_BYTES)].escape_ascii().to_string()
 }
 
 #[derive(Debug, Default)]
@@ -75,6 +98,9 @@ impl CoverageFindings {
             for (index, names) in added.interface_names {
                 findings.interface_names.entry(index).or_default().extend(names);
             }
+            for (name, announcements) in added.unmapped_names {
+                findings.add_unmapped_name(name, announcements);
+            }
         }
     }
 
@@ -99,12 +125,20 @@ impl CoverageFindings {
         }
     }
 
+    pub(crate) fn add_unmapped_name(&mut self, domain: ExportDomain, index: u32, name: &[u8], export_ms: u64) {
+        if let Some(findings) = self.open_domain(domain) {
+            findings.add_unmapped_name(escape_name(name), (index, [0, export_ms / INTERVAL_MS]));
+        }
+    }
+
     pub(crate) fn add_interface_name(&mut self, domain: ExportDomain, index: u32, name: &[u8], export_ms: u64) {
         if let Some(findings) = self.open_domain(domain) {
-            let name = name[..name.len().min(MAX_NAME_BYTES)].escape_ascii().to_string();
+            let name = escape_name(name);
             let names = findings.interface_names.entry(index).or_default();
             names.truncate(MAX_NAME_CHANGE_COUNT);
-            names.pop_if(|last| last.name == name);
+            // The first announcement keeps its interval.
+            let is_first = names.len() == 1;
+            names.pop_if(|last| last.name == name && !is_first);
             let interval = export_ms / INTERVAL_MS;
             names.push(AnnouncedName { name, interval });
         }

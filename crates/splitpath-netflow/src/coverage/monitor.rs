@@ -3,7 +3,7 @@
 //! It compares sets of intervals and has no clock, so a backlog, or files in any order, give the same marks as live
 //! input. See journal/silent-exporters.md for the thresholds.
 
-use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, MAX_DOMAIN_COUNT};
+use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, merge_last_intervals};
 use super::inherited_faults::{FaultCause, InheritedFaults};
 use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
 use super::missing_directions::MissingDirections;
@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
 
+/// Beyond this, the domains that have concerned the link longest ago are not monitored.
+const MAX_DOMAIN_COUNT: usize = 128;
 /// A domain carries the link in an interval if it has this percentage of the link's bytes.
 const MIN_CARRIED_PERCENT: u128 = 1;
 /// A domain is steady once it has carried the link for this many consecutive intervals, from its first one to that of
@@ -51,6 +53,12 @@ struct InterfaceIdentity {
     expected: AnnouncedName,
     current: AnnouncedName,
     marks: MarkSet,
+    /// The last two intervals in which an unmapped index had the expected name, or 0.
+    #[serde(with = "splitpath_record::since_v4")]
+    moved_intervals: [u64; 2],
+    /// The other domain of the exporter that `expected` is from, and the interval of this domain's first announcement.
+    #[serde(with = "splitpath_record::since_v4")]
+    predecessor: Option<(ExportDomain, u64)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -102,12 +110,20 @@ impl CoverageMonitor {
             .flat_map(|domain| domain.carried_intervals.ranges());
         let link_intervals: SequenceSet = carried_ranges.cloned().collect();
         let inherited_names = self.inherited_faults.list_expected_names(&self.domains);
-        for key in Vec::from_iter(self.domains.keys().copied()) {
+        // A domain can continue the interface names of one that has announced them earlier in the same findings.
+        let mut keys = Vec::from_iter(self.domains.keys().copied());
+        keys.sort_by_cached_key(|key| {
+            let names = findings.0.get(key)?.interface_names.values().flatten();
+            names.map(|name| name.interval).max()
+        });
+        for key in keys {
             let (intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
+            let own_findings = findings.0.remove(&key).unwrap_or_default();
+            self.continue_interface_names(key, &own_findings.interface_names);
             let domain = self.domains.entry(key).or_default();
             domain.silence_marks.replace_intervals(intervals, &mut changes);
             domain.silent_since = silent_since;
-            for (index, names) in findings.0.remove(&key).unwrap_or_default().interface_names {
+            for (index, names) in own_findings.interface_names {
                 for name in names {
                     let identity = (domain.interfaces.entry(index))
                         .or_insert_with(|| InterfaceIdentity::new(inherited_names.get(&(key, index)).unwrap_or(&name)));
@@ -117,6 +133,9 @@ impl CoverageMonitor {
             // The marks of an index that is no longer mapped stay: its records were those of another interface.
             domain.interfaces.retain(|&index, _| is_mapped(key, index));
             for (&index, identity) in &mut domain.interfaces {
+                if let Some(&announcements) = own_findings.unmapped_names.get(&identity.expected.name) {
+                    identity.add_unmapped_announcements(announcements);
+                }
                 if options.is_confirmed(index, &identity.current.name) {
                     identity.expected = identity.current.clone();
                 }
@@ -126,14 +145,53 @@ impl CoverageMonitor {
         }
         (self.inherited_faults).update_marks((&self.domains, &link_intervals), options, is_mapped, &mut changes);
         while self.domains.len() > MAX_DOMAIN_COUNT
-            && let Some((&key, _)) = self
-                .domains
-                .iter()
-                .min_by_key(|(_, domain)| (domain.silent_since.is_some(), domain.carried_intervals.get_bounds().end))
+            && let Some((&key, _)) = self.domains.iter().min_by_key(|(_, domain)| {
+                let name_ends = domain
+                    .interfaces
+                    .values()
+                    .map(|identity| identity.current.interval + SILENCE_WINDOW_COUNT);
+                (
+                    domain.iter_faults().next().is_some(),
+                    name_ends.fold(domain.carried_intervals.get_bounds().end, u64::max),
+                )
+            })
         {
             self.domains.remove(&key);
         }
         changes
+    }
+
+    /// Makes the domain `key`, which announces `names`, expect those that another domain of its exporter had before. That
+    /// is undone if the other one continues, because two domains can name an interface differently.
+    fn continue_interface_names(&mut self, key: ExportDomain, names: &BTreeMap<u32, Vec<AnnouncedName>>) {
+        let mut interfaces = std::mem::take(&mut self.domains.entry(key).or_default().interfaces);
+        for (&index, first) in names.iter().filter_map(|(index, names)| Some((index, names.first()?))) {
+            let others = (self.domains.iter())
+                .filter(|(other, _)| other.exporter == key.exporter)
+                .filter_map(|(other, domain)| Some((*other, domain.interfaces.get(&index)?)))
+                .filter(|(_, other)| other.current.interval <= first.interval);
+            if !interfaces.contains_key(&index)
+                && let Some((other_key, other)) = others.max_by_key(|(_, other)| other.current.interval)
+            {
+                let predecessor = Some((other_key, first.interval));
+                interfaces.insert(
+                    index,
+                    InterfaceIdentity {
+                        predecessor,
+                        ..InterfaceIdentity::new(&other.expected)
+                    },
+                );
+            }
+        }
+        for (&index, identity) in &mut interfaces {
+            let has_continued = |(other, interval): &mut (ExportDomain, u64)| {
+                (self.domains.get(other)).is_some_and(|domain| domain.has_name_since(index, *interval + 1))
+            };
+            if identity.predecessor.take_if(has_continued).is_some() {
+                identity.expected = identity.current.clone();
+            }
+        }
+        self.domains.entry(key).or_default().interfaces = interfaces;
     }
 
     /// Takes over the open faults of `other`, the monitor of the link's other kind of input, if that has later records.
@@ -498,12 +556,26 @@ impl InterfaceIdentity {
         Self {
             expected: name.clone(),
             current: name.clone(),
+            moved_intervals: [0; 2],
+            predecessor: None,
             marks: MarkSet::default(),
         }
     }
 
     fn is_renamed(&self) -> bool {
         self.current.name != self.expected.name
+    }
+
+    /// Takes the announcements of the expected name under the unmapped `index`. Two interfaces can have one name, so
+    /// the name has moved only if the mapped index is missing from two tables.
+    fn add_unmapped_announcements(&mut self, (index, intervals): (u32, [u64; 2])) {
+        self.moved_intervals = merge_last_intervals(self.moved_intervals, intervals);
+        if !self.is_renamed() && self.moved_intervals[0] > self.current.interval {
+            self.current = AnnouncedName {
+                name: format!("moved-to-{index}"),
+                interval: self.moved_intervals[1],
+            };
+        }
     }
 
     fn set_name(&mut self, announced: AnnouncedName, link_intervals: &SequenceSet, changes: &mut Vec<DatedQuality>) {

@@ -149,7 +149,7 @@ impl FlowSet<'_> {
             destination, profile, ..
         } = converter;
         let stated_sampling = destination.options.get_sampling_interval().map(Sampling::from_interval);
-        let announced = own_sampling.or_else(|| self.metadata.find_announced_rate(query, self.process));
+        let announced = own_sampling.or_else(|| self.find_current_rate(query, stated_sampling.is_some(), profile));
         let may_wait = match query.sampler {
             Some(1..) => !self.metadata.has_sampler_timed_out,
             // A single router can state one address in its options and another in its records.
@@ -198,6 +198,43 @@ impl FlowSet<'_> {
         if !is_estimate && sampling.is_exact() && own_sampling.is_none() {
             profile.exact_periods.add_export(query, self.time.unix_ms);
         }
+        let is_presumed = match announced {
+            None => warning.is_some(),
+            Some(_) => own_sampling.is_none() && !self.metadata.is_sampling_announced && !sampling.is_exact(),
+        };
+        if is_presumed && stated_sampling.is_none() {
+            profile
+                .presumed_rates
+                .add_export(query, sampling, announced.is_some(), self.time.unix_ms);
+        }
         Some(Scale { sampling, is_estimate })
+    }
+
+    /// Returns the announced rate of `query`, and marks the time for which that is in doubt because it has expired.
+    #[inline(always)]
+    fn find_current_rate(
+        &self,
+        query: SamplingQuery,
+        has_stated_rate: bool,
+        profile: &mut ExporterProfile,
+    ) -> Option<Sampling> {
+        let rate = self.metadata.find_announced_rate(query, self.process)?;
+        let expiry = self.metadata.find_expiry(query, self.process);
+        match expiry.filter(|(export_ms, _)| export_ms.start <= self.time.unix_ms) {
+            None => Some(rate),
+            Some((_, wider_rate)) if has_stated_rate => wider_rate,
+            Some((_, wider_rate)) if wider_rate.unwrap_or(Sampling::NONE).has_same_ratio(rate) => Some(rate),
+            Some((export_ms, Some(wider_rate))) => {
+                profile.presumed_rates.mark_expired_rate(export_ms);
+                Some(wider_rate)
+            }
+            Some((export_ms, None)) => {
+                profile
+                    .presumed_rates
+                    .mark_expired_rate(export_ms.start..self.time.unix_ms);
+                profile.raise_warning(Warning::UnknownSampling);
+                Some(rate)
+            }
+        }
     }
 }

@@ -62,8 +62,8 @@ impl SessionProgress {
 }
 
 impl ExportProgress {
-    /// Finds the sessions at other addresses that the new session `key`, whose first message is `message`, may have
-    /// replaced. Marks the gap after the one with the nearest number.
+    /// Finds the sessions of other origins that the new session `key`, whose first message is `message`, may have
+    /// replaced. Marks the gap after the one with the nearest number, or before an initial number after the latest one.
     #[cold]
     pub(super) fn mark_address_change(
         &mut self,
@@ -75,8 +75,10 @@ impl ExportProgress {
         if key.exporter == Exporter::Local || self.sessions.keys().any(|other| other.has_same_origin(&key)) {
             return;
         }
+        let is_initial = message.sequence <= 1;
         let is_candidate = |other: &SenderKey, session: &SessionProgress| {
-            (other.version, other.domain) == (key.version, key.domain)
+            ((other.version, other.domain) == (key.version, key.domain)
+                || is_initial && other.exporter.get_address() == key.exporter.get_address())
                 && other.exporter != Exporter::Local
                 && session.follows_collector()
                 && !session.is_replaced()
@@ -110,8 +112,14 @@ impl ExportProgress {
         if min_distance == Some(0) {
             return;
         }
+        let latest_ms = candidates
+            .iter()
+            .map(|(_, session)| session.get_newest_export_ms())
+            .max();
         for (_, session) in candidates {
             let has_gap = min_distance.is_some() && measure_distance(session) == min_distance;
+            // A reconfigured export begins its numbers again.
+            let is_reconfigured = is_initial && !session.is_closed && Some(session.get_newest_export_ms()) == latest_ms;
             let silence_ms = export_ms - session.get_newest_export_ms();
             let time_ms = session.estimate_event_times(session.received_ms..session.received_ms + silence_ms);
             let change = session.address_change.get_or_insert(AddressChange {
@@ -121,6 +129,8 @@ impl ExportProgress {
             });
             if has_gap {
                 change.sequence.get_or_insert(message.sequence);
+            }
+            if has_gap || is_reconfigured && silence_ms > MIN_OVERLAP_MS {
                 change.extend_mark(time_ms, output);
             }
         }

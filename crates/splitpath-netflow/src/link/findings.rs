@@ -187,6 +187,9 @@ impl LinkFindings {
             ExporterNotice::InterfaceName { index, name, export_ms } if options.is_mapped(domain, index) => {
                 self.coverage.add_interface_name(domain, index, name, export_ms);
             }
+            ExporterNotice::InterfaceName { index, name, export_ms } if options.has_interface(domain.exporter) => {
+                self.coverage.add_unmapped_name(domain, index, name, export_ms);
+            }
             ExporterNotice::InterfaceName { .. } => {}
         }
     }

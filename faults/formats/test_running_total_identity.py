@@ -1,0 +1,36 @@
+"""A running total counts as its increase over the same flow's previous record (LIVE-21)."""
+
+import pytest
+
+from flow_encoding import REQUEST, START, Exporter, build_key_fields, build_time_fields
+from interval_checker import assert_measured_intervals_exact
+
+
+@pytest.mark.parametrize("later_interface", [11, 12], ids=["control", "rerouted"])
+def test_total_counts_once_after_ingress_interface_changes(cluster, later_interface):
+    """The exporter keeps one entry for each connection, with one flow id and start, and states its latest interface."""
+    cluster.start_nodes()
+    exporter, datagrams = Exporter(), []
+    for minute in range(1, 61):
+        end = START + 60 * minute
+        fields = [*build_key_fields(REQUEST), *build_time_fields(START, end), (136, 1, 2), (148, 8, 77)]
+        fields += [(85, 8, 120_000 * minute), (86, 8, 100 * minute), (10, 4, 11 if minute <= 30 else later_interface)]
+        datagrams.append(exporter.encode_records(fields, export_time=end + 1))
+    cluster.export_datagrams(datagrams)
+    assert_measured_intervals_exact(cluster, 600_000)
+
+
+@pytest.mark.parametrize("start_difference", [1, 0], ids=["control", "equal-starts"])
+def test_totals_of_two_service_types_both_count(cluster, start_difference):
+    """Two flows differ only in their type of service, and the exporter states times in seconds."""
+    cluster.start_nodes()
+    exporter, datagrams = Exporter(), []
+    for minute in range(1, 61):
+        end = START + 60 * minute
+        for start, service_type, packet_count in [(START, 0, 100), (START + start_difference, 184, 20)]:
+            fields = [*build_key_fields(REQUEST), (150, 4, start), (151, 4, end), (136, 1, 2), (5, 1, service_type)]
+            fields += [(85, 8, 1000 * packet_count * minute), (86, 8, packet_count * minute)]
+            datagrams.append(exporter.encode_records(fields, export_time=end + 1))
+    cluster.export_datagrams(datagrams)
+    cluster.publish_hours()
+    assert cluster.get_total_bytes() == 7_200_000 or not cluster.is_complete(), cluster.get_total_bytes()

@@ -1,0 +1,8 @@
+# N450: a renaming was not noticed in another domain, or beside over 128 domains
+
+- **Found by.** The model tester of input.
+- **Symptom.** Another customer's traffic was measured and complete.
+- **Cause.** Names belonged to a domain, and the domain without records was evicted first.
+- **Fix.** A domain expects the names of its exporter's previous one, unless that continues. Recent names protect a domain from eviction.
+- **Cost.** Two domains that name an interface differently mark the link until their next tables.
+- **Test.** `faults/live/test_router_maintenance.py`.
