@@ -60,14 +60,17 @@ def test_file_beside_live_tap_counts_once_before_upgrade_is_finished(cluster):
     assert_exact(cluster, 120_000)
 
 
-@pytest.mark.parametrize("has_end_reason", [True, False], ids=["end-reason", "no-end-reason"])
-def test_short_running_total_counts_once_if_start_drifts(cluster, has_end_reason):
+@pytest.mark.parametrize("is_announced", [True, False], ids=["announced-timeout", "unknown-timeout"])
+def test_short_running_total_counts_once_if_start_drifts(cluster, is_announced):
     """M7: a flow without an id has two totals. The second follows after 15 s, and its start has moved by 1 ms."""
     cluster.start_nodes()
     exporter, messages = Exporter(), []
+    if is_announced:
+        messages.append(
+            exporter.encode_records([(149, 4, 1), (36, 2, 60)], template_id=300, scope_count=1, export_time=START)
+        )
     for start, duration in [(START, 60), (START + 0.001, 75)]:
-        counters = [(85, 8, 1000 * duration), (86, 8, duration)]
-        counters += [(136, 1, 2 if duration == 60 else 3)] * has_end_reason
+        counters = [(85, 8, 1000 * duration), (86, 8, duration), (136, 1, 2 if duration == 60 else 3)]
         fields = [*build_key_fields(), *build_time_fields(start, START + duration), *counters]
         messages.append(exporter.encode_records(fields, export_time=START + duration))
     cluster.export_datagrams(messages)

@@ -18,7 +18,7 @@ const VLAN_SHIFT: u32 = 32;
 const HAS_INDEX: u64 = 1 << 48;
 const HAS_VLAN: u64 = 1 << 49;
 const IS_METERED: u64 = 1 << 50;
-/// Set in both words.
+/// In the second word, it applies to the reverse half.
 const IS_DROPPED: u64 = 1 << 51;
 /// Set in the first word.
 const IS_REVERSE: u64 = 1 << 52;
@@ -210,8 +210,9 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
         let mut statuses = [0; CHUNK_ROW_COUNT];
         chunk.read_values(ForwardingStatus, &mut statuses, u8::from_field);
         for ((path, status), event) in paths.iter_mut().zip(&statuses).zip(chunk.read_codes(FirewallEvent, 0)) {
-            let is_dropped = status >> 6 == DROPPED_STATUS || *status == FOR_US_STATUS || event == DENIED_EVENT;
+            let is_dropped = status >> 6 == DROPPED_STATUS || event == DENIED_EVENT;
             path.0 = path.0.map(|word| word | (IS_DROPPED * u64::from(is_dropped)));
+            path.0[0] |= IS_DROPPED * u64::from(*status == FOR_US_STATUS);
         }
     }
     true

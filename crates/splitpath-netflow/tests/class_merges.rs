@@ -9,25 +9,22 @@ const START_MS: u64 = 1_700_000_100_000;
 const FLOW_COUNT: u64 = 1200;
 const SEED_COUNT: u64 = 200;
 
-/// The second at which a flow begins, and whether the egress meter reports it.
+/// The second at which a flow begins, and whether the egress meter reports it, as a reverse half.
 type MeteredFlow = (u64, bool);
 
 struct Export {
-    /// The classes are the discards of both meters. Otherwise the egress records are reverse halves.
-    is_dropped: bool,
     has_nat: bool,
     flows: Vec<MeteredFlow>,
 }
 
 impl Export {
     /// `is_reported` selects the records. The meters lag by up to `max_delay` seconds.
-    fn generate(random: &mut Rng, is_dropped: bool, max_delay: u64, is_reported: fn(&MeteredFlow) -> bool) -> Self {
+    fn generate(random: &mut Rng, max_delay: u64, is_reported: fn(&MeteredFlow) -> bool) -> Self {
         let delays = [random.u64(..max_delay), random.u64(..max_delay)];
         let flows = (0..FLOW_COUNT).flat_map(|second| [(second, false), (second, true)]);
         let mut flows = Vec::from_iter(flows.filter(is_reported));
         flows.sort_by_key(|&(second, is_egress)| second + delays[usize::from(is_egress)]);
         Self {
-            is_dropped,
             has_nat: random.bool(),
             flows,
         }
@@ -37,7 +34,7 @@ impl Export {
     fn select_flows(&self, selector: &mut LinkSelector, random: &mut Rng) -> (Vec<MeteredFlow>, BTreeSet<u64>) {
         let options = LinkOptions::new("a", &["1".parse().unwrap()]).unwrap();
         let (mut buffer, mut findings) = (RunBuffer::default(), LinkFindings::default());
-        let mut select_flow = |selector: &mut LinkSelector, (second, is_egress): MeteredFlow, is_dropped| {
+        let mut select_flow = |selector: &mut LinkSelector, (second, is_egress): MeteredFlow| {
             let mut record = Record {
                 start_ms: START_MS + second * 1000,
                 end_ms: START_MS + second * 1000 + 300,
@@ -50,8 +47,7 @@ impl Export {
                 ingress_interface: Some(1),
                 egress_interface: Some(2),
                 metering_point: Some([MeteringPoint::Ingress, MeteringPoint::Egress][usize::from(is_egress)]),
-                is_dropped,
-                is_reverse: is_egress && !self.is_dropped,
+                is_reverse: is_egress,
                 ..Observation::default()
             };
             let (run, mut is_counted) = (buffer.create_run(&record, &observation), false);
@@ -60,15 +56,11 @@ impl Export {
             });
             is_counted
         };
-        if self.is_dropped {
-            // Makes the egress meter the counted one for forwarded packets.
-            select_flow(selector, (0, true), false);
-        }
         let counted = Vec::from_iter(self.flows.iter().copied().filter(|&flow| {
             if random.u32(..300) == 0 {
                 *selector = postcard::from_bytes(&postcard::to_vec(selector).unwrap()).unwrap();
             }
-            select_flow(selector, flow, self.is_dropped)
+            select_flow(selector, flow)
         }));
         let marks = findings.take_qualities().map(|dated| dated.time_ms);
         let to_second = |time_ms: u64| time_ms.saturating_sub(START_MS) / 1000;
@@ -102,7 +94,7 @@ fn equal_and_distinct_classes_count_once_also_when_sent_again() {
             0 => |_| true,
             _ => |&(second, is_egress)| is_egress == (second % 2 == 0),
         };
-        let export = Export::generate(&mut Rng::with_seed(seed), true, 50, is_reported);
+        let export = Export::generate(&mut Rng::with_seed(seed), 50, is_reported);
         let mut selector = LinkSelector::default();
         let [first, second] = [(); 2].map(|()| export.assert_exact(&mut selector, None, seed));
         assert_eq!(first, second, "seed {seed}");
@@ -110,20 +102,10 @@ fn equal_and_distinct_classes_count_once_also_when_sent_again() {
 }
 
 #[test]
-fn input_discards_count_beside_output_discards_of_both_meters() {
-    for seed in 0..SEED_COUNT {
-        let is_reported = |&(second, is_egress): &MeteredFlow| !is_egress || second % 3 == 2;
-        let export = Export::generate(&mut Rng::with_seed(seed), true, 50, is_reported);
-        // A restart between the first two copies leaves a mark.
-        export.assert_exact(&mut LinkSelector::default(), Some(180), seed);
-    }
-}
-
-#[test]
 fn classes_merge_if_input_begins_between_two_copies() {
     for seed in 0..SEED_COUNT {
         let mut random = Rng::with_seed(seed);
-        let mut export = Export::generate(&mut random, seed % 2 == 0, 150, |_| true);
+        let mut export = Export::generate(&mut random, 150, |_| true);
         export.flows.drain(..random.usize(..400));
         export.assert_exact(&mut LinkSelector::default(), Some(600), seed);
     }

@@ -30,8 +30,7 @@ const IS_IPV6: u64 = 1 << 51;
 const IS_FILTERED: u64 = 1 << 52;
 const IS_REVERSE: u64 = 1 << 53;
 const IS_DROPPED: u64 = 1 << 54;
-const IS_EGRESS_DISCARD: u64 = 1 << 55;
-const CLASS_MASK: u64 = IS_IPV4 | IS_IPV6 | IS_FILTERED | IS_REVERSE | IS_DROPPED | IS_EGRESS_DISCARD;
+const CLASS_MASK: u64 = IS_IPV4 | IS_IPV6 | IS_FILTERED | IS_REVERSE | IS_DROPPED;
 const TRAFFIC_CLASSES: [u64; 9] = [
     IS_IPV4,
     IS_IPV6,
@@ -255,7 +254,7 @@ impl CopyFilter {
             .map_or(point.into(), |legacy| legacy.schedule.clone());
         key.0 |= if is_ipv6 { IS_IPV6 } else { IS_IPV4 } | (IS_FILTERED * u64::from(is_filtered));
         key.0 |= IS_REVERSE * u64::from(observation.is_reverse);
-        // Discarded packets may reach no egress meter, so each meter has a class of them. A counted ingress meter has them all.
+        // Discarded packets may reach no egress meter, so they have their own choice. A counted ingress meter has them all.
         if observation.is_dropped
             && (point == MeteringPoint::Ingress
                 || self
@@ -267,9 +266,6 @@ impl CopyFilter {
                     == point)
         {
             (key.0, schedule) = (key.0 | IS_DROPPED, point.into());
-            if !is_filtered {
-                key.0 = key.0 & !IS_REVERSE | (IS_EGRESS_DISCARD * u64::from(point == MeteringPoint::Egress));
-            }
         }
         let schedule = self.file_points.find_recent_schedule(key, start_ms).unwrap_or(schedule);
         let entry = self.pairs.entry(key);
@@ -295,43 +291,36 @@ impl CopyFilter {
         self.pairs[meter.pair_index as usize].has_copies
     }
 
-    /// Returns the meter under which `metered` is selected, or `None` if the other class of its pair has counted it.
+    /// Returns the meter under which `metered` is selected.
     #[inline(always)]
     pub fn merge_classes(
         &mut self,
         metered: &MeteredRecord,
         detector: &CrossPairDetector,
         findings: &mut LinkFindings,
-    ) -> Option<Meter> {
+    ) -> Meter {
         let mut meter = metered.meter;
         let index = meter.pair_index as usize;
         let (&key, state) = self.pairs.get_index(index).expect("the meter's pair exists");
-        let class_flag = if key.0 & IS_DROPPED == 0 {
-            IS_REVERSE
-        } else {
-            IS_EGRESS_DISCARD
-        };
-        let other_key = (key.0 ^ class_flag, key.1, key.2);
+        let other_key = (key.0 ^ IS_REVERSE, key.1, key.2);
         if !state.schedule.is_merged && metered.needs_comparison(state) {
             let other_index = self.pairs.get_index_of(&other_key);
             let [own, other] = self.pairs.get_disjoint_mut([&key, &other_key]);
-            if metered.compare_classes(
+            metered.compare_classes(
                 own.expect("the meter's pair exists"),
                 other_index.zip(other),
                 detector,
                 findings,
-            ) {
-                return None;
-            }
+            );
         }
         let state = &self.pairs[index];
         // A record that has counted before the merge still does when it is sent again.
-        if state.schedule.is_merged && !state.first_records.contains_signature(&metered.create_signature()) {
+        if state.schedule.is_merged && state.first_record.signature != Some(metered.create_signature()) {
             let entry = self.pairs.entry(other_key);
             meter.pair_index = entry.index() as u32;
             entry.or_insert_with(|| PairState::new(meter.point.into()));
         }
-        Some(meter)
+        meter
     }
 
     /// Returns false, and changes no state, unless `meter` is the counted one of its pair at `time_ms`.

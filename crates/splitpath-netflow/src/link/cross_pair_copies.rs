@@ -1,7 +1,7 @@
 //! Finds packets that both meters have counted, because their two records have different choices of meter.
 //!
-//! One meter can state an interface as 0, have the packets in the reverse half of a record, or report them as discarded
-//! too. Such records are mostly no copies, as for a router's own traffic, so only equal flows are evidence.
+//! One meter can state an interface as 0, or have the packets in the reverse half of a record. Such records are mostly
+//! no copies, as for a router's own traffic, so only equal flows are evidence.
 
 use super::copy_filter::Meter;
 use super::findings::LinkFindings;
@@ -15,6 +15,8 @@ const SAMPLE_COUNT: usize = 1 << 14;
 const SAMPLE_LIFETIME_MS: u64 = 2 * 60_000;
 /// Matches that can be chance are evidence only if they have about one part in this many of the samples, or of their bytes.
 const MATCH_WEIGHT: u64 = 16;
+/// The same for the matches that distinct connections can have steadily: those of pings, or of a remote endpoint alone.
+const WEAK_MATCH_WEIGHT: u64 = 2;
 /// For the samples and for their bytes.
 const MIN_DECISIVE_SCORES: [u64; 2] = [16 * MATCH_WEIGHT, MIN_DECISIVE_BYTES * MATCH_WEIGHT];
 
@@ -93,11 +95,16 @@ impl SampleTable {
         let identifies_flow = key != SampleKey::RemoteEndpoint;
         let weights = [1, byte_count * u64::from(identifies_flow)];
         if let Some(original) = previous.filter(|other| key.is_match(&sample, other)) {
-            self.add_match(start_ms..end_ms, weights, findings);
+            let is_ping = sample.signature.is_icmp && (sample.meter.is_reverse || original.meter.is_reverse);
+            let added_scores = match identifies_flow && !is_ping {
+                true => weights.map(|weight| weight.saturating_mul(MATCH_WEIGHT)),
+                false => [WEAK_MATCH_WEIGHT, 0],
+            };
+            self.add_match(start_ms..end_ms, added_scores, findings);
             // A router's own flow never has the key of a forwarded one.
             let lacks_input =
                 |meter: Meter| meter.has_unknown_interface && meter.point == MeteringPoint::Egress && !meter.is_reverse;
-            if weights[1] >= MIN_DECISIVE_BYTES
+            if added_scores[1] >= MIN_DECISIVE_SCORES[1]
                 || key == SampleKey::Flow && (lacks_input(sample.meter) || lacks_input(original.meter))
             {
                 findings.add_mark(start_ms..end_ms);
@@ -114,13 +121,13 @@ impl SampleTable {
         self.samples[index] = Some(sample);
     }
 
-    fn add_match(&mut self, time_ms: Range<u64>, weights: [u64; 2], findings: &mut LinkFindings) {
+    fn add_match(&mut self, time_ms: Range<u64>, added_scores: [u64; 2], findings: &mut LinkFindings) {
         let is_recent = |earlier_ms: &Range<u64>| time_ms.end.abs_diff(earlier_ms.end) <= SAMPLE_LIFETIME_MS;
         if self.matched_ms.take_if(|earlier_ms| !is_recent(earlier_ms)).is_some() {
             self.scores = [0; 2];
         }
         self.scores = [0, 1].map(|index| {
-            (weights[index].saturating_mul(MATCH_WEIGHT))
+            added_scores[index]
                 .saturating_add(self.scores[index])
                 .min(4 * MIN_DECISIVE_SCORES[index])
         });
@@ -138,24 +145,11 @@ impl SampleTable {
 pub(super) struct CrossPairDetector {
     /// One for each `SampleKey`.
     tables: [SampleTable; 3],
-    /// Like `tables`, for discarded packets alone. They are no copies of their flow's forwarded ones.
-    discard_tables: [SampleTable; 3],
     has_reverse_halves: bool,
     /// The flows of the pairs in which only one point has reported.
     single_meter_table: SampleTable,
     /// Whether such a pair has had the ingress and the egress point, for inbound and for outbound records.
     has_single_points: [[bool; 2]; 2],
-}
-
-fn add_remote_samples(tables: &mut [SampleTable; 3], sample: FlowSample, findings: &mut LinkFindings) {
-    for (key, min_byte_count) in [
-        (SampleKey::RemoteEndpointAndBytes, 0),
-        (SampleKey::RemoteEndpoint, MIN_DECISIVE_BYTES),
-    ] {
-        if !sample.signature.has_equal_ports() && sample.signature.byte_count >= min_byte_count {
-            tables[key as usize].add_sample(key, sample, findings);
-        }
-    }
 }
 
 impl CrossPairDetector {
@@ -164,21 +158,15 @@ impl CrossPairDetector {
         self.has_reverse_halves = true;
     }
 
-    /// Returns the sampled records of the pair `pair_index` that resemble `signature`, which `meter` has reported.
+    /// Returns the sampled records of the pair `pair_index` that resemble `signature`.
     pub fn iter_candidates(
         &self,
         signature: RecordSignature,
-        meter: Meter,
         pair_index: usize,
     ) -> impl Iterator<Item = RecordSignature> {
-        let tables = if meter.is_dropped {
-            &self.discard_tables
-        } else {
-            &self.tables
-        };
         [SampleKey::Flow, SampleKey::RemoteEndpointAndBytes]
             .into_iter()
-            .filter_map(move |key| tables[key as usize].find_sample(key, &signature))
+            .filter_map(move |key| self.tables[key as usize].find_sample(key, &signature))
             .filter(move |sample| sample.meter.pair_index as usize == pair_index)
             .map(|sample| sample.signature)
     }
@@ -237,7 +225,7 @@ impl CrossPairDetector {
         self.has_reverse_halves |= meter.is_reverse;
         let flows = &mut self.tables[SampleKey::Flow as usize];
         let samples_flows = meter.has_unknown_interface || self.has_reverse_halves || !flows.samples.is_empty();
-        if !samples_flows && !meter.is_dropped {
+        if !samples_flows {
             return;
         }
         let signature = RecordSignature::new(record, exporter);
@@ -246,16 +234,15 @@ impl CrossPairDetector {
             meter,
             is_ambiguous,
         };
-        if samples_flows {
-            let sample = create_sample(meter.has_unknown_interface || meter.is_reverse);
-            flows.add_sample(SampleKey::Flow, sample, findings);
-        }
-        if self.has_reverse_halves {
-            add_remote_samples(&mut self.tables, create_sample(meter.is_reverse), findings);
-        }
-        if meter.is_dropped {
-            self.discard_tables[SampleKey::Flow as usize].add_sample(SampleKey::Flow, create_sample(true), findings);
-            add_remote_samples(&mut self.discard_tables, create_sample(true), findings);
+        flows.add_sample(
+            SampleKey::Flow,
+            create_sample(meter.has_unknown_interface || meter.is_reverse),
+            findings,
+        );
+        if self.has_reverse_halves && !signature.has_equal_ports() {
+            for key in [SampleKey::RemoteEndpointAndBytes, SampleKey::RemoteEndpoint] {
+                self.tables[key as usize].add_sample(key, create_sample(meter.is_reverse), findings);
+            }
         }
     }
 }

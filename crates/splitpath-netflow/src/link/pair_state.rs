@@ -4,7 +4,7 @@
 //! counted records is assigned to the other meter when that has reported alone in it for a timeout. The times around
 //! each change of the meter are marked.
 
-use super::class_merge::FirstRecords;
+use super::class_merge::FirstRecord;
 use super::copy_filter::Meter;
 use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
@@ -86,7 +86,7 @@ pub(super) struct PairState {
     #[serde(with = "splitpath_record::since_v4")]
     pub translation: TranslationDetector,
     #[serde(with = "splitpath_record::since_v4")]
-    pub first_records: FirstRecords,
+    pub first_record: FirstRecord,
 }
 
 impl PairState {
@@ -101,7 +101,7 @@ impl PairState {
             history_status: HistoryStatus::Local,
             may_hold_copies: false,
             translation: TranslationDetector::default(),
-            first_records: FirstRecords::default(),
+            first_record: FirstRecord::default(),
         }
     }
 
@@ -268,7 +268,7 @@ impl PairState {
         if self.history_status != HistoryStatus::Inherited {
             self.initialize_history();
             (self.history_status, self.unmatched) = (HistoryStatus::Interrupted, None);
-            self.first_records.is_truncated |= self.latest_end_ms > 0;
+            self.first_record.has_others |= self.latest_end_ms > 0;
             self.discard_held_copies();
         }
     }
