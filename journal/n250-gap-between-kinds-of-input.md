@@ -7,3 +7,4 @@
 - **Cost.** Cluster version 4, and shared position 3. Still unmarked: gaps of over a day, domain ids that several routers share,
   files that were sent beside a running tap, and files after a tap that was killed or has `--standby`.
 - **Test.** `faults/live/test_input_change_gaps.py`.
+- **Still open.** An attempt took the last saved message of a killed tap for its end. That marked the gap, but left exact intervals partial if the spool later sent those messages, and was not kept. The other cases were not tried.

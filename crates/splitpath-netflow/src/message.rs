@@ -135,7 +135,7 @@ pub fn is_export_message(datagram: &[u8]) -> bool {
 
 /// Returns whether `leading_bytes` cannot begin a message of sFlow or of any version of NetFlow or IPFIX.
 #[inline]
-pub fn is_other_protocol(leading_bytes: &[u8]) -> bool {
+pub(crate) fn is_other_protocol(leading_bytes: &[u8]) -> bool {
     !matches!(leading_bytes, [0] | [0, 1..=10, ..] | [0, 0, 0, 2..=5, ..])
 }
 

@@ -47,7 +47,8 @@ struct DomainMatcher<'a> {
     previous: &'a PreviousInput,
     /// Those that the current input has had since the change.
     domains: Vec<(ExportDomain, &'a DomainCoverage)>,
-    has_ids: bool,
+    /// For the current domains without and with an exporter, which come from different formats.
+    has_ids: [bool; 2],
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,13 +101,19 @@ impl<'a> DomainMatcher<'a> {
         let domains = Vec::from_iter(domains);
         Self {
             previous,
-            has_ids: previous.domains.iter().any(|key| key.id != 0) && domains.iter().any(|(key, _)| key.id != 0),
+            has_ids: [false, true].map(|has_exporter| {
+                previous.domains.iter().any(|key| key.id != 0)
+                    && domains
+                        .iter()
+                        .any(|(key, _)| key.id != 0 && key.exporter.is_some() == has_exporter)
+            }),
             domains,
         }
     }
 
-    fn may_be_equal(&self, left: ExportDomain, right: ExportDomain) -> bool {
-        (!self.has_ids || left.id == right.id) && left.exporter.zip(right.exporter).is_none_or(|(a, b)| a == b)
+    fn may_be_equal(&self, previous: ExportDomain, current: ExportDomain) -> bool {
+        (!self.has_ids[usize::from(current.exporter.is_some())] || previous.id == current.id)
+            && (previous.exporter.zip(current.exporter)).is_none_or(|(left, right)| left == right)
     }
 
     fn iter_matches(&self, key: ExportDomain) -> impl Iterator<Item = (ExportDomain, &'a DomainCoverage)> {
@@ -116,7 +123,7 @@ impl<'a> DomainMatcher<'a> {
     /// Returns the number of previous domains that the current domain `key` may be.
     fn count_origins(&self, key: ExportDomain) -> usize {
         let origins = self.previous.domains.iter();
-        origins.filter(|other| self.may_be_equal(key, **other)).count()
+        origins.filter(|other| self.may_be_equal(**other, key)).count()
     }
 
     /// Returns the intervals in which the current input has the previous domain `key`. If it cannot be told from other
@@ -302,7 +309,7 @@ impl InheritedFaults {
             for fault in faults {
                 if let FaultCause::Renaming { index, expected, .. } = &fault.cause {
                     let keys = (domains.keys().copied())
-                        .filter(|&key| matcher.may_be_equal(key, fault.domain) && matcher.count_origins(key) == 1);
+                        .filter(|&key| matcher.may_be_equal(fault.domain, key) && matcher.count_origins(key) == 1);
                     names.extend(keys.map(|key| ((key, *index), expected.clone())));
                 }
             }

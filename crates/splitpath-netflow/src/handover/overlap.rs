@@ -914,6 +914,7 @@ impl Handover {
             &saved.state,
             is_process_continued,
             is_own_nearer,
+            saved.get_newest_export_ms(),
         );
         let may_lack_messages = has_restarted
             || lacks_saved_messages

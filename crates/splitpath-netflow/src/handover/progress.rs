@@ -5,6 +5,7 @@ use super::input_transitions::LiveSequences;
 use super::message_status::{MessageStatus, find_message_status};
 use super::pending_data::PendingSummary;
 use super::resumption::{MarkingOutput, MessageNumber};
+use super::running_totals::has_totals;
 use super::session_progress::{
     MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, SenderKey, SessionProgress, compute_digest,
 };
@@ -197,8 +198,7 @@ impl ExportProgress {
             .for_each(|session| session.pending_summary = None);
         for (key, entry) in &collector.sessions.entries {
             let process = &collector.sessions.processes[&key.process_id];
-            let key = SenderKey::from_entry(key, entry);
-            let progress = key
+            let progress = SenderKey::from_entry(key, entry)
                 .and_then(|key| self.sessions.get_mut(&key))
                 .filter(|progress| progress.follows_collector());
             let (Some(progress), session) = (progress, &entry.session) else {
@@ -209,7 +209,9 @@ impl ExportProgress {
             progress.state = encode_session_state(session, process);
             progress.pending_summary = PendingSummary::from_session(session);
             if collector.interim_table.has_totals() {
-                self.totals_until_ms = self.totals_until_ms.max(progress.get_newest_export_ms());
+                if has_totals(collector, *key) {
+                    self.totals_until_ms = self.totals_until_ms.max(progress.get_newest_export_ms());
+                }
                 // A later total includes the bytes of the missed messages.
                 progress
                     .resumptions
@@ -480,12 +482,12 @@ impl ExportProgress {
             .unwrap_or(0)
     }
 
-    /// Returns a time by which all counted flows have begun, on the exporters' clocks if the position has their totals'
+    /// Returns a time by which all counted running totals have begun, on the exporters' clocks if the position has their
     /// times. `now_ms` is the tap's time.
     pub fn get_counted_until_ms(&self, now_ms: u64) -> u64 {
         match self.totals_until_ms {
             0 => now_ms,
-            until_ms => now_ms.min(until_ms.max(self.get_newest_export_ms()) + EXPORT_TIME_RESOLUTION_MS - 1),
+            until_ms => now_ms.min(until_ms + EXPORT_TIME_RESOLUTION_MS - 1),
         }
     }
 

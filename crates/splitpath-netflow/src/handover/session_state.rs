@@ -178,14 +178,17 @@ pub(super) fn adopt_newer_announcements(
 /// session may have missed a sampling rate.
 ///
 /// `is_process_continued` says that another domain of the exporting process has already had new messages. With
-/// `keeps_own_definitions`, the session's templates and options have priority over the saved ones.
+/// `keeps_own_definitions`, the session's templates have priority over the saved ones. So have its options, unless it
+/// has had the later gap by `saved_export_ms`.
 pub(super) fn restore_session_state(
     collector: &mut Collector,
     key: SessionKey,
     encoded: &[u8],
     is_process_continued: bool,
     keeps_own_definitions: bool,
+    saved_export_ms: u64,
 ) -> bool {
+    let first_export_ms = collector.sessions.entries[&key].identity.first_export_ms;
     let process = collector.sessions.processes.entry(key.process_id).or_default();
     let session = &mut collector.sessions.entries[&key].session;
     let Ok(saved) = postcard::from_bytes::<SessionState>(encoded) else {
@@ -195,18 +198,21 @@ pub(super) fn restore_session_state(
             || session.metadata.first_export_ms.is_some()
             || session.profile.get_observed_duration_ms() >= MAX_OPTIONS_INTERVAL_MS;
     };
+    let may_lack_options = (saved.profile.complete_since_ms.max(first_export_ms) + 1..=saved_export_ms)
+        .contains(&session.profile.complete_since_ms);
     session.profile = saved.profile;
-    if keeps_own_definitions {
+    if keeps_own_definitions && !may_lack_options {
         complete_session_state(collector, key, encoded, true);
         return true;
     }
-    let templates = saved.templates.into_iter();
-    session
-        .templates
-        .extend(templates.map(|(id, definition)| (id, definition.into())));
-    session
-        .template_history
-        .restore_doubts(saved.template_history, session.templates.keys().copied());
+    for (id, definition) in saved.templates {
+        if !keeps_own_definitions || !session.templates.contains_key(&id) {
+            session.templates.insert(id, definition.into());
+        }
+    }
+    if !keeps_own_definitions {
+        (session.template_history).restore_doubts(saved.template_history, session.templates.keys().copied());
+    }
     session.has_wait_timed_out = saved.has_wait_timed_out;
     // This copy of the export can have options that the other one lacked.
     let own = std::mem::replace(&mut session.metadata, saved.metadata);
