@@ -257,6 +257,11 @@ impl LinkOptions {
             .any(|mapping| mapping.exporter == Some(address.into()))
     }
 
+    /// Returns whether the selected link has each of its indexes of `old_address` on `new_address` too.
+    pub fn keeps_interfaces(&self, old_address: IpAddr, new_address: IpAddr) -> bool {
+        (self.iter_indexes(Some(old_address))).all(|index| self.iter_indexes(Some(new_address)).any(|new| new == index))
+    }
+
     pub(super) fn has_interface(&self, exporter: Option<IpAddr>) -> bool {
         self.iter_indexes(exporter).next().is_some()
     }
