@@ -333,6 +333,13 @@ impl FileAnnouncements {
     /// Returns the segment that includes `message`, or else directly precedes it, if that was decoded without any rate.
     fn find_unscaled_segment(&self, message: &ExportMessage) -> Option<&Segment> {
         let (sequence, export_ms, digest) = (message.sequence, message.time.unix_ms, digest_content(message));
+        // The file with an earlier announcement can have arrived since.
+        if self
+            .iter_sampling_starts(message.domain)
+            .any(|start| start.time.unix_ms <= export_ms)
+        {
+            return None;
+        }
         let segments = self.iter_rate_segments(message.domain);
         let mut found = Vec::from_iter(
             (segments.clone())

@@ -4,7 +4,7 @@
 use crate::sampling::limit_unscaled_period;
 use crate::{Defect, DefectKind, Output};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{SequenceSet, SourceQuality};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -59,7 +59,7 @@ impl UnscaledRows {
         } else if times
             .scaled_ms
             .as_ref()
-            .is_some_and(|scaled_ms| scaled_ms.contains(&end_ms))
+            .is_some_and(|scaled_ms| (scaled_ms.start.saturating_sub(HOUR_MS)..scaled_ms.end).contains(&end_ms))
         {
             let intervals_ms = SequenceSet::from(time_ms.clone()).align_ranges(INTERVAL_MS);
             if !intervals_ms.is_subset(&self.marked_ms) {

@@ -123,6 +123,8 @@ pub(super) struct NfdumpReader {
     pub rejection_cause: Option<String>,
     row: CollectedRow,
     vlans: VlanEvidence,
+    /// Those of the `--interface` options of all links.
+    mapped_indexes: Vec<u64>,
     has_running_totals: bool,
     unusable_mapping: Option<FieldMapping>,
 }
@@ -130,6 +132,12 @@ pub(super) struct NfdumpReader {
 impl NfdumpReader {
     pub fn new(options: &DecodeOptions) -> Self {
         let vlans = VlanEvidence::new(options);
+        let mapped_indexes = options
+            .link
+            .mappings()
+            .iter()
+            .map(|mapping| mapping.index().into())
+            .collect();
         let options = &options.exporter;
         let ids = ADDRESS_ELEMENTS
             .iter()
@@ -145,6 +153,7 @@ impl NfdumpReader {
             rejection_cause: None,
             row: CollectedRow::default(),
             vlans,
+            mapped_indexes,
             has_running_totals: options.has_running_totals,
             unusable_mapping: options.find_unusable_mapping(&Vec::from_iter(ids)),
         }
@@ -191,6 +200,16 @@ impl NfdumpReader {
             &mut self.collector,
         ) && has_zero;
         fill_row(&mut self.row, parser, fields, omits_zero_vlan)?;
+        let is_unmapped = |column| {
+            parse_integer(fields.get_field(column), u32::MAX.into())
+                .is_none_or(|index| !self.mapped_indexes.contains(&index))
+        };
+        if !self.mapped_indexes.is_empty()
+            && is_unmapped(Column::IngressInterface)
+            && is_unmapped(Column::EgressInterface)
+        {
+            self.row.sampling_scope = None;
+        }
         let output = &mut CollectorOutput {
             records,
             defects: &mut self.defects,
