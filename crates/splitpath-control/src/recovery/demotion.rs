@@ -19,8 +19,7 @@ pub(crate) async fn record_demotions(service: &ControlService) -> Result<()> {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let last_index = service.raft.metrics().borrow_watched().last_log_index;
-        let is_behind = service.get_applied_state().version < service.state.borrow().version;
-        if let Some(index) = last_index.filter(|_| is_behind && last_index != recorded_index)
+        if let Some(index) = last_index.filter(|_| is_behind(service) && last_index != recorded_index)
             && let Ok(list) = service.locator.call_leader(&ListVoters, Duration::ZERO).await
             && !list.voters.contains(&service.node.id)
         {
@@ -35,8 +34,19 @@ pub(crate) async fn record_demotions(service: &ControlService) -> Result<()> {
     }
 }
 
+/// Returns whether this node has received a newer state from the leader than its own log has produced.
+fn is_behind(service: &ControlService) -> bool {
+    service.get_applied_state().version < service.state.borrow().version
+}
+
 /// Returns whether the cluster has continued without this voter since its log reached `last_index`.
 pub(super) async fn is_demoted(service: &ControlService, last_index: u64) -> Result<bool> {
+    let group = service.raft.server_metrics().borrow_watched().membership_config.clone();
+    let next_voters = group.membership().get_joint_config().last();
+    // The voters can be lost before the marker is written.
+    if is_behind(service) && next_voters.is_some_and(|voters| !voters.contains(&service.node.id)) {
+        return Ok(true);
+    }
     let disk = service.environment.disk.clone();
     let path = service.config.directory.join(MARKER_NAME);
     match service
