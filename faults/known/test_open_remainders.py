@@ -1,16 +1,34 @@
 """What remains of partly fixed bugs. README.md describes each under its id."""
 
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from string import ascii_lowercase
 
 import pytest
 
 from cluster_driver import send_datagrams
 from disk_faults import NodeGroup
-from flow_encoding import HOUR, START, Exporter, Key, build_flow, build_key, build_records, encode_csv, format_time
+from flow_encoding import (
+    CLIENT,
+    HOUR,
+    SERVER,
+    START,
+    Exporter,
+    Key,
+    build_flow,
+    build_key,
+    build_key_fields,
+    build_records,
+    build_time_fields,
+    encode_csv,
+    encode_nfdump,
+    format_time,
+)
 from guard_support import create_token, send_request
 from interval_checker import (
     INTERVAL_BYTES,
     MESSAGE_COUNT,
+    MESSAGE_PERIOD,
     assert_measured_intervals_exact,
     build_flows,
     encode_messages,
@@ -18,10 +36,14 @@ from interval_checker import (
 )
 from known_support import assert_exact
 from test_backfill_meters import EGRESS_DELAY
+from test_cross_pair_flows import START_TIMES, build_two_way_flow
+from test_cross_pair_flows import build_path as build_interface_path
 from test_known_takeover import start_standby_tap, stop_when_saved
 from test_meter_continuity import INBOUND_PATH
 from test_meter_copies import EGRESS, INGRESS, build_path
+from test_nfdump_unscaled_rows import build_row
 from test_open_cluster import start_unfinished_upgrade
+from test_presumed_sampling_rates import OPTIONS_PERIOD, encode_options
 from test_takeover_addresses import TAKEOVER_TIMEOUT
 from test_upgraded_history import start_release
 
@@ -216,3 +238,121 @@ def test_restore_with_old_configuration_refuses_revoked_token(cluster):
     cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     assert send_request(cluster, "status", token=token)[0] == 401
+
+
+@pytest.mark.parametrize("protocol", [1, 6], ids=["icmp", "control"])
+def test_opposite_two_way_meters_count_once(cluster, protocol):
+    """N363: interfaces 5 and 11 each meter every connection, with their input as the forward half."""
+    cluster.start_nodes()
+    exporter, messages = Exporter(), []
+    for index, start in enumerate(START_TIMES):
+        key = build_key(index)._replace(src_port=0, dst_port=0, protocol=1) if protocol == 1 else build_key(index)
+        inside = build_two_way_flow(key, start, (1000, 9000), build_interface_path(5, 11, INGRESS))
+        outside = build_two_way_flow(key.swap_endpoints(), start, (9000, 1000), build_interface_path(11, 5, INGRESS))
+        messages.append(exporter.encode_records(inside, outside, export_time=start + 6))
+    cluster.export_datagrams(messages, "--interface", 11)
+    cluster.publish_hours()
+    assert_exact(cluster, 3_600_000)
+
+
+@pytest.mark.parametrize("byte_counts", [(200, 76), (201, 77)], ids=["equal-bytes", "control"])
+def test_replies_count_after_chance_match_of_first_connections(cluster, byte_counts):
+    """N350: each connection has one record. Except in `control`, the first two have crosswise equal bytes."""
+    cluster.start_nodes()
+    exporter = Exporter()
+    outbound, inbound = build_interface_path(5, 11, INGRESS), build_interface_path(11, 5, INGRESS)
+    first = build_two_way_flow(Key("192.0.2.1", "198.51.100.9", 4000, 6881, 17), START, (76, 200), outbound)
+    second = build_two_way_flow(Key("198.51.100.9", "192.0.2.2", 6881, 5000, 17), START, byte_counts, inbound)
+    messages = [exporter.encode_records(first, second, export_time=START + 6)]
+    for index, start in enumerate(START_TIMES):
+        flows = [
+            build_two_way_flow(build_key(index), start, (1000, 9000), outbound),
+            build_two_way_flow(build_key(5000 + index).swap_endpoints(), start, (8000, 1100), inbound),
+        ]
+        messages.append(exporter.encode_records(*flows, export_time=start + 6))
+    cluster.export_datagrams(messages, "--interface", 11)
+    expected_bytes = Counter(dict.fromkeys(range(0, 60, 5), 573_000))
+    expected_bytes[0] += 76 + 200 + sum(byte_counts)
+    assert_measured_intervals_exact(cluster, expected_bytes)
+
+
+@pytest.mark.parametrize("domain", [512, 256], ids=["other-domain", "control"])
+def test_short_export_downtime_is_marked(cluster, domain):
+    """N447: the router exports nothing for 40 s from minute 21, and restarts in `domain` with sequence number 0."""
+    cluster.start_nodes()
+    messages = encode_messages(Exporter(9, domain=256, sequence=100_000), range(126))
+    indexes = range(130, MESSAGE_COUNT)
+    messages += encode_messages(Exporter(9, domain=domain), indexes, template_indexes=indexes[::6])
+    cluster.export_datagrams(messages)
+    assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize("change_index", [1, 2 * OPTIONS_PERIOD + 1], ids=["second-announcement", "control"])
+def test_sampling_change_before_announcement_is_marked(cluster, change_index):
+    """N448: the sampling interval falls from 1,000 to 100 at `change_index`, and is announced every 10 minutes."""
+    cluster.start_nodes()
+    exporter, messages = Exporter(), []
+    for index in range(MESSAGE_COUNT):
+        interval = 1000 if index < change_index else 100
+        if index % OPTIONS_PERIOD == 0:
+            messages += encode_options(exporter, index, interval)
+        for part in range(1000 // interval):
+            messages += encode_messages(exporter, [index], first_key=part << 16)
+    cluster.export_datagrams(messages)
+    assert_measured_intervals_exact(cluster, 1000 * INTERVAL_BYTES)
+
+
+@pytest.mark.parametrize("later_interface", [12, 11], ids=["rerouted", "control"])
+def test_rerouted_running_total_counts_once(cluster, later_interface):
+    """N459: a flow keeps its id and start, and its ingress interface is `later_interface` after minute 30."""
+    cluster.start_nodes()
+    exporter, messages = Exporter(), []
+    for minute in range(1, 61):
+        end = START + 60 * minute
+        fields = [*build_key_fields(build_key(0)), *build_time_fields(START, end), (136, 1, 2), (148, 8, 77)]
+        fields += [(85, 8, 120_000 * minute), (86, 8, 100 * minute), (10, 4, 11 if minute <= 30 else later_interface)]
+        messages.append(exporter.encode_records(fields, export_time=end + 1))
+    cluster.export_datagrams(messages)
+    cluster.publish_hours()
+    assert_exact(cluster, 7_200_000)
+
+
+@pytest.mark.parametrize("suffix", ["", ".json"], ids=["no-suffix", "control"])
+def test_empty_file_of_alphabetic_series_is_marked(cluster, suffix):
+    """N398: the file names differ in letters. Each file has 2 minutes, and that of minute 26 is empty."""
+    cluster.start_nodes()
+    paths = []
+    for file_index in range(30):
+        rows = [build_row(12 * file_index + offset, 1000, False) for offset in range(12)]
+        name = f"nfcapd.{ascii_lowercase[file_index // 26]}{ascii_lowercase[file_index % 26]}{suffix}"
+        paths.append(cluster.add_watched_file(name, b"" if file_index == 13 else encode_nfdump(rows), age=7200))
+    tap = cluster.start_tap("--watch", "watched", "--time-zone", "UTC")
+    cluster.wait_until(lambda: not any(path.exists() for path in paths), "all files to be moved")
+    tap.stop_process()
+    assert_measured_intervals_exact(cluster, 30_000)
+
+
+@pytest.mark.parametrize("file_format", ["csv", "json"], ids=["csv", "control"])
+def test_unscaled_rows_after_nfcapd_restart_are_marked(cluster, file_format):
+    """N440: rows 121 to 179 lack the sampling factor of 1,000. Only the JSON format has the `sampled` column."""
+    cluster.start_nodes()
+    rows, lines = [], ["ts,te,td,sa,da,sp,dp,pr,ipkt,ibyt"]
+    for index in range(MESSAGE_COUNT):
+        factor, start = 1 if 121 <= index < 180 else 1000, START + index * MESSAGE_PERIOD
+        rows.append(build_row(index, 1000 * factor, factor > 1))
+        times = ",".join(format_time(time)[:-1].replace("T", " ") for time in (start, start + 1))
+        lines.append(f"{times},1.000,{CLIENT},{SERVER},{1024 + index},443,TCP,{factor},{1000 * factor}")
+    content = encode_nfdump(rows) if file_format == "json" else "\n".join([*lines, ""]).encode()
+    cluster.send_file(f"flows.{file_format}", content, "--time-zone", "UTC")
+    assert_measured_intervals_exact(cluster, 30_000_000)
+
+
+@pytest.mark.parametrize("first_scaled_index", [420, 300], ids=["over-one-hour", "control"])
+def test_unscaled_backfill_is_marked(cluster, first_scaled_index):
+    """N612: the scaled rows begin at minute 70, or 50 in `control`. The unscaled rows before them are sent last."""
+    cluster.start_nodes()
+    scaled_rows = [build_row(index, 1_000_000, True) for index in range(first_scaled_index, 480)]
+    cluster.send_file("1.json", encode_nfdump(scaled_rows), "--time-zone", "UTC")
+    unscaled_rows = [build_row(index, 1000, False) for index in range(first_scaled_index)]
+    cluster.send_file("0.json", encode_nfdump(unscaled_rows), "--time-zone", "UTC")
+    assert_measured_intervals_exact(cluster, 30_000_000)
