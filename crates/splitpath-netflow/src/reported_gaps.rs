@@ -76,6 +76,10 @@ impl ReportedGaps {
         mark.quality
     }
 
+    pub fn iter_report_times(&mut self) -> impl Iterator<Item = &mut u64> {
+        self.gaps.iter_mut().map(|gap| &mut gap.reported_ms)
+    }
+
     pub fn has_old_gap(&self, now_ms: u64) -> bool {
         self.gaps
             .front()

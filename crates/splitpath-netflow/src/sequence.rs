@@ -403,6 +403,11 @@ impl SequenceTracker {
         self.spans.first().map(|span| span.received_ms)
     }
 
+    /// Returns when each open gap was first seen.
+    pub fn iter_gap_times(&mut self) -> impl Iterator<Item = &mut u64> {
+        self.spans.iter_mut().map(|span| &mut span.received_ms)
+    }
+
     /// Closes the oldest gap if it is overdue at `now_ms` and at least `min_later_count` messages follow it.
     pub fn take_overdue_gap(&mut self, now_ms: u64, min_later_count: u64) -> Option<SequenceGap> {
         let is_overdue = now_ms.saturating_sub(self.get_oldest_gap_ms()?) >= REORDER_TIMEOUT_MS

@@ -6,12 +6,12 @@
 use super::progress::ExportProgress;
 use super::running_totals::has_totals;
 use super::session_progress::{SenderKey, SessionProgress};
-use crate::Collector;
 use crate::live_gaps::LiveGap;
 use crate::message::{ExportTime, IPFIX_VERSION};
 use crate::reported_gaps::ReportedGap;
 use crate::sequence::MessageSummary;
 use crate::session_table::SessionKey;
+use crate::{ClockStep, Collector};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{DAY_MS, HOUR_MS};
 use splitpath_record::{DatedQuality, SequenceSet};
@@ -37,6 +37,10 @@ pub(super) struct LiveSequences {
 }
 
 impl LiveSequences {
+    pub fn apply_clock_step(&mut self, step: ClockStep) {
+        (self.gaps.iter_mut()).for_each(|listed| step.shift_time(&mut listed.gap.reported_ms));
+    }
+
     /// Keeps only the gaps that the link of `other` has marked too.
     pub fn merge_with(&mut self, other: &Self) {
         self.gaps

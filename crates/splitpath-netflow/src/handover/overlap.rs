@@ -19,7 +19,7 @@ use crate::evidence::ApplicationNames;
 use crate::message::ExportMessage;
 use crate::sequence::{MessageSummary, SequenceTracker};
 use crate::session_table::SessionKey;
-use crate::{Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
+use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Record, SourceQuality};
@@ -449,6 +449,26 @@ impl Handover {
                 }
             }
         }
+    }
+
+    /// The anchors keep their times, which are compared only with those of the entries around them.
+    pub fn apply_clock_step(&mut self, step: ClockStep) {
+        // `AnchorSearch::add_entry_time` has made this later than `step.from_ms` if the takeover has followed the step.
+        let mut takeover_ms = self.end_ms - MAX_ARRIVAL_DIFFERENCE_MS;
+        step.shift_time(&mut takeover_ms);
+        self.end_ms = takeover_ms + MAX_ARRIVAL_DIFFERENCE_MS;
+        let sessions = self.sessions.iter_mut().flat_map(|session| {
+            let deferred = session
+                .deferred_messages
+                .iter_mut()
+                .map(|(.., received_ms)| received_ms);
+            deferred.chain([&mut session.continued_ms])
+        });
+        let sets = self
+            .detached_sets
+            .values_mut()
+            .flat_map(DetachedSets::iter_arrival_times);
+        sessions.chain(sets).for_each(|time_ms| step.shift_time(time_ms));
     }
 
     /// Returns whether the collector may still have running totals that are older than the saved ones.
@@ -893,6 +913,8 @@ impl Handover {
             !collect_open_gaps(session.sequence.clone()).is_subset(&collect_open_gaps(saved.sequence.clone()));
         session.report_gaps(u64::MAX, 0, &mut context);
         let own_sequence = std::mem::replace(&mut session.sequence, saved.sequence.clone());
+        // The other host's clock can be ahead.
+        (session.sequence.iter_gap_times()).for_each(|time_ms| *time_ms = self.end_ms.min(*time_ms));
         // An IPFIX message without records has the number of the next one.
         let identify_message = |message: MessageSummary| (message.sequence, message.counts.flow_count > 0);
         let [own_number, saved_number] =

@@ -61,6 +61,10 @@ impl DetachedSets {
         (!self.sets.is_empty()).then_some(self)
     }
 
+    pub fn iter_arrival_times(&mut self) -> impl Iterator<Item = &mut u64> {
+        self.sets.iter_mut().map(|set| &mut set.received_ms)
+    }
+
     pub fn matches_summary(&self, summary: PendingSummary) -> bool {
         (self.sets.len(), digest_sets(&self.sets)) == (summary.set_count, summary.digest)
     }

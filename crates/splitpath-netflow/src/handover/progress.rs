@@ -16,7 +16,7 @@ use super::text_stream::TEXT_STREAM_KEY;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage, is_other_protocol};
 use crate::profile::ExporterProfile;
 use crate::sequence::SequenceTracker;
-use crate::{Collector, Defect, DefectKind, Exporter, Output};
+use crate::{ClockStep, Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::SourceQuality;
 use std::collections::BTreeMap;
@@ -514,6 +514,24 @@ impl ExportProgress {
             })
         };
         self.get_newest_export_ms() >= self.totals_until_ms.max(1) && self.sessions.iter().all(has_session)
+    }
+
+    pub fn apply_clock_step(&mut self, step: ClockStep) {
+        step.shift_time(&mut self.drained_ms);
+        self.live_sequences.apply_clock_step(step);
+        let expired = self.expired_sessions.iter_mut().map(|(_, session)| session);
+        for session in self.sessions.values_mut().chain(expired) {
+            // The messages of an inherited session have arrived by the clock of another host.
+            if !session.is_inherited {
+                let times_ms = session.sequence.iter_gap_times().chain(&mut session.pending_since_ms);
+                (times_ms.chain([&mut session.received_ms])).for_each(|time_ms| step.shift_time(time_ms));
+            }
+            let times_ms = [&mut session.unproven_until_ms, &mut session.interrupted_until_ms];
+            times_ms
+                .into_iter()
+                .flatten()
+                .for_each(|time_ms| step.shift_time(time_ms));
+        }
     }
 
     /// Lowers the arrival times that a clock which was ahead has put after `drained_ms`.

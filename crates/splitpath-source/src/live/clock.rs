@@ -1,5 +1,6 @@
 //! The time on which live watermarks are based.
 
+use splitpath_netflow::ClockStep;
 use splitpath_record::SourceQuality;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +19,7 @@ pub(super) fn read_wall_clock_ms() -> u64 {
 #[derive(Clone)]
 pub(super) struct LiveClock {
     started_at: Instant,
+    initial_ms: u64,
     start_ms: Arc<AtomicU64>,
     has_stepped: bool,
 }
@@ -30,6 +32,7 @@ impl LiveClock {
     pub fn starting_at(start_ms: u64) -> Self {
         Self {
             started_at: Instant::now(),
+            initial_ms: start_ms,
             start_ms: Arc::new(start_ms.into()),
             has_stepped: false,
         }
@@ -39,15 +42,26 @@ impl LiveClock {
         self.start_ms.load(Ordering::Relaxed) + self.started_at.elapsed().as_millis() as u64
     }
 
+    /// Returns a time that follows no step, for the timeouts within this process.
+    pub fn get_monotonic_ms(&self) -> u64 {
+        self.initial_ms + self.started_at.elapsed().as_millis() as u64
+    }
+
     /// Continues from `wall_ms` if the wall clock has stepped to the cluster's time `cluster_ms`.
-    pub fn follow_confirmed_step(&self, wall_ms: u64, cluster_ms: u64) {
-        let is_confirmed = wall_ms.abs_diff(self.get_time_ms()) > MAX_CLOCK_DIFFERENCE_MS
+    pub fn follow_confirmed_step(&self, wall_ms: u64, cluster_ms: u64) -> Option<ClockStep> {
+        let elapsed_ms = self.started_at.elapsed().as_millis() as u64;
+        let from_ms = self.start_ms.load(Ordering::Relaxed) + elapsed_ms;
+        let is_confirmed = wall_ms.abs_diff(from_ms) > MAX_CLOCK_DIFFERENCE_MS
             && wall_ms.abs_diff(cluster_ms) <= MAX_CLOCK_DIFFERENCE_MS;
-        if is_confirmed {
-            let start_ms = wall_ms.saturating_sub(self.started_at.elapsed().as_millis() as u64);
-            self.start_ms.store(start_ms, Ordering::Relaxed);
+        is_confirmed.then(|| {
+            self.start_ms
+                .store(wall_ms.saturating_sub(elapsed_ms), Ordering::Relaxed);
             tracing::warn!("the clock has stepped to the cluster's time, from which the watermark continues");
-        }
+            ClockStep {
+                from_ms,
+                to_ms: wall_ms,
+            }
+        })
     }
 
     /// Returns whether `wall_ms` agrees with this clock. If not, either may be wrong, so the watermark must not

@@ -58,8 +58,10 @@ pub(super) struct IntakeBuffer {
     pub groups: VecDeque<FrameGroup>,
     /// The number of frames appended in this run.
     pub frame_count: u64,
-    /// The time of the latest overrun, or 0.
+    /// The monotonic time of the latest overrun, or 0.
     overrun_ms: u64,
+    /// The time just after the clock's latest step.
+    stepped_ms: Option<u64>,
     staging_file: StagingFile,
     /// The arrival time of each exporter's latest message.
     arrival_times_ms: BTreeMap<IpAddr, u64>,
@@ -119,6 +121,7 @@ fn compute_group_bytes(options: &LiveOptions) -> usize {
 pub(super) struct Refusals {
     pub count: u64,
     pub latest_address: IpAddr,
+    /// A monotonic time.
     pub latest_ms: u64,
 }
 
@@ -137,7 +140,7 @@ pub(super) struct Intake {
     pub synced_changed: Condvar,
     /// Asks the readers for a snapshot at the last segment, so that all others can be deleted once they are saved.
     pub is_spool_full: AtomicBool,
-    /// The time at which the receivers were told to stop.
+    /// The monotonic time at which the receivers were told to stop.
     pub stopped_ms: OnceLock<u64>,
     /// The withdrawn time of all links, once each has opened a stream.
     pub withdrawn_ms: OnceLock<SequenceSet>,
@@ -192,6 +195,7 @@ impl Intake {
                 groups: VecDeque::new(),
                 frame_count: 0,
                 overrun_ms: 0,
+                stepped_ms: None,
                 staging_file,
                 arrival_times_ms: BTreeMap::new(),
             }),
@@ -227,7 +231,7 @@ impl Intake {
     }
 
     pub fn request_stop(&self) {
-        self.stopped_ms.get_or_init(|| self.clock.get_time_ms());
+        self.stopped_ms.get_or_init(|| self.clock.get_monotonic_ms());
         self.buffer_changed.notify_all();
     }
 
@@ -258,10 +262,10 @@ impl Intake {
     /// Waits while the buffer is full. A receiver calls this before it reads more input.
     pub fn wait_for_buffer_space(&self) {
         let mut buffer = self.buffer.lock();
-        let started_ms = self.clock.get_time_ms();
+        let started_ms = self.clock.get_monotonic_ms();
         while buffer.get_size_bytes() as u64 >= self.get_segment_bytes() && !self.is_stopping() {
             self.buffer_changed.wait_for(&mut buffer, POLL_TIMEOUT);
-            let now_ms = self.clock.get_time_ms();
+            let now_ms = self.clock.get_monotonic_ms();
             if now_ms >= (started_ms + OVERRUN_TIMEOUT_MS).max(buffer.overrun_ms + MIN_OVERRUN_INTERVAL_MS) {
                 buffer.overrun_ms = now_ms;
             }
@@ -283,10 +287,35 @@ impl Intake {
         self.commit_frames(buffer);
     }
 
+    /// Steps the clock if `wall_ms` has stepped to `cluster_ms`. The buffer's lock orders the step among the entries.
+    pub fn follow_confirmed_step(&self, wall_ms: u64, cluster_ms: u64) {
+        let buffer = &mut *self.buffer.lock();
+        if !self.is_stopping()
+            && let Some(step) = self.clock.follow_confirmed_step(wall_ms, cluster_ms)
+        {
+            buffer.stepped_ms = Some(step.to_ms);
+            (buffer.arrival_times_ms.values_mut()).for_each(|time_ms| step.shift_time(time_ms));
+            buffer.append_frame(self.run_id, &SpoolEntry::ClockStep(step).encode(), &[]);
+            self.commit_frames(buffer);
+        }
+    }
+
+    /// Returns false, without an entry, if `drained_ms` was read before the clock's latest step.
+    pub fn append_drained_time(&self, drained_ms: u64) -> bool {
+        let buffer = &mut *self.buffer.lock();
+        let is_current =
+            (buffer.stepped_ms).is_none_or(|time_ms| (time_ms..=self.clock.get_time_ms()).contains(&drained_ms));
+        if is_current {
+            buffer.append_frame(self.run_id, &SpoolEntry::Drained(drained_ms).encode(), &[]);
+            self.commit_frames(buffer);
+        }
+        is_current
+    }
+
     /// Appends IPFIX or NetFlow `messages`, each with its sender.
-    pub fn append_messages<'a>(&self, received_ms: u64, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
+    pub fn append_messages<'a>(&self, messages: impl IntoIterator<Item = (Exporter, &'a [u8])>) {
         let mut messages = messages.into_iter();
-        let Ok(()) = self.receive_messages::<Infallible>(received_ms, |space| {
+        let Ok(()) = self.receive_messages::<Infallible>(|space| {
             Ok(messages.next().map(|(exporter, message)| {
                 space[..message.len()].copy_from_slice(message);
                 (exporter, message.len())
@@ -298,10 +327,10 @@ impl Intake {
     /// sender and length.
     pub fn receive_messages<E>(
         &self,
-        received_ms: u64,
         mut receive_message: impl FnMut(&mut [u8]) -> Result<Option<(Exporter, usize)>, E>,
     ) -> Result<(), E> {
         let buffer = &mut *self.buffer.lock();
+        let received_ms = self.clock.get_time_ms();
         let mut previous_exporter = None;
         let mut entry_buffer = [0; MAX_MESSAGE_ENTRY_BYTES];
         let mut encoded_entry: &[u8] = &[];

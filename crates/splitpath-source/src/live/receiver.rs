@@ -69,7 +69,7 @@ impl ReceiverSet {
             *refusals = Some(Refusals {
                 count,
                 latest_address: address,
-                latest_ms: self.intake.clock.get_time_ms(),
+                latest_ms: self.intake.clock.get_monotonic_ms(),
             });
         }
         is_allowed
@@ -111,7 +111,8 @@ impl Receiver {
         let now_ms = self.intake.clock.get_time_ms();
         let stopped_ms = self.intake.stopped_ms.get();
         let is_buffer_full = || self.intake.buffer.lock().get_size_bytes() as u64 >= MAX_SEGMENT_BYTES;
-        if stopped_ms.is_none_or(|time_ms| now_ms < time_ms + STOP_TIMEOUT_MS && !is_buffer_full())
+        if stopped_ms
+            .is_none_or(|time_ms| self.intake.clock.get_monotonic_ms() < time_ms + STOP_TIMEOUT_MS && !is_buffer_full())
             && is_readable(Duration::ZERO)?
         {
             return Ok(Readiness::Readable);

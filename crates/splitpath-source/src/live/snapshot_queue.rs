@@ -28,7 +28,7 @@ impl SnapshotQueue {
 
     pub fn write_snapshots(&mut self, intake: &Intake) -> io::Result<()> {
         while let Some((link, content)) = self.snapshots.front_mut()
-            && intake.clock.get_time_ms() >= self.retry_ms
+            && intake.clock.get_monotonic_ms() >= self.retry_ms
         {
             match intake.directory.write_snapshot(self.segment, link.as_deref(), content) {
                 Ok(()) => _ = self.snapshots.pop_front(),
@@ -37,7 +37,7 @@ impl SnapshotQueue {
                         "cannot write a snapshot to the spool {}: {error}",
                         intake.directory.path.display()
                     );
-                    self.retry_ms = intake.clock.get_time_ms() + RETRY_INTERVAL_MS;
+                    self.retry_ms = intake.clock.get_monotonic_ms() + RETRY_INTERVAL_MS;
                 }
                 Err(error) => return Err(error),
             }

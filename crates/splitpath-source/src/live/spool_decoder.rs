@@ -210,6 +210,10 @@ impl SpoolDecoder {
             Some(SpoolEntry::Start(settings)) => {
                 progress.add_start(settings.started_ms);
                 collector.close_interrupted_streams(output);
+                // Format 1 has no start time.
+                if settings.started_ms > 0 {
+                    collector.limit_wait_starts(settings.started_ms);
+                }
                 collector.settings = settings.collector;
             }
             Some(SpoolEntry::Message { exporter, received_ms }) => {
@@ -264,6 +268,14 @@ impl SpoolDecoder {
                     .expire_pending_sets(time_ms, output)
                     .min(pending_since_ms.unwrap_or(time_ms));
                 watermark_ms = progress.advance_to(time_ms, options.compute_watermark_ms(decoded_until_ms), output);
+            }
+            Some(SpoolEntry::ClockStep(step)) => {
+                step.shift_time(drained_ms);
+                collector.apply_clock_step(step);
+                progress.apply_clock_step(step);
+                if let Some(handover) = handover {
+                    handover.apply_clock_step(step);
+                }
             }
             Some(SpoolEntry::DatedDefects(qualities)) => output.defects.dated_quality.extend(qualities),
             Some(SpoolEntry::Stopped) => {

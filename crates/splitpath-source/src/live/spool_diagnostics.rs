@@ -58,7 +58,8 @@ pub(super) fn add_quiet_times(intake: &Intake, diagnostics: &mut TapDiagnostics)
 pub(super) fn describe_refusals(intake: &Intake) -> Option<(AlarmKind, String)> {
     const ALARM_DURATION_MS: u64 = 15 * 60_000;
     let refusals = *intake.refusals.lock();
-    let refusals = refusals.filter(|refusals| intake.clock.get_time_ms() < refusals.latest_ms + ALARM_DURATION_MS)?;
+    let refusals =
+        refusals.filter(|refusals| intake.clock.get_monotonic_ms() < refusals.latest_ms + ALARM_DURATION_MS)?;
     let message = format!(
         "the tap has refused {} datagrams or connections, the latest from {}; if that is an exporter, give --allow-exporter",
         refusals.count, refusals.latest_address

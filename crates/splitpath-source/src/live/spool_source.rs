@@ -354,7 +354,7 @@ impl Source for SpoolSource {
         let is_following = handover.is_none_or(|handover| handover.is_some_and(Handover::is_for_standby));
         // A takeover compares the arrival times of unread messages, so a standby's clock must not step back.
         if !is_following || wall_ms > intake.clock.get_time_ms() {
-            intake.clock.follow_confirmed_step(wall_ms, cluster_ms);
+            intake.follow_confirmed_step(wall_ms, cluster_ms);
         }
     }
 

@@ -75,8 +75,7 @@ impl SpoolWriter {
 
     /// Buffers one IPFIX or NetFlow message that arrives now.
     pub fn append_message(&self, exporter: Exporter, message: &[u8]) {
-        self.intake
-            .append_messages(self.clock.get_time_ms(), [(exporter, message)]);
+        self.intake.append_messages([(exporter, message)]);
     }
 
     /// Buffers the records of a whole binary trace.
@@ -88,12 +87,12 @@ impl SpoolWriter {
     pub fn append_drained_time(&mut self, drained_ms: u64) {
         let intake = &self.intake;
         let mut quality = SourceQuality::default();
-        if self.clock.check_agreement(intake.host.get_wall_time_ms(), &mut quality) {
-            intake.append_entry(&SpoolEntry::Drained(drained_ms), &[]);
-            if Some(intake.options.compute_watermark_ms(drained_ms)) == intake.options.until_ms {
-                self.has_reached_until = true;
-                intake.request_stop();
-            }
+        if self.clock.check_agreement(intake.host.get_wall_time_ms(), &mut quality)
+            && intake.append_drained_time(drained_ms)
+            && Some(intake.options.compute_watermark_ms(drained_ms)) == intake.options.until_ms
+        {
+            self.has_reached_until = true;
+            intake.request_stop();
         }
         intake.append_defects(quality);
     }

@@ -26,7 +26,7 @@ const MAX_FORWARDED_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct StandbyState {
-    /// The time and the spool's size when the cursor stopped at a message that the active tap has missed.
+    /// The monotonic time and the spool's size when the cursor stopped at a message that the active tap has missed.
     retention_start: Option<(u64, u64)>,
     /// The cursor is at such a message.
     pub is_retaining: bool,
@@ -41,7 +41,7 @@ impl StandbyState {
     /// Decodes, without output, the input that is well before `cursor.position`. Returns the losses to report.
     pub fn discard_saved_input(&mut self, cursor: &mut SpoolCursor) -> Result<Vec<DatedQuality>> {
         let end_ms = Handover::get_overlap_start_ms(&cursor.position.progress);
-        let now_ms = cursor.intake.clock.get_time_ms();
+        let now_ms = cursor.intake.clock.get_monotonic_ms();
         let spool_bytes: u64 = cursor.intake.list_segments().values().sum();
         let (since_ms, first_spool_bytes) = self.retention_start.take().unwrap_or((now_ms, spool_bytes));
         let may_retain = now_ms < since_ms + MAX_RETENTION_MS

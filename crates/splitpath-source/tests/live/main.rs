@@ -2,6 +2,7 @@
 
 mod backfill;
 mod batching;
+mod clock_steps;
 mod continuity;
 mod directory;
 mod exporter_state;

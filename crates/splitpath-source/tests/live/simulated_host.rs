@@ -5,6 +5,7 @@ use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Host, WorkClass};
 use splitpath_source::live::{LiveOptions, SpoolSource, SpoolWriter};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -13,6 +14,7 @@ pub struct ManualClockHost {
     pub disk: MemoryDisk,
     seed: u64,
     started_at: Instant,
+    clock_offset_ms: Arc<AtomicI64>,
 }
 
 impl ManualClockHost {
@@ -21,7 +23,12 @@ impl ManualClockHost {
             disk: MemoryDisk::new(seed),
             seed,
             started_at: Instant::now(),
+            clock_offset_ms: Arc::default(),
         }
+    }
+
+    pub fn set_clock_offset(&self, offset_ms: i64) {
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
     /// Returns a host with the same clock and an empty disk.
@@ -53,7 +60,8 @@ impl ManualClockHost {
 
 impl Host for ManualClockHost {
     fn get_wall_time_ms(&self) -> u64 {
-        START_MS + self.started_at.elapsed().as_millis() as u64
+        (START_MS + self.started_at.elapsed().as_millis() as u64)
+            .saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
     }
 
     fn get_thread_cpu_time(&self) -> Duration {
