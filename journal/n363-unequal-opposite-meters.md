@@ -6,4 +6,3 @@
 - **Fix.** They are also compared by their flow key and rate, which merges the two classes like an exact copy. ICMP with equal bytes and times is marked. So are, for NAT, records of one remote endpoint with equal rates that share only their start or end. Both need about one sample in three.
 - **Cost.** Those two cases are marked, where they were exact before the fix of N245. That fix stays, because its bug needed only one meter. Two hosts that ping each other at the same times and sizes give the records of two meters, and are marked if they are about half of a link's connections.
 - **Test.** `faults/live/test_opposite_meters.py`, and `test_opposite_meters_without_common_ports_are_exact_or_marked` in `faults/known/test_open_remainders.py`.
-- **No fix is possible** for a pair whose first two connections come from opposite sides with one remote endpoint, equal times and crosswise equal bytes: those two records equal the ones of two meters with NAT between them.

@@ -102,6 +102,20 @@ fn equal_and_distinct_classes_count_once_also_when_sent_again() {
 }
 
 #[test]
+fn chance_merge_is_undone_and_marked() {
+    for seed in 0..SEED_COUNT {
+        let mut random = Rng::with_seed(seed);
+        // Only the first flow has a record in both classes.
+        let mut export = Export::generate(&mut random, 50, |&(second, is_egress)| {
+            second == 0 || is_egress == (second % 2 == 0)
+        });
+        export.has_nat = true;
+        let mut selector = LinkSelector::default();
+        export.assert_exact(&mut selector, Some(800), seed);
+    }
+}
+
+#[test]
 fn classes_merge_if_input_begins_between_two_copies() {
     for seed in 0..SEED_COUNT {
         let mut random = Rng::with_seed(seed);

@@ -2,14 +2,28 @@
 //!
 //! The classes are the forward records and the reverse halves.
 //! Only the first record of each class decides, because a wrong merge loses traffic, and later ones also match by chance.
+//! A match of two different flow keys can itself be chance, so that merge is undone unless another match follows.
 
 use super::copy_filter::Meter;
 use super::cross_pair_copies::CrossPairDetector;
 use super::findings::LinkFindings;
+use super::meter_history::METER_TIMEOUT_MS;
 use super::pair_state::PairState;
 use super::record_signature::{MAX_TRANSIT_MS, MIN_DECISIVE_BYTES, RecordSignature};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Address, Record};
+
+/// For each class. They span `METER_TIMEOUT_MS` or more, so neither a lag nor a lost message hides all their copies.
+const MERGE_SAMPLE_COUNT: usize = 64;
+
+/// Samples of the records since a merge that no second match has confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct UnconfirmedMerge {
+    /// The forward records and the reverse halves.
+    samples: [Vec<RecordSignature>; 2],
+    /// Covers the records of the merged class.
+    time_ms: [u64; 2],
+}
 
 /// The first counted record of a class.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -92,11 +106,19 @@ impl MeteredRecord<'_> {
                 }
             }
             Some((other_index, other)) if !other.schedule.is_counted(meter.point, self.record.end_ms) => {
-                let is_decisive = |original| self.is_decisive_match(&signature, &original, detector);
-                if other.first_record.signature.is_some_and(is_decisive)
-                    || is_first && detector.iter_candidates(signature, *other_index).any(is_decisive)
-                {
-                    return merge_class(own, other, findings);
+                let is_decisive = |original: &_| self.is_decisive_match(&signature, original, detector);
+                let candidates = detector.iter_candidates(signature, *other_index).filter(|_| is_first);
+                let mut originals = other.first_record.signature.into_iter().chain(candidates);
+                if let Some(original) = originals.find(is_decisive) {
+                    merge_class(own, other, findings);
+                    own.unconfirmed_merge = (original.flow_hash != signature.flow_hash).then(|| {
+                        Box::new(UnconfirmedMerge {
+                            samples: <_>::default(),
+                            time_ms: signature.times_ms,
+                        })
+                    });
+                    other.has_unconfirmed_copies = own.unconfirmed_merge.is_some();
+                    return;
                 }
             }
             _ => {}
@@ -108,6 +130,47 @@ impl MeteredRecord<'_> {
         if let Some((_, other)) = other {
             own.first_record.compared_until_ms = other.first_record.get_end_ms();
             other.first_record.compared_until_ms = own.first_record.get_end_ms();
+        }
+    }
+
+    /// Takes a record of either class of an unconfirmed merge. A copy among the other class's samples confirms the merge.
+    /// If the samples of both classes are complete without one, undoes it and marks the time of the dropped records.
+    #[cold]
+    pub fn verify_merge(&self, own: &mut PairState, other: &mut PairState, findings: &mut LinkFindings) {
+        let is_merged_class = own.schedule.is_merged;
+        let (merged, counted) = if is_merged_class { (own, other) } else { (other, own) };
+        let Some(merge) = &mut merged.unconfirmed_merge else {
+            counted.has_unconfirmed_copies = false;
+            return;
+        };
+        let (signature, side) = (self.create_signature(), usize::from(self.meter.is_reverse));
+        let [start_ms, end_ms] = signature.times_ms;
+        if is_merged_class {
+            merge.time_ms = [merge.time_ms[0].min(start_ms), merge.time_ms[1].max(end_ms)];
+        }
+        let is_copy = |sample: &RecordSignature| {
+            signature.is_exact_copy(sample)
+                || signature.flow_hash == sample.flow_hash && signature.has_equal_rate(sample)
+        };
+        // After a change of the counted meter, one schedule has the history of both classes.
+        if merge.samples[1 - side].iter().any(is_copy) || counted.schedule.iter_changes().next().is_some() {
+            merged.unconfirmed_merge = None;
+            return;
+        }
+        let samples = &mut merge.samples[side];
+        let is_distant = |sample: &RecordSignature| {
+            sample.times_ms[1].abs_diff(end_ms) >= METER_TIMEOUT_MS / MERGE_SAMPLE_COUNT as u64
+        };
+        if samples.len() < MERGE_SAMPLE_COUNT && samples.iter().all(is_distant) {
+            samples.push(signature);
+        }
+        if merge.samples.iter().all(|samples| samples.len() == MERGE_SAMPLE_COUNT) {
+            findings.add_mark(merge.time_ms[0]..merge.time_ms[1]);
+            (merged.schedule.is_merged, merged.unconfirmed_merge) = (false, None);
+            // The first records must not merge the classes again when their file is sent again.
+            for state in [merged, counted] {
+                (state.first_record.signature, state.first_record.has_others) = (None, true);
+            }
         }
     }
 }

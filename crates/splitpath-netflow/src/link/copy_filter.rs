@@ -303,7 +303,12 @@ impl CopyFilter {
         let index = meter.pair_index as usize;
         let (&key, state) = self.pairs.get_index(index).expect("the meter's pair exists");
         let other_key = (key.0 ^ IS_REVERSE, key.1, key.2);
-        if !state.schedule.is_merged && metered.needs_comparison(state) {
+        let is_unconfirmed = state.unconfirmed_merge.is_some() || state.has_unconfirmed_copies;
+        let needs_comparison = !state.schedule.is_merged && metered.needs_comparison(state);
+        if is_unconfirmed && let [Some(own), Some(other)] = self.pairs.get_disjoint_mut([&key, &other_key]) {
+            metered.verify_merge(own, other, findings);
+        }
+        if needs_comparison {
             let other_index = self.pairs.get_index_of(&other_key);
             let [own, other] = self.pairs.get_disjoint_mut([&key, &other_key]);
             metered.compare_classes(

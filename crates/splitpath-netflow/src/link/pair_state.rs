@@ -4,7 +4,7 @@
 //! counted records is assigned to the other meter when that has reported alone in it for a timeout. The times around
 //! each change of the meter are marked.
 
-use super::class_merge::FirstRecord;
+use super::class_merge::{FirstRecord, UnconfirmedMerge};
 use super::copy_filter::Meter;
 use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
@@ -87,6 +87,11 @@ pub(super) struct PairState {
     pub translation: TranslationDetector,
     #[serde(with = "splitpath_record::since_v4")]
     pub first_record: FirstRecord,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub unconfirmed_merge: Option<Box<UnconfirmedMerge>>,
+    /// The pair's other class may have an `unconfirmed_merge`.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub has_unconfirmed_copies: bool,
 }
 
 impl PairState {
@@ -102,6 +107,8 @@ impl PairState {
             may_hold_copies: false,
             translation: TranslationDetector::default(),
             first_record: FirstRecord::default(),
+            unconfirmed_merge: None,
+            has_unconfirmed_copies: false,
         }
     }
 
