@@ -4,5 +4,5 @@
 - **Symptom.** Another customer's traffic was measured and complete.
 - **Cause.** Names belonged to a domain, and the domain without records was evicted first.
 - **Fix.** A domain expects the names of its exporter's previous one, unless that continues. Recent names protect a domain from eviction.
-- **Cost.** Two domains that name an interface differently mark the link until their next tables.
+- **Cost.** See [N631](n631-domains-with-own-names.md).
 - **Test.** `faults/live/test_router_maintenance.py`.

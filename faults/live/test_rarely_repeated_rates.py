@@ -5,6 +5,7 @@ import pytest
 from flow_encoding import Exporter
 from interval_checker import (
     INTERVAL_BYTES,
+    MESSAGE_COUNT,
     assert_exact_and_complete,
     assert_measured_intervals_exact,
     encode_messages,
@@ -12,7 +13,9 @@ from interval_checker import (
 )
 
 # The router repeats the rate of interface 11 every hour. A commit of its configuration sends it once more.
-ANNOUNCED_MINUTES = pytest.mark.parametrize("minutes", [(0, 60), (0, 1, 61)], ids=["control", "extra-announcement"])
+ANNOUNCED_MINUTES = pytest.mark.parametrize(
+    "minutes", [(0, 60), (0, 1, 61), (0, 1, 5)], ids=["control", "extra-announcement", "only-commits"]
+)
 
 
 def encode_export(minutes, has_system_rate):
@@ -42,3 +45,25 @@ def test_confirmed_rate_leaves_no_mark(cluster, minutes):
     cluster.start_nodes()
     cluster.export_datagrams(encode_export(minutes, False), "--interface", 11)
     assert_exact_and_complete(cluster, 100 * INTERVAL_BYTES)
+
+
+def test_overdue_rate_is_not_replaced_without_mark(cluster):
+    """Three announcements at equal distances look like those of a timer, which then seems to have stopped."""
+    cluster.start_nodes()
+    cluster.export_datagrams(encode_export((0, 1, 2, 61), True), "--interface", 11)
+    assert_measured_intervals_exact(cluster, 100 * INTERVAL_BYTES)
+
+
+def test_change_that_is_announced_at_once_leaves_no_mark(cluster):
+    """The router announces its rate only at commits. That of minute 30 changes the interval from 1,000 to 100."""
+    cluster.start_nodes()
+    exporter, datagrams = Exporter(), []
+    for index in range(MESSAGE_COUNT):
+        interval = 1000 if index < 180 else 100
+        if index in (0, 6, 180):
+            record, export_time = [(149, 4, 1), (34, 4, interval)], get_export_time(index)
+            datagrams.append(exporter.encode_records(record, template_id=300, scope_count=1, export_time=export_time))
+        for part in range(1000 // interval):
+            datagrams += encode_messages(exporter, [index], first_key=part << 16)
+    cluster.export_datagrams(datagrams)
+    assert_exact_and_complete(cluster, 1000 * INTERVAL_BYTES)

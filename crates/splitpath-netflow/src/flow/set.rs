@@ -224,16 +224,12 @@ impl FlowSet<'_> {
             None => Some(rate),
             Some((_, wider_rate)) if has_stated_rate => wider_rate,
             Some((_, wider_rate)) if wider_rate.unwrap_or(Sampling::NONE).has_same_ratio(rate) => Some(rate),
-            Some((export_ms, Some(wider_rate))) => {
-                profile.presumed_rates.mark_expired_rate(export_ms);
-                Some(wider_rate)
-            }
-            Some((export_ms, None)) => {
+            Some((export_ms, wider_rate)) => {
                 profile
                     .presumed_rates
                     .mark_expired_rate(export_ms.start..self.time.unix_ms);
                 profile.raise_warning(Warning::UnknownSampling);
-                Some(rate)
+                wider_rate.or(Some(rate))
             }
         }
     }
