@@ -88,6 +88,9 @@ define_rpc!(AppendBatches => AppendResponse, method = 200, lane = Save, access =
 pub struct ReadStreamTail {
     pub node: NodeId,
     pub stream: StreamId,
+    /// The stream may be open. The response then does not show its end, only what this node could prove after a fence.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub is_dry_run: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -225,9 +225,15 @@ impl StreamService {
     }
 
     async fn read_stream_tail(self: Arc<Self>, request: Request<ReadStreamTail>) -> Result<StreamTail> {
-        let ReadStreamTail { node, stream } = request.header;
-        self.admit_request(&request.peer, node, stream, |status| status != StreamStatus::Open)
-            .await?;
+        let ReadStreamTail {
+            node,
+            stream,
+            is_dry_run,
+        } = request.header;
+        self.admit_request(&request.peer, node, stream, |status| {
+            is_dry_run || status != StreamStatus::Open
+        })
+        .await?;
         let log = &self.storage.log;
         // Read before the prefix, which the confirming append extended first.
         let is_confirmed = self.is_opened_after_start(stream) || self.confirmed_streams.lock().contains(&stream);

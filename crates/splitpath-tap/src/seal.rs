@@ -84,6 +84,10 @@ pub(crate) async fn fence_and_seal(
     {
         // The eligible set is read after the fence, because the writer can change it until then.
         let command = if stream.status == StreamStatus::Open {
+            // A live writer that resumes could not save between a fence and a seal that waits for a node.
+            if is_temporary && stream.kind == StreamKind::Live && state.cluster_version >= 4 {
+                read_tails(client, &state, stream_id, stream).await?;
+            }
             StreamsCommand::Fence {
                 stream: stream_id,
                 is_temporary,
@@ -135,7 +139,7 @@ fn find_lost_end_ms(state: &ClusterState, stream: &Stream, tails: &Tails, sequen
 }
 
 /// Returns tails that cover every saved batch. Unless the eligible nodes prove that, all members are asked, since
-/// repair may have copied the batches of a lost node to any of them.
+/// repair may have copied the batches of a lost node to any of them. For an open `stream`, this is a dry run.
 async fn read_tails(
     client: &ControlClient,
     state: &ClusterState,
@@ -148,6 +152,7 @@ async fn read_tails(
         let request = ReadStreamTail {
             node,
             stream: stream_id,
+            is_dry_run: stream.status == StreamStatus::Open,
         };
         let result = client.environment().call(&member.address, &request, READ_TIMEOUT).await;
         (node, result)

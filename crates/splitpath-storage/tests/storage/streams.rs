@@ -88,7 +88,8 @@ async fn fenced_stream_refuses_appends_but_its_tail_can_be_read_and_copied() {
         assert_eq!(
             node.send_request(&ReadStreamTail {
                 node: node.id,
-                stream: STREAM
+                stream: STREAM,
+                is_dry_run: false,
             })
             .await
             .unwrap(),
