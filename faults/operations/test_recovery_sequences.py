@@ -22,6 +22,12 @@ def list_voters(cluster):
     return [int(node["name"].removeprefix("node-")) for node in nodes if node["role"] != "observer"]
 
 
+def wait_for_stored_voters(cluster, index):
+    """Waits until node `index` has stored the same voters as node-1."""
+    paths = [cluster.data_directory / f"node-{node_index}/control/voters" for node_index in (1, index)]
+    cluster.wait_until(lambda: len({path.read_bytes() for path in paths}) == 1, f"the voters on node-{index}")
+
+
 @pytest.mark.parametrize("is_forced", [False, True], ids=["control", "forced-quorum"])
 def test_live_records_after_withdrawal_count_once_after_upgrade(cluster, is_forced):
     """Under 0.2.0, a live tap saves 30 records of an hour after its withdrawal, and the hour leaves retention."""
@@ -69,7 +75,7 @@ def test_override_from_replaced_voter_loses_no_report(cluster, is_stopped):
     cluster.wait_until(lambda: 5 not in list_voters(cluster), "the replacement of node-5", timeout=60)
     if not is_stopped:
         cluster.start_node(5)
-        cluster.wait_until((cluster.data_directory / "node-5/control/demoted").exists, "the demotion marker")
+        wait_for_stored_voters(cluster, 5)
     for index in range(3):
         publish_hour(cluster, START + 2 * index * HOUR)
     expected_bytes = cluster.get_hourly_bytes()
@@ -80,6 +86,49 @@ def test_override_from_replaced_voter_loses_no_report(cluster, is_stopped):
     if poll_until(lambda: not cluster.run_command(*FORCE_COMMAND, check=False).returncode, 20):
         wait_for_success(cluster, "nodes", "remove", "--force", *(f"node-{index}" for index in voters))
         assert cluster.get_hourly_bytes() == expected_bytes
+
+
+def assert_former_voter_is_refused(cluster):
+    # A node reports a leader until its poll has failed.
+    cluster.wait_until(
+        lambda: "has a leader" not in cluster.run_command(*FORCE_COMMAND, check=False).stderr, "no leader"
+    )
+    result = cluster.run_command(*FORCE_COMMAND, check=False)
+    assert result.returncode and '"node-5" is a former voter' in result.stderr, result.stderr
+
+
+def test_restarted_observer_refuses_override_from_replaced_voter(cluster):
+    """Only the disk of the observer shows that the stopped node-5 was replaced."""
+    cluster.start_nodes(node_count=7)
+    cluster.stop_node(5)
+    cluster.wait_until(lambda: 5 not in list_voters(cluster), "the replacement of node-5", timeout=60)
+    publish_hour(cluster, START)
+    voters = list_voters(cluster)
+    (observer_index,) = {6, 7} - set(voters)
+    cluster.stop_node(observer_index, signal.SIGKILL)
+    cluster.destroy_nodes(*voters)
+    cluster.start_node(5)
+    cluster.start_node(observer_index)
+    assert_former_voter_is_refused(cluster)
+
+
+@pytest.mark.parametrize("is_stored", [True, False], ids=["restarted", "not-stored"])
+def test_replaced_voter_refuses_override_without_other_node(cluster, is_stored):
+    """In the case `not-stored`, the voters are lost before node-5 can store its replacement."""
+    cluster.start_nodes(node_count=6)
+    if not is_stored:
+        temporary_path = cluster.data_directory / "node-5/control/voters.tmp"
+        wait_for_stored_voters(cluster, 5)
+        temporary_path.mkdir()
+    cluster.run_command("nodes", "replace-voter", "node-5", "node-6")
+    publish_hour(cluster, START)
+    if is_stored:
+        wait_for_stored_voters(cluster, 5)
+        cluster.stop_node(5, signal.SIGKILL)
+    cluster.destroy_nodes(1, 2, 3, 4, 6)
+    if is_stored:
+        cluster.start_node(5)
+    assert_former_voter_is_refused(cluster)
 
 
 @pytest.mark.parametrize("has_retirement", [False, True], ids=["control", "postponed-retirement"])

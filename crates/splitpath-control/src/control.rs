@@ -13,6 +13,7 @@ use crate::raft::network::ClientFactory;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::store::RaftStore;
 use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
+use crate::recovery::demotion::CommittedGroup;
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
 use crate::state::membership::NodeProfile;
@@ -96,6 +97,7 @@ impl Control {
         let service = Arc::new(ControlService {
             request_lock: Default::default(),
             restore_mode: recovery::restore::read_marker(&environment, &config.directory).await?,
+            reported_group: watch::Sender::new(CommittedGroup::read_file(&environment, &config.directory).await),
             locator: Locator::new(environment.clone(), config.seeds.clone()),
             environment,
             config,
@@ -317,7 +319,7 @@ async fn run_consensus_tasks(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
         recovery::force::complete_restore(&service),
-        recovery::demotion::record_demotions(&service),
+        recovery::demotion::store_reported_groups(&service),
         recovery::moved_voters::follow_moved_voters(&service),
         leader::run_leader_tasks(&service),
         standby_leader::start_proposal_forwarding(&service, &router),

@@ -1,6 +1,6 @@
 //! Keeps a node's copy of the state current, by long polls to the leader, or in a large cluster to a standby leader.
 //!
-//! Every node does this, the leader too. A node that does not vote therefore needs no Raft log and no disk writes.
+//! Every node does this, the leader too. A node that does not vote therefore needs no Raft log, and waits for no disk.
 //! The polls are heartbeats, so they run on the consensus thread, and do not wait until their commands are applied.
 
 use crate::cluster_marker::claim_storage_directory;
@@ -115,6 +115,7 @@ async fn poll_leader(service: &ControlService, request: &Follow) -> Result<Follo
     let FollowResponse {
         leader,
         update,
+        group,
         padding,
     } = send_poll(service, request).await?;
     let update = match update {
@@ -131,6 +132,7 @@ async fn poll_leader(service: &ControlService, request: &Follow) -> Result<Follo
     Ok(FollowResponse {
         leader,
         update,
+        group,
         padding,
     })
 }
@@ -205,6 +207,10 @@ async fn record_response(
             request.version = state.version;
             request.history_checksum = state.history_checksum;
         }
+    }
+    // After a restore, the current configuration can have a lower log id than the stored one.
+    if response.group.is_some() && response.group != *service.reported_group.borrow() {
+        service.reported_group.send_replace(response.group.clone());
     }
     Ok(())
 }

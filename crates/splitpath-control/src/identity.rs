@@ -120,7 +120,7 @@ impl Identity {
 }
 
 /// Returns the content of `file` if it matches its checksum. Every format version must keep that checksum in place.
-fn verify_content(file: &[u8]) -> Option<&[u8]> {
+pub(crate) fn verify_content(file: &[u8]) -> Option<&[u8]> {
     let (checksum, content) = file.get(MAGIC.len()..)?.split_first_chunk()?;
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then_some(content)
 }

@@ -2,6 +2,7 @@
 
 use crate::paging::PagedContent;
 use crate::raft::{ApplyOutcome, EncodedCommand};
+use crate::recovery::demotion::CommittedGroup;
 use crate::state::StateScope;
 use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use bytes::Bytes;
@@ -83,6 +84,8 @@ pub struct ForwardHeartbeats(pub BTreeSet<NodeId>);
 pub struct FollowResponse<U = Update> {
     pub leader: NodeId,
     pub update: U,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub group: Option<CommittedGroup>,
     #[serde(with = "splitpath_record::since_v4")]
     pub padding: Bytes,
 }

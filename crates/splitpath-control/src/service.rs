@@ -7,6 +7,7 @@ use crate::paging::{PageServer, PagedContent};
 use crate::raft::state_machine::AppliedState;
 use crate::raft::store::RaftStore;
 use crate::raft::{EncodedCommand, MovedAddresses, Raft, SeededRuntime};
+use crate::recovery::demotion::CommittedGroup;
 use crate::recovery::gate::RecoveryGate;
 use crate::recovery::restore::RestoreMode;
 use crate::recovery::shutdown::ShutdownRecords;
@@ -54,6 +55,8 @@ pub struct ControlService {
     pub locator: Locator,
     /// The copy of the state that this node received from the leader.
     pub state: watch::Sender<Arc<ClusterState>>,
+    /// The last [`FollowResponse::group`](crate::protocol::FollowResponse::group), also from before a restart.
+    pub reported_group: watch::Sender<Option<CommittedGroup>>,
     pub leader: watch::Sender<Option<NodeId>>,
     /// The last other node that answered a poll as the leader, and when.
     pub last_leader_contact: Mutex<Option<(NodeId, Instant)>>,

@@ -7,6 +7,7 @@ use crate::protocol::{
 };
 use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
+use crate::recovery::demotion::CommittedGroup;
 use crate::service::ControlService;
 use crate::state::processing::{CancellationStep, ProcessingCommand};
 use crate::{ClusterState, Command, MembershipCommand, NodeDescriptor, Rejection};
@@ -262,12 +263,14 @@ async fn serve_group_poll(service: &ControlService, request: &Follow) -> Option<
     }
     service.heartbeats.record_heartbeat(request.node.id);
     wait_for_version_after(service, request.version).await;
+    let group = CommittedGroup::from_log(service);
     let applied = service.applied.borrow();
     check_follower(&applied, request).ok()?;
     let update = Update::Commands(applied.list_commands_after(request.version)?);
     Some(FollowResponse {
         leader,
         update,
+        group,
         padding: request.padding.clone(),
     })
 }
@@ -305,6 +308,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
     } else if version == 0 {
         service.heartbeats.record_first_poll(node.id);
     }
+    let group = CommittedGroup::from_log(service);
     let applied = service.applied.borrow();
     let update = match applied.list_commands_after(version) {
         Some(commands) if version > 0 => Update::Commands(commands),
@@ -314,6 +318,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
     Ok(Ok(FollowResponse {
         leader: service.node.id,
         update,
+        group,
         padding,
     }))
 }

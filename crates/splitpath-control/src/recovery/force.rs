@@ -1,5 +1,6 @@
 //! Explains why a cluster has no leader, and lets the operator continue without voters that are lost for good.
 
+use super::demotion::check_source;
 use super::voter_states::{VoterState, VoterStates};
 use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
 use crate::locator::REQUEST_TIMEOUT;
@@ -64,6 +65,11 @@ impl ForceVoters {
              and list it in `nodes` of the client's configuration. If all are lost, restore a backup",
             source.node.name
         );
+        let witnesses = states.0.values().filter(|state| state.cluster_id == source.cluster_id);
+        if let Some(witness) = witnesses.max_by_key(|state| state.reported_group.as_ref().map(|group| group.log_id)) {
+            let has_log = |node| states.0.get(&node).is_some_and(|state| state.last_log_id.is_some());
+            check_source(source, witness, has_log)?;
+        }
         let mut voters = states.list_voters();
         voters.retain(|id, _| states.0.contains_key(id));
         voters.insert(source.node.id, source.node.address.clone());
@@ -99,12 +105,8 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         voters.contains_key(&service.node.id),
         "this node is not one of the new voters"
     );
-    ensure!(
-        !super::demotion::is_demoted(service, last_log_id.index).await?,
-        "node {:?} is a former voter, and its log lacks every change since it was replaced. Start a current voter \
-         with its data directory or, if all are lost, restore a backup. Nothing was changed",
-        service.node.name
-    );
+    // The command of an earlier release has not checked this.
+    check_source(&local, &local, |node| voters.contains_key(&node))?;
     tracing::warn!(
         "an operator has forced the voters to {:?}",
         voters.values().map(|node| &node.addr).collect::<Vec<_>>()

@@ -85,6 +85,7 @@ pub async fn read_voter_state(service: &ControlService) -> Result<VoterState> {
     let gate = service.gate.clone();
     let has_leader = service.leader.borrow().is_some();
     let is_restored = service.restore_mode.is_some() && !*service.is_ready.borrow();
+    let reported_group = service.reported_group.borrow().clone();
     let state = service.raft.with_raft_state(move |state| VoterState {
         is_restored,
         node,
@@ -96,6 +97,7 @@ pub async fn read_voter_state(service: &ControlService) -> Result<VoterState> {
         has_leader,
         records_recovery: true,
         shutdown_record: None,
+        reported_group,
     });
     Ok(state.await?)
 }

@@ -1,5 +1,6 @@
 //! Asks the voters for their term and last log id. They answer without a leader, and while they recover.
 
+use super::demotion::CommittedGroup;
 use super::shutdown::ShutdownRecord;
 use crate::NodeDescriptor;
 use crate::raft::{LogId, Vote};
@@ -47,6 +48,9 @@ pub struct VoterState {
     /// What the recovering voter of the request has left at its last shutdown.
     #[serde(with = "splitpath_record::since_v4")]
     pub shutdown_record: Option<ShutdownRecord>,
+    /// The last configuration that a leader has reported to the node, which need not have a log.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub reported_group: Option<CommittedGroup>,
 }
 
 impl VoterState {

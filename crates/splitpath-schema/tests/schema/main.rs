@@ -59,6 +59,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         "archive/src/publication.rs#FORMAT_VERSION;",
         &["archive/src/publication.rs"],
     ),
+    ("voters-file", "recovery/demotion.rs#MAGIC;", &["recovery/demotion.rs"]),
     ("raft-file", "raft/record.rs#MAGIC;", &["raft/record.rs"]),
     (
         "report",
