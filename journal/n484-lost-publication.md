@@ -3,9 +3,16 @@
 - **Found by.** The model tester of operations.
 - **Symptom.** One site was stopped. The other published an hour or stored a link's capacity, and was destroyed. `report` then
   failed with "no reachable node has an intact copy", also after `release-lost-data`.
-- **Cause.** Both chains of the archive are read backwards from their newest publication, and nothing moves that back.
-- **Fix.** Only for documents: while one of several zones is up, they stay in the control state, which the vote-only node has too.
-- **Cost.** Up to 1/32 of the state's budget. Beyond that, they are archived in one zone as before.
-- **Test.** `faults/operations/test_lost_publications.py`, whose case `report` still fails.
-- **Remains.** A lost publication of reports needs a restore. Its release was not tried: nothing records which earlier hours it
-  had corrected, so their older versions would return without a mark.
+- **Cause.** Both chains of the archive are read backwards from their newest publication. The vote-only node kept the control
+  state that names it, but only the destroyed site had the file.
+- **Fix.** While one of several zones is up, documents stay in the control state. A publication whose holders are in one zone is
+  also copied to the vote-only nodes before its commit. They delete it once two zones, or the only remaining one, have the whole
+  archive, and three nodes have verified it. So no version is lost, and none of its numbers is used again.
+- **Cost.** Documents take up to 1/32 of the state's budget. The vote-only node stores about 1 MB per hour of a site's outage,
+  but keeps 256 MiB free. If its disk hangs, each such publication waits 5 s longer. Needs cluster version 4.
+- **Test.** `faults/operations/test_lost_publications.py`.
+- **Remains.** If every copy is destroyed and a voter with the newest state survives, a restore is still needed. That takes a
+  further fault, such as a vote-only node whose disk was full.
+- **Rejected.** A release that moves the chain back to the newest surviving file. Only its lost successor proves that this file was
+  committed: adopting it can give a version number a second content, and dropping it deletes published versions. Nothing records
+  which earlier hours the lost publications had corrected either, so their older versions would return without a mark.

@@ -60,3 +60,25 @@ def test_reports_continue_after_loss_of_last_running_site(cluster, change):
     hourly_bytes = cluster.get_hourly_bytes()
     assert [hourly_bytes[START], hourly_bytes[START + 4 * HOUR]] == [100_000, 100_000]
     assert bool(cluster.query_json("links", "list")["capacities"]) == (change == "capacity")
+
+
+def test_vote_only_node_keeps_publication_until_second_site_has_it(cluster):
+    cluster.resources.callback(cluster.stop_nodes)
+    options = ["--nodes", 5, "--zones", "east,east,west,west,office", "--vote-only", 5, "--taps", "a"]
+    cluster.run_command("cluster", "up", "--data-dir", "cluster", "--base-port", cluster.base_port, *options)
+
+    def list_files(index):
+        return {path.name for path in cluster.data_directory.glob(f"node-{index}/reports/*.publication")}
+
+    cluster.stop_node(3)
+    cluster.stop_node(4)
+    cluster.wait_until_down(3, 4)
+    publish_hour(cluster, START)
+    names = list_files(5)
+    assert names
+    # Covers two periods of the removal (10 s).
+    assert not poll_until(lambda: not names <= list_files(5), 22)
+    cluster.start_node(3)
+    cluster.start_node(4)
+    cluster.wait_until(lambda: not list_files(5), "the removal of the temporary copies")
+    assert names <= list_files(3) | list_files(4)

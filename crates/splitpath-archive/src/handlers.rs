@@ -22,7 +22,9 @@ impl Archive {
         let archive = Self::open(environment, directory, control, memory_budget).await?;
         register_handlers(&archive, router);
         tokio::spawn(archive.clone().run_document_writer());
-        if !archive.control.profile().is_vote_only {
+        if archive.control.profile().is_vote_only {
+            tokio::spawn(archive.clone().run_temporary_copy_removal());
+        } else {
             tokio::spawn(archive.clone().run_repair());
         }
         Ok(archive)

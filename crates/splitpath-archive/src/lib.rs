@@ -29,6 +29,7 @@ mod query_budget;
 mod range;
 mod repair;
 mod store;
+mod temporary_copies;
 mod transfer;
 
 pub use archive::Archive;

@@ -170,10 +170,17 @@ impl Archive {
         };
         let mut local_write = pin!(maybe_done(write_local_copy));
         _ = timeout(copy_timeout / THIRD_COPY_TIMEOUT_DIVISOR, &mut local_write).await;
+        let replicate = async {
+            let nodes = self
+                .replicate_publication(id, &holders, copy_timeout, hedge_delay)
+                .await?;
+            self.request_temporary_copies(id, &nodes, copy_timeout).await;
+            Ok(nodes)
+        };
         tokio::select! {
             biased;
             ((), never) = join(local_write, pending()) => never,
-            result = self.replicate_publication(id, &holders, copy_timeout, hedge_delay) => result,
+            result = replicate => result,
         }
     }
 

@@ -129,10 +129,7 @@ impl PublicationStore {
     /// Removes the files that were prepared for a sequence at which the sorted `committed` have another publication.
     pub fn remove_superseded(&self, committed: &[PublicationId]) -> Result<()> {
         for name in self.disk.list_directory(&self.directory)? {
-            let sequence = name
-                .split_once('-')
-                .and_then(|(sequence, _)| sequence.parse::<u64>().ok());
-            if sequence
+            if parse_sequence(&name)
                 .and_then(|sequence| committed.binary_search_by_key(&sequence, |id| id.sequence).ok())
                 .is_some_and(|index| !name.starts_with(&format_file_name(committed[index])))
             {
@@ -142,9 +139,33 @@ impl PublicationStore {
         Ok(())
     }
 
+    /// Returns the names of the files whose sequence is at most that of their chain's element of `latest_ids`.
+    pub fn list_files_until(&self, latest_ids: &[PublicationId]) -> Result<Vec<String>> {
+        let is_covered = |sequence| {
+            (latest_ids.iter()).any(|&id| {
+                PublicationId { sequence, ..id }.has_documents() == id.has_documents() && sequence <= id.sequence
+            })
+        };
+        let mut names = self.disk.list_directory(&self.directory)?;
+        names.retain(|name| parse_sequence(name).is_some_and(is_covered));
+        Ok(names)
+    }
+
+    pub fn remove_files(&self, names: &[String]) -> Result<()> {
+        Ok((names.iter()).try_for_each(|name| self.disk.remove_file(&self.directory.join(name)))?)
+    }
+
+    pub fn get_available_bytes(&self) -> Result<u64> {
+        Ok(self.disk.get_available_bytes(&self.directory)?)
+    }
+
     fn get_path(&self, id: PublicationId) -> PathBuf {
         self.directory.join(format_file_name(id))
     }
+}
+
+fn parse_sequence(file_name: &str) -> Option<u64> {
+    file_name.split_once('-')?.0.parse().ok()
 }
 
 pub fn format_file_name(id: PublicationId) -> String {

@@ -95,6 +95,7 @@ impl Archive {
             .get(&source)
             .with_context(|| format!("node {source} is not a member"))?;
         let manifest = request_manifest(&self.environment, &member.address, id).await?;
+        self.check_temporary_space(manifest.get_file_length()).await?;
         self.download_file(&member.address, id, &manifest).await?;
         Ok(self.control.node_id())
     }
@@ -147,7 +148,13 @@ impl Archive {
             let manifest = request_manifest(&self.environment, &address, id).await?;
             Ok((address, manifest))
         };
-        stream::iter(self.list_peer_addresses())
+        // A vote-only node may have the last copy.
+        let membership = &self.control.get_state().membership;
+        let vote_only_members = (membership.list_up_members())
+            .filter(|(node, member)| member.profile.is_vote_only && *node != self.control.node_id());
+        let mut addresses = self.list_peer_addresses();
+        addresses.extend(vote_only_members.map(|(_, member)| member.address.clone()));
+        stream::iter(addresses)
             .map(request_from)
             .buffer_unordered(CONCURRENT_PEER_COUNT)
     }
