@@ -18,11 +18,19 @@ const AGREEMENT_MS: u64 = 500;
 pub struct ClusterClock {
     time_ms: u64,
     read_at: Instant,
+    /// How far the later median of an even number of clocks is ahead of the earlier one.
+    uncertainty_ms: u64,
 }
 
 impl ClusterClock {
+    /// Returns the earlier median, which one wrong host cannot advance.
     pub fn get_time_ms(&self) -> u64 {
         self.time_ms + self.read_at.elapsed().as_millis() as u64
+    }
+
+    /// Returns the later median, which one wrong host cannot delay.
+    pub fn get_latest_time_ms(&self) -> u64 {
+        self.get_time_ms() + self.uncertainty_ms
     }
 
     /// Like [`ControlClient::fetch_clock`], for a process that knows the `membership`.
@@ -37,6 +45,7 @@ impl ClusterClock {
             clocks.extend(response.map(|time_ms| Self {
                 time_ms,
                 read_at: Instant::now(),
+                uncertainty_ms: 0,
             }));
             clocks.sort_by_cached_key(ClusterClock::get_time_ms);
             let agrees = |window: &[ClusterClock]| {
@@ -51,12 +60,16 @@ impl ClusterClock {
                 "fewer than two nodes report their clock".into(),
             ));
         }
-        Ok(clocks[(clocks.len() - 1) / 2])
+        let (earlier, later) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        Ok(Self {
+            uncertainty_ms: later.get_time_ms().saturating_sub(earlier.get_time_ms()),
+            ..earlier
+        })
     }
 }
 
 impl ControlClient {
-    /// Needs responses from two nodes. Of an even number of clocks, the earlier median counts.
+    /// Needs responses from two nodes.
     pub async fn fetch_clock(&self) -> Result<ClusterClock, ControlError> {
         ClusterClock::fetch(self.environment(), &self.fetch_state().await?.membership).await
     }

@@ -103,7 +103,7 @@ pub(crate) async fn fence_and_seal(
                 Some(start_ms) => StreamsCommand::SealAfterLoss {
                     stream: stream_id,
                     saved_prefix,
-                    wall_time_ms: client.fetch_clock().await?.get_time_ms(),
+                    wall_time_ms: client.fetch_clock().await?.get_latest_time_ms(),
                     damaged_from_ms: (start_ms < u64::MAX).then_some(start_ms),
                 },
             }

@@ -8,10 +8,20 @@ use std::time::Duration;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Coordinator {
-    /// Before the first reading, when nothing is planned or scheduled yet, this is the local time.
+    /// Returns the time that dates checkpoints and late records. One slow clock does not make them older.
     pub(super) fn get_cluster_time_ms(&self) -> u64 {
+        self.read_clock(ClusterClock::get_latest_time_ms)
+    }
+
+    /// Returns the time by which checkpoints expire. One fast clock does not advance it.
+    pub(super) fn get_expiry_time_ms(&self) -> u64 {
+        self.read_clock(ClusterClock::get_time_ms)
+    }
+
+    /// Before the first reading, when nothing is planned or scheduled yet, this is the local time.
+    fn read_clock(&self, get_time_ms: fn(&ClusterClock) -> u64) -> u64 {
         let read_local_time = || self.services.environment.host.get_wall_time_ms();
-        (*self.clock.lock()).map_or_else(read_local_time, |clock| clock.get_time_ms())
+        self.clock.lock().as_ref().map_or_else(read_local_time, get_time_ms)
     }
 
     /// Returns once it has a new reading.

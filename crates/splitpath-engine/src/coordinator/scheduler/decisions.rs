@@ -37,6 +37,8 @@ pub(super) struct Conditions {
     /// For how long late records could be queued without interruption. No earlier time shows a pause of the records.
     pub quorum_duration: Duration,
     pub wall_time_ms: u64,
+    /// Earlier than `wall_time_ms` while the nodes' clocks leave the time uncertain.
+    pub expiry_time_ms: u64,
     /// How much the fullest node needs to delete.
     pub excess_bytes: u64,
     pub has_full_disk: bool,
@@ -391,7 +393,7 @@ impl Scheduler {
         let live = &state.processing.live;
         let retention_ms = self.config.retention_ms;
         let expired = live.list_usable_checkpoints().rfind(|(time_ms, checkpoint)| {
-            checkpoint.wall_time_ms + retention_ms <= conditions.wall_time_ms
+            checkpoint.wall_time_ms + retention_ms <= conditions.expiry_time_ms
                 && time_ms + retention_ms <= live.ready_until_ms
         });
         expired.map_or(0, |(time_ms, _)| time_ms)

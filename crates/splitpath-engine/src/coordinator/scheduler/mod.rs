@@ -68,6 +68,7 @@ impl Coordinator {
             now,
             quorum_duration: quorum_period.measure_duration(now, self.services.control.get_quorum_age()),
             wall_time_ms: self.get_cluster_time_ms(),
+            expiry_time_ms: self.get_expiry_time_ms(),
             excess_bytes: inventories.get_sustained_excess_bytes(),
             has_full_disk: inventories.has_full_disk(),
             max_watermark_ms: inventories

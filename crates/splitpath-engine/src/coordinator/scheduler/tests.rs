@@ -18,6 +18,7 @@ impl SchedulerFixture {
             now,
             quorum_duration: Duration::ZERO,
             wall_time_ms: 0,
+            expiry_time_ms: 0,
             excess_bytes: 0,
             has_full_disk: false,
             max_watermark_ms: u64::MAX,
@@ -33,6 +34,7 @@ impl SchedulerFixture {
     fn apply_next_command(&mut self, seconds: u64) -> Option<CorrectionScope> {
         self.cluster.wall_time_ms += seconds * 1000;
         self.conditions.wall_time_ms = self.cluster.wall_time_ms;
+        self.conditions.expiry_time_ms = self.cluster.wall_time_ms;
         self.conditions.now += Duration::from_secs(seconds);
         self.conditions.quorum_duration += Duration::from_secs(seconds);
         let command = self.scheduler.choose_command(&self.cluster.state, &self.conditions)?;
