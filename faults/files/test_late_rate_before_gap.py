@@ -4,8 +4,9 @@ import pytest
 
 from cluster_driver import Cluster
 from flow_encoding import START, Exporter
-from interval_checker import INTERVAL_BYTES, assert_measured_intervals_exact, encode_messages
+from interval_checker import INTERVAL_BYTES, assert_exact_and_complete, assert_measured_intervals_exact, encode_messages
 from test_added_link_rates import encode_announcement
+from test_sampled_file_order import withdraw_intervals
 
 
 @pytest.mark.parametrize("order", [(0, 2, 3), (2, 0, 3)], ids=["control", "late-announcement"])
@@ -19,3 +20,43 @@ def test_files_after_gap_are_scaled_or_marked(cluster: Cluster, order: tuple[int
     for index in order:
         cluster.send_file(f"{index}.ipfix", b"".join(messages[90 * index :][:90]))
     assert_measured_intervals_exact(cluster, 10 * INTERVAL_BYTES)
+
+
+def write_series(cluster: Cluster) -> list[str]:
+    """Writes six files of 10 minutes, of which the first announces the rate."""
+    exporter = Exporter(sequence=50_000)
+    announcement = encode_announcement(exporter, START)
+    messages = encode_messages(exporter)
+    messages[0] = announcement + messages[0]
+    return [cluster.write_file(f"{index}.ipfix", b"".join(messages[60 * index :][:60])) for index in range(6)]
+
+
+@pytest.mark.parametrize("order", [(2, 3, 5, 0), (5, 2, 0, 3), (4, 0, 5, 2)], ids=str)
+def test_files_after_several_gaps_are_scaled_or_marked(cluster: Cluster, order: tuple[int, ...]) -> None:
+    cluster.start_nodes()
+    names = write_series(cluster)
+    for index in order:
+        cluster.run_tap(names[index])
+    assert_measured_intervals_exact(cluster, 10 * INTERVAL_BYTES)
+
+
+@pytest.mark.parametrize("resent_indexes", [range(6), (0, 2, 3, 4, 5)], ids=["all-files", "missing-file"])
+def test_withdrawn_files_are_scaled_when_sent_again(cluster: Cluster, resent_indexes: tuple[int, ...]) -> None:
+    cluster.start_nodes()
+    names = write_series(cluster)
+    for index in (2, 0, 3, 4, 5):
+        cluster.run_tap(names[index])
+    withdraw_intervals(cluster, range(-1, 13))
+    cluster.run_tap(*(names[index] for index in resent_indexes))
+    assert_measured_intervals_exact(cluster, 10 * INTERVAL_BYTES)
+    if 1 in resent_indexes:
+        assert_exact_and_complete(cluster, 10 * INTERVAL_BYTES)
+
+
+def test_concurrent_unsampled_router_has_no_mark(cluster: Cluster) -> None:
+    """It has the domain id of the sampled router, and higher numbers."""
+    cluster.start_nodes()
+    cluster.send_file("other.ipfix", b"".join(encode_messages(Exporter(sequence=900_000), first_key=1 << 16)))
+    cluster.run_tap(*write_series(cluster))
+    cluster.publish_hours()
+    assert cluster.is_complete()

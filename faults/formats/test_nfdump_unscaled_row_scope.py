@@ -3,7 +3,7 @@
 import pytest
 
 from cluster_driver import Cluster
-from flow_encoding import encode_nfdump
+from flow_encoding import DAY, START, encode_nfdump, format_time
 from interval_checker import MESSAGE_COUNT, assert_exact_and_complete, assert_measured_intervals_exact
 from test_nfdump_unscaled_rows import build_row
 
@@ -29,3 +29,15 @@ def test_unscaled_first_file_is_marked(cluster: Cluster, order: tuple[int, int])
     for index in order:
         cluster.send_file(f"{index}.json", encode_nfdump(files[index]), "--time-zone", "UTC")
     assert_measured_intervals_exact(cluster, 30_000_000)
+
+
+def test_unsampled_history_of_over_one_day_has_no_mark(cluster: Cluster) -> None:
+    """Sampling begins at minute 130, and the 26 hours before it are sent last."""
+    cluster.start_nodes()
+    scaled_rows = [build_row(index, 1_000_000, True) for index in range(780, 840)]
+    cluster.send_file("1.json", encode_nfdump(scaled_rows), "--time-zone", "UTC")
+    unscaled_rows = [build_row(index, 1000, False) for index in range(780)]
+    first, last = (format_time(START - DAY + offset).replace("Z", ".000") for offset in (0, 1))
+    oldest_row = unscaled_rows[0] | {"first": first, "last": last, "received": last}
+    cluster.send_file("0.json", encode_nfdump([oldest_row, *unscaled_rows]), "--time-zone", "UTC")
+    assert_exact_and_complete(cluster, 30_000)

@@ -202,15 +202,19 @@ impl Segment {
         if !self.is_announced {
             self.add_counted_times(next.counted_ms);
         } else if next.counted_ms.is_some() && !self.value.has_same_effect(&next.value) {
-            output.report_defect(&Defect {
-                kind: DefectKind::Loss(&SourceQuality::new_mark()),
-                cause: "later files were counted without a template or sampling rate of this one; withdraw their \
-                        intervals, and send them again",
-                content: &[],
-                time_ms: next.counted_ms,
-            });
+            report_miscounted_times(next.counted_ms, output);
         }
     }
+}
+
+fn report_miscounted_times(time_ms: Option<Range<u64>>, output: &mut dyn Output) {
+    output.report_defect(&Defect {
+        kind: DefectKind::Loss(&SourceQuality::new_mark()),
+        cause: "later files were counted without a template or sampling rate of this one; withdraw their intervals, and \
+                send them again",
+        content: &[],
+        time_ms,
+    });
 }
 
 impl OpenSegments {
@@ -274,6 +278,35 @@ fn join_segments(segments: &mut Vec<Segment>, output: &mut dyn Output) {
         let mut segment = segments.remove(index - usize::from(next_index < index));
         segment.append_segment(next, output);
         segments.push(segment);
+    }
+}
+
+/// Returns the last announced one of `segments` before `segment`, if only missing messages can lie between them.
+fn find_previous_announcement<'a>(segments: &'a [Segment], mut segment: &'a Segment) -> Option<&'a Segment> {
+    while !segment.is_announced {
+        let first = segment.first;
+        let earlier = (segments.iter()).filter(|other| other.first.time.unix_ms < first.time.unix_ms);
+        segment = earlier
+            .max_by_key(|other| (other.last.time.unix_ms, other.first.time.unix_ms))
+            .filter(|previous| first.sequence > 0 && previous.last.precedes(first))?;
+    }
+    Some(segment)
+}
+
+/// Marks the records of `segments` that were counted without any rate, although their sequence had announced sampling
+/// before a gap. In order, they would have had that rate.
+fn mark_unscaled_segments(segments: &mut [Segment], output: &mut dyn Output) {
+    for index in 0..segments.len() {
+        let segment = &segments[index];
+        let confirms_rate =
+            |next: &Segment| next.is_announced && !next.value.is_sampled() && segment.reaches_segment(next);
+        if segment.counted_ms.is_some()
+            && segment.value == Announcement::Rates(SamplingTable::default())
+            && find_previous_announcement(segments, segment).is_some_and(|previous| previous.value.is_sampled())
+            && !segments.iter().any(confirms_rate)
+        {
+            report_miscounted_times(segments[index].counted_ms.take(), output);
+        }
     }
 }
 
@@ -677,6 +710,9 @@ impl Collector {
         }
         self.add_trailing_rates(output);
         let segments = &mut self.file_announcements.segments;
+        for (_, segments) in segments.iter_mut().filter(|((_, id), _)| *id == RATES_ID) {
+            mark_unscaled_segments(segments, output);
+        }
         let count_items = |segments: &Vec<Segment>| {
             segments
                 .iter()

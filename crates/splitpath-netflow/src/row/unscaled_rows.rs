@@ -56,11 +56,18 @@ impl UnscaledRows {
             if let Some(unscaled_ms) = times.unscaled_ms.take_if(|unscaled_ms| unscaled_ms.end <= end_ms) {
                 report_mark(limit_unscaled_period(unscaled_ms), output);
             }
-        } else if times
-            .scaled_ms
-            .as_ref()
-            .is_some_and(|scaled_ms| (scaled_ms.start.saturating_sub(HOUR_MS)..scaled_ms.end).contains(&end_ms))
+        } else if let Some(scaled_ms) = &times.scaled_ms
+            && (scaled_ms.start.saturating_sub(HOUR_MS)..scaled_ms.end).contains(&end_ms)
         {
+            // A backfill that reaches the first scaled row gets the marks that it would have got before that row.
+            if end_ms <= scaled_ms.start
+                && let Some(unscaled_ms) = times.unscaled_ms.take_if(|unscaled_ms| unscaled_ms.end <= end_ms)
+            {
+                let period_ms = limit_unscaled_period(unscaled_ms.start..scaled_ms.start);
+                if period_ms.start < unscaled_ms.end {
+                    report_mark(period_ms.start..unscaled_ms.end, output);
+                }
+            }
             let intervals_ms = SequenceSet::from(time_ms.clone()).align_ranges(INTERVAL_MS);
             if !intervals_ms.is_subset(&self.marked_ms) {
                 self.marked_ms = self.marked_ms.union(&intervals_ms);
