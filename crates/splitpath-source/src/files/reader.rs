@@ -42,6 +42,17 @@ impl FileVersion {
         Ok(Self::from_metadata(path, &metadata)?)
     }
 
+    /// Like `read_metadata`, but a symbolic link with an inaccessible target is a file of length 0 that cannot be opened.
+    pub fn read_entry(path: &Path) -> Result<Self> {
+        match path.symlink_metadata()? {
+            metadata if metadata.is_symlink() && !path.exists() => Ok(Self {
+                length: 0,
+                ..Self::from_metadata(path, &metadata)?
+            }),
+            _ => Self::read_metadata(path),
+        }
+    }
+
     fn from_metadata(path: &Path, metadata: &Metadata) -> io::Result<Self> {
         Ok(Self {
             modified_at: metadata.modified()?,
@@ -78,7 +89,7 @@ impl FileVersion {
     }
 
     pub fn is_current(&self) -> bool {
-        Self::read_metadata(&self.path).is_ok_and(|current| current == *self)
+        Self::read_entry(&self.path).is_ok_and(|current| current == *self)
     }
 }
 

@@ -373,6 +373,11 @@ impl Source for DirectorySource {
                 .describe_refused_files()
                 .map(|text| (AlarmKind::RefusedFile, text)),
         );
+        diagnostics.alarms.extend(
+            self.directory
+                .describe_nested_files(Duration::from_millis(self.options.max_delay_ms))
+                .map(|text| (AlarmKind::RefusedFile, text)),
+        );
         if !self.marks.is_empty() && !self.directory.has_refusal_history() {
             let text = format!(
                 "{} lacks the files that this tap has refused, so their intervals stay partial; mount its file system, \

@@ -19,6 +19,7 @@ const SENT_DIRECTORY: &str = "sent";
 const REFUSED_DIRECTORY: &str = "refused";
 /// Shows that `refused/` was deleted if it is missing. Otherwise the file system may be unmounted.
 const REFUSAL_MARKER_NAME: &str = ".splitpath-refusals";
+const TEMPORARY_LINK_NAME: &str = ".splitpath-link.tmp";
 /// The manifest, in the spool directory, of the sent files that could not be moved.
 const UNMOVED_MANIFEST_NAME: &str = "unmoved-manifest-1";
 /// The search of `sent/` takes at most this fraction of the time.
@@ -35,7 +36,7 @@ pub(super) struct FileOutcome {
 pub(super) struct WatchedDirectory {
     pub path: PathBuf,
     pub reject_file: RejectFile,
-    _spool_lock: SpoolDirectory,
+    spool: SpoolDirectory,
     _directory_lock: File,
     link_count: usize,
     /// The files in `refused/` at the start, if only earlier releases have refused any. 0.2.0 made no marks.
@@ -61,18 +62,74 @@ fn is_temporary_name(name: &str) -> bool {
         })
 }
 
-/// Returns the regular files of `directory` that have no temporary name.
+/// Returns whether the symbolic link `path` in `directory` is only another name of a file that is or was listed there.
+fn is_alias(directory: &Path, path: &Path) -> bool {
+    let find_target_directory = || directory.join(path.read_link().ok()?).parent()?.canonicalize().ok();
+    find_target_directory().is_some_and(|target_directory| {
+        (["", SENT_DIRECTORY, REFUSED_DIRECTORY].iter())
+            .flat_map(|name| directory.join(name).canonicalize())
+            .any(|listed_directory| listed_directory == target_directory)
+    })
+}
+
+/// If `path` is a relative symbolic link, replaces it by an absolute one, which keeps its target when it is moved.
+fn make_link_absolute(path: &Path) -> io::Result<()> {
+    let (Ok(target), Some(directory)) = (path.read_link(), path.parent()) else {
+        return Ok(());
+    };
+    if target.is_absolute() {
+        return Ok(());
+    }
+    let temporary_path = directory.join(TEMPORARY_LINK_NAME);
+    ignore_not_found(fs::remove_file(&temporary_path))?;
+    std::os::unix::fs::symlink(directory.canonicalize()?.join(target), &temporary_path)?;
+    fs::rename(temporary_path, path)
+}
+
+/// Returns the regular files of `directory`, and its symbolic links to other files, that have no temporary name.
 fn list_directory(directory: &Path) -> io::Result<Vec<FileVersion>> {
     let mut files = Vec::new();
     for entry in directory.read_dir()? {
         let entry = entry?;
+        let path = entry.path();
         if !is_temporary_name(&entry.file_name().to_string_lossy())
-            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+            && (entry.file_type())
+                .is_ok_and(|file_type| file_type.is_file() || file_type.is_symlink() && !is_alias(directory, &path))
         {
-            files.extend(FileVersion::read_metadata(&entry.path()));
+            files.extend(FileVersion::read_entry(&path));
         }
     }
     Ok(files)
+}
+
+/// Returns a nonempty file below `directory` that is older than `min_age` and has no temporary name in its path. Skips
+/// the directories for which `is_excluded` holds, and follows only those symbolic links that are in `directory` itself.
+fn find_nested_file(directory: &Path, min_age: Duration, is_excluded: impl Fn(&Path) -> bool) -> Option<PathBuf> {
+    let iter_entries = |directory: &Path| {
+        (directory.read_dir().into_iter().flatten().flatten())
+            .filter(|entry| !is_temporary_name(&entry.file_name().to_string_lossy()))
+    };
+    let mut subdirectories = Vec::from_iter(
+        iter_entries(directory)
+            .filter(|entry| entry.file_type().is_ok_and(|file_type| !file_type.is_file()))
+            .map(|entry| entry.path())
+            .filter(|path| path.is_dir()),
+    );
+    while let Some(subdirectory) = subdirectories.pop() {
+        if is_excluded(&subdirectory) {
+            continue;
+        }
+        for path in iter_entries(&subdirectory).map(|entry| entry.path()) {
+            if let Ok(file) = FileVersion::read_metadata(&path) {
+                if file.length > 0 && file.modified_at.elapsed().is_ok_and(|age| age > min_age) {
+                    return Some(path);
+                }
+            } else if path.is_dir() && !path.is_symlink() {
+                subdirectories.push(path);
+            }
+        }
+    }
+    None
 }
 
 /// Identifies the name of `path` in `subdirectory`. Manifests and positions store the result.
@@ -142,7 +199,7 @@ impl WatchedDirectory {
                 .into(),
             path: path.to_owned(),
             reject_file,
-            _spool_lock: spool,
+            spool,
             _directory_lock: directory_lock,
             link_count,
             outcomes: Mutex::default(),
@@ -332,9 +389,27 @@ impl WatchedDirectory {
                     .add_commit(&outcome.link_name, id, file, outcome.commit);
             }
         }
+        make_link_absolute(&file.path)?;
         ignore_not_found(fs::rename(&file.path, path))?;
         self.unverified_paths.lock().retain(|path| *path != file.path);
         File::open(&self.path)?.sync_all()
+    }
+
+    /// Returns the text of the alarm that lasts while a subdirectory has a file that is older than `min_age`.
+    pub fn describe_nested_files(&self, min_age: Duration) -> Option<String> {
+        let spool_path = self.spool.path.canonicalize().ok();
+        let path = find_nested_file(&self.path, min_age, |directory| {
+            [SENT_DIRECTORY, REFUSED_DIRECTORY].iter().any(|name| directory.ends_with(name))
+                // Another tap watches it.
+                || directory.join(SENT_DIRECTORY).is_dir()
+                || directory.canonicalize().ok() == spool_path
+        })?;
+        Some(format!(
+            "files in subdirectories, such as {}, are not counted. Move them to {} to be sent, or begin the \
+             subdirectory's name with a dot if it has no input",
+            path.display(),
+            self.path.display()
+        ))
     }
 
     /// Returns the text of the alarm that lasts while refused files remain.
