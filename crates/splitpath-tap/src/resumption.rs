@@ -5,7 +5,7 @@ use crate::retry::retry_operation;
 use crate::run::find_tap;
 use crate::seal::find_conflicting_stream;
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_control::state::streams::StreamKind;
 use splitpath_record::Source;
@@ -46,6 +46,12 @@ pub async fn run_resuming_tap(
             interrupted_epoch = (registration.interrupted_epoch)
                 .filter(|&epoch| epoch == fenced.epoch || Some(epoch) == interrupted_epoch);
             if interrupted_epoch.is_none() {
+                let mut restores = state.restores.list_forgotten_batches(tap).into_iter();
+                ensure!(
+                    !restores.any(|(_, batches)| batches.numbers.contains(&(fenced.epoch, u64::MAX))),
+                    "stream {fenced} was fenced: the cluster was restored from a backup, or a quorum was forced, and \
+                     may lack batches of this run; start the tap again, and it sends what its directory or spool still has"
+                );
                 return Err(error);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
