@@ -32,6 +32,17 @@ pub fn parse_duration_ms(text: &str) -> Result<u64> {
     u64::try_from(duration_ms).ok().context("a duration cannot be negative")
 }
 
+/// Reads the digits of `number` as YYYYMMDD, optionally followed by HH, HHMM or HHMMSS, in UTC.
+pub fn parse_compact_time_ms(number: u64) -> Option<u64> {
+    let digits = number.to_string();
+    if !matches!(digits.len(), 8 | 10 | 12 | 14) {
+        return None;
+    }
+    let time = jiff::civil::DateTime::strptime("%Y%m%d%H%M%S", format!("{digits:0<14}")).ok()?;
+    let timestamp = jiff::tz::Offset::UTC.to_timestamp(time).ok()?;
+    (u64::try_from(timestamp.as_millisecond()).ok()).filter(|time_ms| (MIN_TIME_MS..MAX_TIME_MS).contains(time_ms))
+}
+
 /// Formats `time_ms` as RFC 3339 in UTC.
 pub fn format_time(time_ms: u64) -> String {
     jiff::Timestamp::from_millisecond(i64::try_from(time_ms).unwrap_or(i64::MAX))

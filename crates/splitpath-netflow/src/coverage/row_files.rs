@@ -4,7 +4,7 @@
 
 use super::mark_set::{MarkSet, remove_old_ranges};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, parse_compact_time_ms};
 use splitpath_record::{DatedQuality, SequenceSet};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A week of 5-minute files of one exporter. The marks of older files are final.
 const MAX_ENTRY_COUNT: usize = 2048;
-/// A file's number can be read as a counter, or as ending in HH, HHMM or HHMMSS.
-const READING_COUNT: usize = 4;
+/// A file's number can be read as a counter, or as ending in HH, HHMM or HHMMSS, unless it is a whole date or timestamp.
+const READING_COUNT: usize = 5;
 
 /// The last number in a file's name, and the hash of the rest.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -83,6 +83,11 @@ impl FileNumber {
 
 /// Returns the distance from `previous` to `next` under each reading for which it is valid and positive.
 fn measure_steps(previous: u64, next: u64) -> [Option<u64>; READING_COUNT] {
+    if let Some((previous_ms, next_ms)) = parse_compact_time_ms(previous).zip(parse_compact_time_ms(next)) {
+        // Like a time of day, a local time that steps back has a step of almost a day.
+        let step_ms = (next_ms.checked_sub(previous_ms)).or((next_ms + DAY_MS).checked_sub(previous_ms));
+        return [None, None, None, None, step_ms.filter(|&step_ms| step_ms > 0)];
+    }
     let measure_clock_step = |minute_field_count: u32| {
         let parse_time = |mut number: u64| {
             let (mut time, mut unit) = (0, 1);
@@ -100,8 +105,26 @@ fn measure_steps(previous: u64, next: u64) -> [Option<u64>; READING_COUNT] {
         measure_clock_step(0),
         measure_clock_step(1),
         measure_clock_step(2),
+        None,
     ]
     .map(|step| step.filter(|&step| step > 0))
+}
+
+/// Returns whether one of `steps` is that of `min_steps` across the hour that daylight saving time skips or repeats.
+fn is_clock_change(steps: [Option<u64>; READING_COUNT], min_steps: [Option<u64>; READING_COUNT]) -> bool {
+    // The readings that cannot be a short counter, with their units in an hour.
+    [(2, 60), (3, 3600), (4, HOUR_MS)]
+        .into_iter()
+        .any(|(index, hour_length)| {
+            (steps[index].zip(min_steps[index]))
+                .is_some_and(|(step, min_step)| [hour_length, 23 * hour_length].contains(&(step - min_step)))
+        })
+}
+
+/// Returns whether a file fits between `previous` and `next`. Adjacent ones overlap by the exporter's idle timeout.
+fn has_silence(previous: RowTimes, next: RowTimes) -> bool {
+    let span_ms = [previous, next].map(|times| times.last_end_ms - times.first_end_ms);
+    previous.last_end_ms + 1 + span_ms[0].min(span_ms[1]) / 2 < next.first_end_ms
 }
 
 fn to_intervals(time_ms: &Range<u64>) -> Range<u64> {
@@ -217,7 +240,13 @@ impl RowFiles {
             );
             let min_steps: [_; READING_COUNT] =
                 std::array::from_fn(|index| pairs.iter().filter_map(|(.., steps)| steps[index]).min());
-            for ((number, previous), (_, next), steps) in pairs {
+            // Equal consecutive steps are the rotation period of their time if the rows of one leave no room for a file.
+            let runs = pairs.chunk_by(|(.., left), (.., right)| {
+                let mut common_steps = left.iter().zip(right).filter_map(|(left, right)| left.zip(*right));
+                common_steps.next_back().is_some_and(|(left, right)| left == right)
+            });
+            let silent_runs = runs.filter(|run| run.iter().all(|(previous, next, _)| has_silence(previous.1, next.1)));
+            for &((number, previous), (_, next), steps) in silent_runs.flatten() {
                 let readings = || (0..READING_COUNT).filter(|&index| steps[index].is_some());
                 let silence_ms = previous.last_end_ms + 1..next.first_end_ms;
                 let fills_gap = |file: &RowFile| match file.times {
@@ -231,11 +260,11 @@ impl RowFiles {
                             && readings().any(|index| own_steps[index].is_some() && own_steps[index] < steps[index])
                     }),
                 };
-                // The ends of adjacent files overlap by the exporter's idle timeout.
-                let span_ms = [previous, next].map(|times| times.last_end_ms - times.first_end_ms);
-                if silence_ms.start + span_ms[0].min(span_ms[1]) / 2 < silence_ms.end
-                    && readings().next().is_some()
-                    && readings().all(|index| steps[index] > min_steps[index])
+                // Rounds to whole files, because names with seconds have jitter.
+                let skips_file = |index: usize| steps[index] > min_steps[index].map(|min_step| min_step + min_step / 2);
+                if readings().next().is_some()
+                    && readings().all(skips_file)
+                    && !(silence_ms.end < silence_ms.start + HOUR_MS / 2 && is_clock_change(steps, min_steps))
                     && !self.files.iter().any(fills_gap)
                 {
                     gaps.push([previous, next]);
