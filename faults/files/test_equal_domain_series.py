@@ -56,3 +56,26 @@ def test_mark_of_ended_series_is_lifted(cluster, remedy):
         cluster.run_tap("--retired-exporter", "/1", "11-0.ipfix")
     cluster.publish_hours()
     assert cluster.is_complete()
+
+
+@pytest.mark.parametrize("first_sequence", [1000, 2_000_000_000])
+def test_renumbered_copy_is_no_second_router(cluster, first_sequence):
+    """A second collector has numbered the records of the first half hour anew."""
+    cluster.start_nodes()
+    exporter, copy_exporter = Exporter(sequence=1_000_000), Exporter(sequence=first_sequence)
+    for index in range(12):
+        cluster.run_tap(write_interval_file(cluster, exporter, 0, index))
+        if index < 6:
+            cluster.run_tap(write_interval_file(cluster, copy_exporter, 0, index))
+    assert_exact_and_complete(cluster)
+
+
+def test_end_of_series_is_marked_after_repeated_files(cluster):
+    cluster.start_nodes()
+    exporters = [Exporter(sequence=1_000_000), Exporter(sequence=2_000_000_000)]
+    for interval_index in range(12):
+        for router_index, exporter in enumerate(exporters[: 1 + (interval_index < 6)]):
+            name = write_interval_file(cluster, exporter, router_index, interval_index)
+            cluster.run_tap(name)
+            cluster.run_tap(name)
+    assert_measured_intervals_exact(cluster, 2 * INTERVAL_BYTES)

@@ -45,6 +45,9 @@ pub(crate) struct FileGaps {
     file_ranges: VecDeque<MessageRange>,
     #[serde(with = "splitpath_record::since_v4")]
     pub undecoded_files: UndecodedFiles,
+    /// The intervals in which different files have had the same records, so that two sequences can be of one router.
+    #[serde(with = "splitpath_record::since_v4")]
+    repeated_intervals: SequenceSet,
 }
 
 /// A part of the mark of an unfilled gap that a withdrawal has removed.
@@ -181,11 +184,26 @@ impl FileGaps {
         starts_ms.filter(has_all_sequences).min()
     }
 
+    /// Returns the ranges of `domain`. One that begins within another, because its file was repeated, is a part of that.
+    fn merge_repeated_ranges(&self, domain: u32) -> Vec<MessageRange> {
+        let mut ranges = Vec::from_iter(self.received_ranges.iter().filter(|range| range.domain == domain));
+        ranges.sort_by_key(|range| range.first.time.unix_ms);
+        let mut merged = Vec::<MessageRange>::new();
+        for range in ranges {
+            match (merged.iter_mut()).find(|earlier| earlier.covers_range(domain, [range.first; 2])) {
+                Some(earlier) if earlier.last.precedes(range.last) => earlier.last = range.last,
+                Some(earlier) if range.last.precedes(earlier.last) => {}
+                _ => merged.push(*range),
+            }
+        }
+        merged
+    }
+
     /// Returns the intervals in which `domain` has two ranges at once, and the whole ones in which those are certainly
     /// from two routers, because they end at about the same time with contradictory numbers.
     pub fn find_shared_intervals(&self, domain: u32) -> [SequenceSet; 2] {
         let [mut possible, mut certain] = <[SequenceSet; 2]>::default();
-        let ranges = Vec::from_iter(self.received_ranges.iter().filter(|range| range.domain == domain));
+        let ranges = self.merge_repeated_ranges(domain);
         for (index, left) in ranges.iter().enumerate() {
             for right in ranges[..index].iter().filter(|right| left.overlaps_times(right)) {
                 let start_ms = left.first.time.unix_ms.max(right.first.time.unix_ms);
@@ -200,7 +218,14 @@ impl FileGaps {
                 }
             }
         }
-        [possible, certain]
+        [possible, certain.difference(&self.repeated_intervals)]
+    }
+
+    pub fn add_repeated_times(&mut self, time_ms: &SequenceSet) {
+        let intervals =
+            (time_ms.ranges().iter()).map(|range| range.start / INTERVAL_MS..range.end.div_ceil(INTERVAL_MS));
+        self.repeated_intervals =
+            (self.repeated_intervals.union(&intervals.collect())).limit_range_count(MAX_ENTRY_COUNT);
     }
 
     pub fn contains_message(&self, domain: u32, message: MessageSummary) -> bool {

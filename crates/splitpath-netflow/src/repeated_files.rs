@@ -7,6 +7,7 @@ use crate::sequence::{MessageSummary, SequenceTracker};
 use crate::session_table::{SessionEntry, SessionKey};
 use crate::template::TemplateDefinition;
 use crate::{Collector, Exporter, FileFindings, Output};
+use splitpath_record::SequenceSet;
 
 /// Identifies the export of an observation domain without its address, which files lack.
 #[derive(Clone)]
@@ -156,6 +157,14 @@ impl Collector {
 
     pub fn extend_unknown_time(&mut self, until_ms: u64) {
         self.interim_table.unknown_until_ms = self.get_unknown_until_ms().max(until_ms);
+    }
+
+    /// Takes the times of a file that repeats records of other input, possibly under other sequence numbers.
+    pub fn add_repeated_times(&mut self, time_ms: &SequenceSet) {
+        // The state of other formats stays empty.
+        if !self.sessions.entries.is_empty() {
+            self.file_gaps.add_repeated_times(time_ms);
+        }
     }
 
     pub fn count_totals_bytes(&self) -> usize {

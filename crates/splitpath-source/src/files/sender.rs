@@ -556,6 +556,15 @@ impl FileSender {
                 is_skippable,
             });
         }
+        let time_ms = self.get_scanned_time_ms(0);
+        let round = self.round.as_mut().expect("a round has begun");
+        // A file that was sent before, also in part, repeats its own sequence numbers.
+        if plan.repeats.has_inserted_pieces() && !plan.repeats.is_file_saved && plan.reported_length == 0 {
+            round.exporter_states.current.add_repeated_times(&time_ms);
+            if let Some((_, resent)) = &mut round.exporter_states.resent {
+                resent.add_repeated_times(&time_ms);
+            }
+        }
         let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
         self.open_file = Some(OpenFile {
             reader: FileReader::open(version, &self.read_options, state, true)?,
