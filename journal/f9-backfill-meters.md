@@ -15,4 +15,9 @@ Files leave their choices in the position, and the link's first live input takes
 **Cost.** Two more passes over such a file. Not fixed: a live tap that had run before the file was sent, and has chosen the
 other meter, if it then receives the file's records; choices beyond the 1,024 that a position lists.
 
+**Tried for the first of these.** A file beside a running tap took that tap's choices also if it shared no time with live input.
+The failing case then counted once. But a file in whose hour the router metered only on egress lost its first 10 minutes, 61 of 360
+records, so the change was undone. A choice does not list whether the file has the other meter at all, and a file's first copy can lack its
+counterpart, so equal totals under both choices are no test either.
+
 **Test.** `faults/files/test_backfill_meters.py` and `faults/known/test_open_live.py`.
