@@ -50,7 +50,9 @@ def test_longer_rotation_has_no_mark(cluster: Cluster) -> None:
     cluster.start_nodes()
     minutes = [*range(10), *range(10, 65, 5)]
     paths = []
-    for name, start, end in zip(format_times("2027-01-09 12:00", "nfcapd.%Y%m%d%H%M", minutes), minutes, minutes[1:]):
+    for name, start, end in zip(
+        format_times("2027-01-09 12:00", "nfcapd.%Y%m%d%H%M", minutes), minutes, minutes[1:], strict=False
+    ):
         ends = [time for time in range(START + 60 * start, START + 60 * end) if not 31 * 60 <= time - START < 35 * 60]
         paths.append(write_rows(cluster, name, ends))
     cluster.run_tap("--time-zone", "UTC", *paths)
