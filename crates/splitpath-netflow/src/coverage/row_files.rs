@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const MAX_ENTRY_COUNT: usize = 2048;
 /// A file's number can be read as a counter, or as ending in HH, HHMM or HHMMSS, unless it is a whole date or timestamp.
 const READING_COUNT: usize = 5;
+/// An idle timeout, by which a row can end before those of an earlier file. Files that are further apart can reuse a name.
+const MAX_IDLE_TIMEOUT_MS: u64 = HOUR_MS / 2;
 
 /// The last number in a file's name, and the hash of the rest.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -245,6 +247,14 @@ impl RowFiles {
                 let mut common_steps = left.iter().zip(right).filter_map(|(left, right)| left.zip(*right));
                 common_steps.next_back().is_some_and(|(left, right)| left == right)
             });
+            // Rounds to whole files, because names with seconds have jitter.
+            let skips_file = |steps: [_; READING_COUNT], index: usize| {
+                steps[index] > min_steps[index].map(|min_step| min_step + min_step / 2)
+            };
+            let is_successor = |number, next_number| {
+                let steps = measure_steps(number, next_number);
+                (steps.iter().rposition(Option::is_some)).is_some_and(|index| !skips_file(steps, index))
+            };
             let silent_runs = runs.filter(|run| run.iter().all(|(previous, next, _)| has_silence(previous.1, next.1)));
             for &((number, previous), (_, next), steps) in silent_runs.flatten() {
                 let readings = || (0..READING_COUNT).filter(|&index| steps[index].is_some());
@@ -260,10 +270,16 @@ impl RowFiles {
                             && readings().any(|index| own_steps[index].is_some() && own_steps[index] < steps[index])
                     }),
                 };
-                // Rounds to whole files, because names with seconds have jitter.
-                let skips_file = |index: usize| steps[index] > min_steps[index].map(|min_step| min_step + min_step / 2);
+                // If an exporter has few rows, the order of their ends can differ from that of the files.
+                let is_reordered_neighbour = |&(other_number, times): &(u64, RowTimes)| {
+                    previous.last_end_ms < times.last_end_ms + MAX_IDLE_TIMEOUT_MS
+                        && times.first_end_ms < next.first_end_ms + MAX_IDLE_TIMEOUT_MS
+                        && (is_successor(number, other_number)
+                            || is_successor(other_number, number) && times.last_end_ms > previous.last_end_ms)
+                };
                 if readings().next().is_some()
-                    && readings().all(skips_file)
+                    && readings().all(|index| skips_file(steps, index))
+                    && !series.iter().any(is_reordered_neighbour)
                     && !(silence_ms.end < silence_ms.start + HOUR_MS / 2 && is_clock_change(steps, min_steps))
                     && !self.files.iter().any(fills_gap)
                 {
