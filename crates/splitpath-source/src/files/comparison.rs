@@ -16,7 +16,7 @@ use super::repeats::{RepeatCheck, SentPrefix};
 use super::resemblance::MatchSummary;
 use crate::tally::get_digest_limit;
 use anyhow::Result;
-use late_interims::find_displaced_times;
+use late_interims::{find_displaced_times, list_selected_records};
 use splitpath_netflow::{Collector, FileFindings};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
@@ -196,7 +196,12 @@ pub(super) async fn plan_file(
     let copied_ms = find_saved_copies(version, times, options, state, round).await?;
     plan.conflicts.add_times(RefusalCause::OtherMeter, &copied_ms);
 
-    let displaced_ms = find_displaced_times(&times.findings.overtaken_records, &entries, round).await?;
+    let overtaken = &times.findings.overtaken_records;
+    let mut displaced_ms = find_displaced_times(overtaken, &entries, round).await?;
+    if !displaced_ms.is_empty() {
+        let selected = list_selected_records(overtaken, version, options, state)?;
+        displaced_ms = find_displaced_times(&selected, &entries, round).await?;
+    }
     plan.displaced_ms = displaced_ms.align_ranges(INTERVAL_MS);
     if !displaced_ms.is_empty() {
         // An overtaken delta keeps the start of its flow.

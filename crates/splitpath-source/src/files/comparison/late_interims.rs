@@ -1,10 +1,14 @@
 //! Finds the saved records that were spread over the time of a late file, because they lacked its interim records.
 
+use crate::defects::{CollectorOutput, Defects};
 use crate::files::entry::{EntryKind, FileEntry};
 use crate::files::ledger::LedgerRound;
+use crate::files::reader::{FileReader, FileVersion, ReadOptions};
 use anyhow::Result;
+use splitpath_netflow::Collector;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{CandidateFilter, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
+use splitpath_record::{CandidateFilter, PieceFilter, PieceQuery, Record, RecordDigest, SequenceSet, TimeFilter};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Two reports of the same end differ by less than this: the jitter of a header, and the truncation of a row.
@@ -31,6 +35,30 @@ fn find_spanning_records(mut saved: Vec<RecordDigest>, overtaken: &[(u64, u64)])
         .then_some(*next)
     };
     overtaken.iter().filter_map(find_spanning).collect()
+}
+
+/// Returns those of the `overtaken` records that the link counts if the file is decoded without the totals of `state`.
+/// The others are copies or on other links, so no saved record has their ends, even if none is missing.
+pub(super) fn list_selected_records(
+    overtaken: &[(u64, u64)],
+    version: &FileVersion,
+    options: &ReadOptions,
+    state: &Collector,
+) -> Result<Vec<(u64, u64)>> {
+    let mut state = state.clone();
+    let mut output = CollectorOutput {
+        records: &mut |_: &Record| {},
+        defects: &mut Defects::default(),
+        source: &"",
+    };
+    state.mark_history_incomplete(0, &mut output);
+    let mut remaining = BTreeSet::from_iter(overtaken.iter().copied());
+    let mut selected = Vec::new();
+    FileReader::open(version, options, &state, false)?.visit_records(
+        |_| true,
+        |record| selected.extend(remaining.take(&(RecordDigest::from_record(record).key_hash, record.end_ms))),
+    )?;
+    Ok(selected)
 }
 
 /// Returns the times of the saved records that cover one of the `overtaken` records, given by key hash and end. The
