@@ -2,8 +2,9 @@
 
 - **Found by.** The model tester of input.
 - **Symptom.** With exchanged template ids, 7,200,000 bytes became 1.5 TB in 504 hours.
-- **Cause.** The saved templates and options always replaced the standby's.
-- **Fix.** Without a common message, the session whose sequence number is nearer to the next message keeps its templates and options. The saved ones only complete them.
-- **Cost.** None.
+- **Cause.** The saved templates and options always replaced the standby's, and supplied those that it lacked.
+- **Fix.** Without a common message, the session whose sequence number is nearer to the next message keeps its templates and options.
+  If that is the standby's, data whose template came only from the position waits for the standby's own. The saved one applies when that wait times out, and is then in doubt.
+- **Cost.** Such a takeover holds the watermark until the next template, even if the ids are equal. A list of templates in collector 4.
 - **Test.** `faults/live/test_separate_destinations.py`.
-- **Still open.** A standby that has had no template of its own uses the saved one. Its input equals that of a standby with a common numbering that started after a gap, for which STBY-5 demands those templates.
+- **Still open.** A standby that has had no message of the domain before the last saved one uses the saved templates. Its input equals that of a standby with a common numbering that started after a gap, for which STBY-5 demands them.

@@ -8,6 +8,7 @@ from interval_checker import (
     INTERVAL_BYTES,
     MESSAGE_COUNT,
     MESSAGE_PERIOD,
+    assert_exact_and_complete,
     assert_measured_intervals_exact,
     build_flows,
     encode_messages,
@@ -90,6 +91,57 @@ def test_time_before_router_clock_is_set_is_marked(cluster, version, clock_offse
             datagrams.append(exporter.encode_records(flow, export_time=get_export_time(index) + offset))
     cluster.export_datagrams(datagrams)
     assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize("clock_offset", [0, -2], ids=["control", "slower-clock"])
+def test_added_domain_beside_running_export_leaves_no_mark(cluster, clock_offset):
+    """Domain 2 has carried almost nothing until minute 10. Domain 3 begins in minute 40, while domain 1 continues."""
+    cluster.start_nodes()
+    running, idle, added = (Exporter(domain=domain, sequence=5000 * (domain < 3)) for domain in (1, 2, 3))
+    datagrams = []
+    for index in range(MESSAGE_COUNT):
+        datagrams += encode_messages(running, [index])
+        if index < 60:
+            datagrams.append(encode_interface_table(idle, index, {11: b"Hu0/0/0/0.100"}))
+        if index >= 240:
+            template_set = added.build_template_set(256, build_flows(index)[0])
+            datagrams.append(added.encode_sets(template_set, export_time=get_export_time(index) + clock_offset))
+    cluster.export_datagrams(datagrams)
+    assert_exact_and_complete(cluster)
+
+
+def test_export_downtime_is_marked_beside_other_router(cluster):
+    """A router changes to IPFIX from minute 21 to minute 24. Another has that domain id and only templates."""
+    cluster.start_nodes()
+    tap, sender, other_sender = cluster.start_listener(), cluster.open_sender(), cluster.open_sender("127.0.0.2")
+    other, old, new = (
+        Exporter(domain=256, sequence=5000),
+        Exporter(9, domain=256, sequence=100_000),
+        Exporter(domain=256),
+    )
+    for index in range(MESSAGE_COUNT):
+        template_set = other.build_template_set(256, build_flows(index)[0])
+        send_datagrams(other_sender, [other.encode_sets(template_set, export_time=get_export_time(index))], tap)
+        if not 126 <= index < 144:
+            send_datagrams(sender, encode_messages(old if index < 126 else new, [index]), tap)
+    cluster.wait_until_saved(tap)
+    tap.stop_process()
+    assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize("version", [9, 10])
+def test_replay_of_earlier_time_with_idle_period_leaves_no_mark(cluster, version):
+    """A second process sends the first half of the hour after the second half. It was idle for 3 minutes."""
+    cluster.start_nodes()
+    tap = cluster.start_listener()
+    datagrams = encode_messages(Exporter(version, sequence=10_000_000), range(180, MESSAGE_COUNT))
+    send_datagrams(cluster.open_sender(), datagrams, tap)
+    indexes = [index for index in range(180) if not 66 <= index < 84]
+    send_datagrams(cluster.open_sender(), encode_messages(Exporter(version, sequence=5000), indexes), tap)
+    cluster.wait_until_saved(tap)
+    tap.stop_process()
+    cluster.publish_hours()
+    assert cluster.is_complete(), cluster.get_defects()
 
 
 @pytest.mark.parametrize("domain_count", [100, 140], ids=["control", "over-128-domains"])

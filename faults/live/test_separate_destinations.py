@@ -23,25 +23,36 @@ def build_family_records(index, is_ipv6):
     return [[*fields, *build_key_fields(key), *build_uptime_fields(start, start + 1)] for key in keys]
 
 
-def encode_export(exporter, template_ids, indexes):
+def encode_export(exporter, template_ids, indexes, has_templates=True):
     """`template_ids` are those of IPv4 and IPv6."""
     for index in indexes:
         for is_ipv6, template_id in enumerate(template_ids):
             records = build_family_records(index, is_ipv6)
-            sets = [exporter.build_template_set(template_id, records[0])] * (index % TEMPLATE_PERIOD == 0)
+            sets = [exporter.build_template_set(template_id, records[0])] * (
+                has_templates and index % TEMPLATE_PERIOD == 0
+            )
             yield exporter.encode_sets(*sets, build_data_set(template_id, *records), export_time=get_export_time(index))
 
 
 @pytest.mark.parametrize(
-    ("standby_template_ids", "first_index"),
-    [((256, 257), 0), ((257, 256), 0), ((257, 256), 1)],
-    ids=["control", "other-template-ids", "late-standby"],
+    ("standby_template_ids", "first_index", "has_later_templates"),
+    [
+        ((256, 257), 0, True),
+        ((257, 256), 0, True),
+        ((257, 256), 1, True),
+        ((256, 257), 1, True),
+        ((256, 257), 1, False),
+    ],
+    ids=["control", "other-template-ids", "late-standby", "late-with-equal-ids", "late-without-templates"],
 )
-def test_standby_keeps_templates_of_its_own_destination(cluster, standby_template_ids, first_index):
+def test_standby_keeps_templates_of_its_own_destination(
+    cluster, standby_template_ids, first_index, has_later_templates
+):
+    options = [] if has_later_templates else ["--template-timeout", "3s"]
     cluster.start_nodes()
     active = cluster.start_listener("--standby", spool_directory="spool-0")
     cluster.wait_until_saved(active)
-    standby = cluster.start_listener("--standby", spool_directory="spool-1")
+    standby = cluster.start_listener("--standby", *options, spool_directory="spool-1")
     cluster.wait_until(lambda: cluster.get_tap_status()["standby_count"] == 1, "a standby")
     sender, exporter = cluster.open_sender(), Exporter(9, sequence=200_000)
     send_datagrams(sender, encode_export(exporter, standby_template_ids, range(first_index, TAKEOVER_INDEX)), standby)
@@ -49,7 +60,7 @@ def test_standby_keeps_templates_of_its_own_destination(cluster, standby_templat
     send_datagrams(cluster.open_sender(), datagrams, active)
     cluster.wait_until_saved(active)
     active.stop_process()
-    datagrams = encode_export(exporter, standby_template_ids, range(TAKEOVER_INDEX, MESSAGE_COUNT))
+    datagrams = encode_export(exporter, standby_template_ids, range(TAKEOVER_INDEX, MESSAGE_COUNT), has_later_templates)
     send_datagrams(sender, datagrams, standby)
     cluster.wait_until_saved(standby)
     standby.stop_process()

@@ -3,7 +3,7 @@
 import pytest
 
 from flow_encoding import HOUR, START, Exporter, build_flow, build_key
-from interval_checker import assert_measured_intervals_exact
+from interval_checker import assert_measured_intervals_exact, list_samples
 
 
 @pytest.mark.parametrize("active_timeout", [60, 1800], ids=["control", "30-minutes"])
@@ -17,3 +17,5 @@ def test_cached_flows_of_failed_line_card_are_marked(cluster, active_timeout):
             datagrams.append(exporter.encode_records(flow, export_time=end + 1))
     cluster.export_datagrams(datagrams)
     assert_measured_intervals_exact(cluster)
+    measured_minutes = [minute for minute, coverage, _ in list_samples(cluster) if coverage == "measured"]
+    assert measured_minutes == list(range(0, 45 if active_timeout == 60 else 20, 5))

@@ -210,8 +210,12 @@ impl SequenceTracker {
         let is_unrelated = match (newest.time.uptime_ms, message.time.uptime_ms) {
             // A step of the exporter's clock changes its boot time, but not its uptime.
             (Some(newest_ms), Some(uptime_ms)) if offset > 1 && !newest.time.may_share_boot(message.time) => {
-                u64::from(uptime_ms.wrapping_sub(newest_ms).cast_signed().unsigned_abs())
-                    > elapsed_ms + MIN_RESTART_SILENCE_MS
+                let step_ms = uptime_ms.wrapping_sub(newest_ms).cast_signed();
+                // After a reboot, the clock can be behind by any time.
+                let is_set_back = step_ms < 0
+                    && message.time.unix_ms < newest.time.unix_ms
+                    && message.sequence < MAX_INITIAL_SEQUENCE;
+                u64::from(step_ms.unsigned_abs()) > elapsed_ms * u64::from(!is_set_back) + MIN_RESTART_SILENCE_MS
             }
             _ => u64::from(offset) > (elapsed_ms / 1000 + 1) * MAX_NUMBERS_PER_SECOND,
         };

@@ -1,5 +1,6 @@
 //! What a part of the input has shown about a link's exporters.
 
+use super::record_spans::RecordSpans;
 use crate::ExportDomain;
 use serde::{Deserialize, Serialize};
 use splitpath_record::SequenceSet;
@@ -45,6 +46,7 @@ pub(super) struct AnnouncedName {
 #[derive(Debug, Default)]
 pub(super) struct DomainFindings {
     pub traffic: BTreeMap<u64, DomainTraffic>,
+    pub record_spans: RecordSpans,
     /// The intervals in which the domain's sequence numbers have no gap.
     pub continuous_intervals: SequenceSet,
     /// The intervals in which it has inbound, and outbound, records of the link.
@@ -92,6 +94,7 @@ impl CoverageFindings {
             for (interval, traffic) in added.traffic {
                 *findings.traffic.entry(interval).or_default() += traffic;
             }
+            findings.record_spans.merge_with(&added.record_spans);
             findings.continuous_intervals = findings.continuous_intervals.union(&added.continuous_intervals);
             findings.direction_intervals =
                 [0, 1].map(|side| findings.direction_intervals[side].union(&added.direction_intervals[side]));
@@ -107,6 +110,13 @@ impl CoverageFindings {
     pub(crate) fn add_traffic(&mut self, domain: ExportDomain, interval: u64, traffic: DomainTraffic) {
         if let Some(findings) = self.open_domain(domain) {
             *findings.traffic.entry(interval).or_default() += traffic;
+        }
+    }
+
+    /// `intervals` are those of a record that may belong to the link.
+    pub(crate) fn add_record_span(&mut self, domain: ExportDomain, intervals: RangeInclusive<u64>) {
+        if let Some(findings) = self.open_domain(domain) {
+            findings.record_spans.add_record(intervals);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::findings::AnnouncedName;
 use super::mark_set::MarkSet;
-use super::monitor::{DomainCoverage, MIN_INITIAL_STEADY_COUNT, MIN_SILENT_COUNT, MIN_STEADY_COUNT, UNEXPORTED_COUNT};
+use super::monitor::{DomainCoverage, MIN_INITIAL_STEADY_COUNT, MIN_SILENT_COUNT, MIN_STEADY_COUNT};
 use super::options::CoverageOptions;
 use crate::ExportDomain;
 use crate::file_gaps::FileGaps;
@@ -38,6 +38,8 @@ struct InheritedFault {
     is_unconfirmed: bool,
     /// The interval in which a silent domain has returned.
     return_interval: Option<u64>,
+    /// See `RecordSpans::count_unexported_intervals`.
+    unexported_count: u64,
     marks: MarkSet,
 }
 
@@ -193,7 +195,7 @@ impl InheritedFault {
         }
         let since_interval = since_interval.max(earlier.get_bounds().end);
         let candidates = link_intervals.union(&(0..next_interval).into());
-        Some(candidates.intersection(&(since_interval.saturating_sub(UNEXPORTED_COUNT)..end).into()))
+        Some(candidates.intersection(&(since_interval.saturating_sub(self.unexported_count)..end).into()))
     }
 }
 
@@ -215,6 +217,8 @@ impl InheritedFaults {
                 cause,
                 is_unconfirmed,
                 return_interval: None,
+                unexported_count: (domain.record_spans)
+                    .count_unexported_intervals(domain.received_intervals.get_bounds().end),
                 marks: MarkSet::default(),
             };
             faults.extend(domain.iter_faults().map(|cause| create_fault(cause, false)));

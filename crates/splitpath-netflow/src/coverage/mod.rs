@@ -6,6 +6,7 @@ mod mark_set;
 mod missing_directions;
 mod monitor;
 mod options;
+mod record_spans;
 mod row_files;
 mod withdrawn_silences;
 

@@ -8,6 +8,7 @@ use super::inherited_faults::{FaultCause, InheritedFaults};
 use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
 use super::missing_directions::MissingDirections;
 use super::options::CoverageOptions;
+use super::record_spans::RecordSpans;
 use super::withdrawn_silences::WithdrawnSilences;
 use crate::{Collector, ExportDomain};
 use serde::{Deserialize, Serialize};
@@ -31,8 +32,6 @@ pub(super) const MIN_SILENT_COUNT: u64 = 2;
 const SILENCE_WINDOW_COUNT: u64 = 12;
 /// A domain with less than this percentage of a silent one's bytes has not replaced it.
 const MIN_REPLACEMENT_PERCENT: u128 = 10;
-/// The flows that an exporter held when it fell silent began up to this many intervals earlier.
-pub(super) const UNEXPORTED_COUNT: u64 = 2;
 /// Routers also give interface 0 to their own and to discarded packets, which stay below this percentage of the bytes.
 const MAX_UNKNOWN_PERCENT: u128 = 2;
 /// The number of intervals whose traffic is kept, because further records are expected for them.
@@ -74,6 +73,8 @@ pub(super) struct DomainCoverage {
     /// Those nearest to `current_interval`.
     recent_intervals: BTreeMap<u64, RecentInterval>,
     interfaces: BTreeMap<u32, InterfaceIdentity>,
+    #[serde(with = "splitpath_record::since_v4")]
+    pub record_spans: RecordSpans,
 }
 
 /// The state of one link. It must be saved together with the marks that `apply_findings` returns.
@@ -254,7 +255,12 @@ impl CoverageMonitor {
                     ..*key
                 })
                 .or_default();
-            let end = find_first_mark(inherited).map_or(first_interval, |interval| interval + UNEXPORTED_COUNT);
+            let end = find_first_mark(inherited).map_or(first_interval, |interval| {
+                let ranges = inherited.received_intervals.ranges();
+                let silent_since = ranges.iter().map(|range| range.end).find(|&end| end > interval);
+                interval + (inherited.record_spans).count_unexported_intervals(silent_since.unwrap_or(interval))
+            });
+            domain.record_spans.merge_with(&inherited.record_spans);
             domain.carried_intervals = domain
                 .carried_intervals
                 .union(&inherited.carried_intervals.clone().take_before(end));
@@ -299,6 +305,7 @@ impl CoverageMonitor {
                     .add_received_intervals(key.id, &resent.received_intervals);
                 domain.received_intervals = domain.received_intervals.union(&resent.received_intervals);
                 domain.carried_intervals = domain.carried_intervals.union(&resent.carried_intervals);
+                domain.record_spans.merge_with(&resent.record_spans);
             }
         }
     }
@@ -316,6 +323,7 @@ impl CoverageMonitor {
             domain.received_intervals = domain.received_intervals.union(&received_intervals);
             self.withdrawn_silences
                 .add_received_intervals(key.id, &received_intervals);
+            domain.record_spans.merge_with(&findings.record_spans);
             let directions = &mut self.missing_directions;
             domain.add_traffic(&findings.traffic, &mut directions.unstated_intervals, changes);
             for (known, added) in directions
@@ -373,7 +381,7 @@ impl CoverageMonitor {
                         .is_some_and(|range| self.has_continuing_peer(key, range));
             let has_ended = candidates.contains(end - 1);
             if is_loss && (has_ended || !is_retired) {
-                let range = start.saturating_sub(UNEXPORTED_COUNT)..end + 1;
+                let range = start.saturating_sub(domain.record_spans.count_unexported_intervals(start))..end + 1;
                 intervals = intervals.union(&candidates.intersection(&range.into()));
                 silent_since = (!has_ended).then_some(start);
             }
@@ -561,6 +569,7 @@ impl DomainCoverage {
             self.silence_marks
                 .finalize_before(self.received_intervals.get_bounds().start + 1);
         }
+        self.record_spans.remove_old_hours(&self.received_intervals);
         let mut intervals = Vec::from_iter(self.recent_intervals.keys().copied());
         intervals.sort_by_key(|interval| interval.abs_diff(self.current_interval));
         intervals.truncate(RECENT_COUNT);

@@ -94,6 +94,14 @@ impl ExportProgress {
             }
         }
         let export_ms = message.time.unix_ms;
+        let has_same_address = |other: &SenderKey| other.exporter.get_address() == key.exporter.get_address();
+        // An export is reconfigured either at its address, or to a new one. Any later message there shows that it is running.
+        let is_known_address = self.sessions.keys().any(has_same_address);
+        let is_related = |other: &SenderKey| has_same_address(other) == is_known_address;
+        let latest_ms = (self.sessions.iter())
+            .filter(|(other, session)| is_candidate(other, session) && is_related(other))
+            .map(|(_, session)| session.get_newest_export_ms())
+            .max();
         let candidates = Vec::from_iter(self.sessions.iter_mut().filter(|(other, session)| {
             is_candidate(other, session)
                 && (session.first_export_ms + MIN_OVERLAP_MS..=export_ms).contains(&session.get_newest_export_ms())
@@ -112,14 +120,13 @@ impl ExportProgress {
         if min_distance == Some(0) {
             return;
         }
-        let latest_ms = candidates
-            .iter()
-            .map(|(_, session)| session.get_newest_export_ms())
-            .max();
-        for (_, session) in candidates {
+        for (other, session) in candidates {
             let has_gap = min_distance.is_some() && measure_distance(session) == min_distance;
             // A reconfigured export begins its numbers again.
-            let is_reconfigured = is_initial && !session.is_closed && Some(session.get_newest_export_ms()) == latest_ms;
+            let is_reconfigured = is_initial
+                && is_related(other)
+                && !session.is_closed
+                && Some(session.get_newest_export_ms()) == latest_ms;
             let silence_ms = export_ms - session.get_newest_export_ms();
             let time_ms = session.estimate_event_times(session.received_ms..session.received_ms + silence_ms);
             let change = session.address_change.get_or_insert(AddressChange {
@@ -130,7 +137,9 @@ impl ExportProgress {
             if has_gap {
                 change.sequence.get_or_insert(message.sequence);
             }
-            if has_gap || is_reconfigured && silence_ms > MIN_OVERLAP_MS {
+            // At one address this is a restart, whose datagrams can be lost in any time. Another router can take over at once.
+            let is_restart = is_known_address && matches!(other.exporter, Exporter::Udp(_));
+            if has_gap || is_reconfigured && (is_restart || silence_ms > MIN_OVERLAP_MS) {
                 change.extend_mark(time_ms, output);
             }
         }

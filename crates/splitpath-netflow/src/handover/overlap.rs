@@ -613,7 +613,9 @@ impl Handover {
             && self.completed_keys.insert((session_key, anchor.is_some()))
             && (anchor.is_some() || !self.sessions.iter().any(is_rival))
         {
+            let own_ids = collector.sessions.entries[&session_key].session.list_own_template_ids();
             complete_session_state(collector, session_key, &saved.state, anchor.is_some());
+            (collector.sessions.entries[&session_key].session).record_inherited_templates(&own_ids);
             self.restore_names(index, collector, session_key);
         }
     }
@@ -930,6 +932,7 @@ impl Handover {
         let [own_distance, saved_distance] =
             [&own_sequence, &saved.sequence].map(|sequence| sequence.measure_distance(message).unwrap_or(u32::MAX));
         let is_own_nearer = inherited.anchor.is_none() && own_distance < saved_distance;
+        let own_ids = collector.sessions.entries[&session_key].session.list_own_template_ids();
         let has_state = restore_session_state(
             collector,
             session_key,
@@ -938,6 +941,9 @@ impl Handover {
             is_own_nearer,
             saved.get_newest_export_ms(),
         );
+        let session = &mut collector.sessions.entries[&session_key].session;
+        session.record_inherited_templates(&own_ids);
+        session.resolve_inherited_templates(is_own_nearer && self.bounds.is_standby);
         let may_lack_messages = has_restarted
             || lacks_saved_messages
             || had_totals != has_totals(collector, session_key)

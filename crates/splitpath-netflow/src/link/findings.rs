@@ -151,7 +151,12 @@ impl LinkFindings {
         if last_interval > first_interval + 1 {
             for &row in records.rows {
                 let class = classes.map_or(RowClass::OnLink, |classes| classes[row.index()]);
-                records.get_record(row).cut_at_intervals(|piece| {
+                let record = records.get_record(row);
+                let intervals = record.start_ms / INTERVAL_MS..=record.end_ms.saturating_sub(1) / INTERVAL_MS;
+                if class != RowClass::Elsewhere && *intervals.end() > intervals.start() + 1 {
+                    self.coverage.add_record_span(domain, intervals);
+                }
+                record.cut_at_intervals(|piece| {
                     self.coverage.add_traffic(
                         domain,
                         piece.start_ms / INTERVAL_MS,
