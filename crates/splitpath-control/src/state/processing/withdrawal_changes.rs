@@ -7,6 +7,7 @@ use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
 use crate::state::streams::{StreamKind, StreamStatus};
 use crate::state::{ClusterState, Rejection};
 use splitpath_record::SequenceSet;
+use splitpath_record::time::INTERVAL_MS;
 use std::ops::Range;
 
 /// Bounds the Raft state. A withdrawal leaves it once its time has left retention.
@@ -87,10 +88,13 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         )));
     }
     let is_live = (state.streams.list_unsealed_streams(request.tap)).any(|(_, stream)| stream.kind == StreamKind::Live);
-    let live_from_ms = if is_live {
-        state.processing.get_joinable_from_ms()
-    } else {
-        u64::MAX
+    let floor_ms = state.processing.get_joinable_from_ms();
+    let live_from_ms = match (is_live, state.cluster_version) {
+        (false, _) => u64::MAX,
+        // The mask takes the floor's whole interval out of retention. Before `counted_until_ms`, further records are
+        // late, so their plan adds their slices to `refilled_ms`.
+        (true, 4..) => (state.processing.counted_until_ms).clamp(floor_ms, floor_ms.next_multiple_of(INTERVAL_MS)),
+        (true, _) => floor_ms,
     };
     let tap = state.streams.get_tap_mut(request.tap)?;
     let ledger = tap.ledger.get_unchanged_mut(ledger_version)?;
@@ -122,7 +126,6 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         )
     });
     let Range { start, end } = request.time_ms.clone();
-    let floor_ms = processing.get_joinable_from_ms();
     let tap_id = request.tap;
     let withdrawal = Withdrawal {
         request,
