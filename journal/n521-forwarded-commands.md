@@ -8,4 +8,5 @@
   their aborts, revocations, the steps of a cancellation, and the end of a dry run.
 - **Cost.** Before `nodes finish-upgrade`, requests have no numbers and still need the leader. A forwarded request that is
   superseded and repeated has an audit entry for each attempt.
-- **Test.** `faults/storage/test_forwarded_commands.py`.
+- **Test.** `faults/storage/test_forwarded_commands.py`. `test_command_is_forwarded_before_upgrade_is_finished[leader]` fails. Forwarding
+  a request without a number would let a paused node undo a later command with it.

@@ -3,7 +3,17 @@
 import pytest
 
 from cluster_driver import send_datagrams
-from flow_encoding import HOUR, START, Exporter, build_key, build_rate_records, build_record, build_records, encode_csv
+from flow_encoding import (
+    HOUR,
+    START,
+    Exporter,
+    build_key,
+    build_rate_records,
+    build_record,
+    build_records,
+    encode_csv,
+    format_time,
+)
 from known_support import assert_exact_and_unmarked, describe_range, withdraw_records
 from test_upgraded_history import send_hour_with_late_row
 from test_upgraded_ledger import (
@@ -82,7 +92,7 @@ def test_watched_file_of_first_release_counts_once(cluster, is_direct):
     assert_file_counts_once(cluster, "hour.csv", encode_csv(records), 120_001)
 
 
-def test_loss_that_first_release_released_is_marked(cluster, is_direct):
+def release_loss_in_first_release(cluster):
     """100 of the link's 101 Mbit/s are destroyed and released under 0.1.0."""
     cluster.tap_names, cluster.node_count = ["a", "b"], 5
     start_release(cluster, RELEASE_0_1)
@@ -94,7 +104,34 @@ def test_loss_that_first_release_released_is_marked(cluster, is_direct):
     cluster.send_file("kept.csv", encode_csv(build_rate_records(START, [1] * 12, build_key(1), direction="in")))
     cluster.publish_hours()
     assert cluster.get_total_bytes() == 450_000_000
+
+
+def test_loss_that_first_release_released_is_marked(cluster, is_direct):
+    release_loss_in_first_release(cluster)
     run_intermediate_release(cluster, is_direct)
     upgrade_cluster(cluster)
+    cluster.wait_until_published()
+    assert not cluster.is_complete(), describe_range(cluster)
+
+
+def test_archived_loss_of_first_release_is_marked(cluster, is_direct):
+    """A restore reports a later loss for each of 260 taps. The control state keeps only the last 256 losses."""
+    release_loss_in_first_release(cluster)
+    if is_direct:
+        upgrade_cluster(cluster)
+    run_intermediate_release(cluster, is_direct)
+    for index in range(260):
+        cluster.run_command("taps", "add", f"link{index}", "--from", format_time(START + 3 * HOUR))
+    cluster.run_command("backup", "backup.tar.gz")
+    cluster.destroy_nodes(*range(1, 6))
+    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.start_nodes()
+    cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
+    cluster.wait_until(
+        lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, "the release"
+    )
+    cluster.wait_until_published()
+    if not is_direct:
+        upgrade_cluster(cluster)
     cluster.wait_until_published()
     assert not cluster.is_complete(), describe_range(cluster)

@@ -4,6 +4,7 @@ import pytest
 
 from flow_encoding import START, build_records, encode_csv
 from test_unreachable_leader import disconnect_node, enter_network_namespace, use_tap_group  # noqa: F401
+from test_upgraded_ledger import CURRENT_RELEASE, start_release
 
 # The arguments of each command, by a part of its audit entry.
 COMMANDS = {
@@ -25,3 +26,13 @@ def test_command_is_forwarded_and_audited(cluster, action):
     with use_tap_group():
         cluster.run_command(*COMMANDS[action], timeout=150)
     assert any(action in path.read_text() for path in cluster.data_directory.glob("node-*/audit.jsonl"))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_leader", [False, True], ids=["control", "leader"])
+def test_command_is_forwarded_before_upgrade_is_finished(cluster, is_leader):
+    start_release(cluster, "SPLITPATH_0_3_BINARY")
+    start_release(cluster, CURRENT_RELEASE)
+    disconnect_node(cluster, is_leader)
+    with use_tap_group():
+        cluster.run_command(*COMMANDS["ChangeLinks"], timeout=150)

@@ -1,13 +1,16 @@
 """Records ahead of their tap's watermark do not fill the disks for good (LIM-1, FAULT-17, CORR-18, CORR-20)."""
 
 import re
+import subprocess
+import time
 from contextlib import suppress
+from random import Random
 
 import pytest
 
 from cluster_driver import Cluster
 from configured_cluster import start_configured_nodes
-from flow_encoding import DAY, HOUR, START, build_records, encode_csv, format_time
+from flow_encoding import DAY, HOUR, START, build_key, build_record, build_records, encode_csv, format_time
 
 NEXT_YEAR = START + 365 * DAY
 # The default reserve_bytes, and 24 MiB for the log.
@@ -29,6 +32,16 @@ def count_segment_bytes(cluster: Cluster) -> int:
     return total_bytes
 
 
+def start_nodes_on_small_disks(cluster: Cluster) -> None:
+    """Tap b is then ahead of tap a."""
+    cluster.start_nodes("a", "b")
+    for path in cluster.data_directory.glob("node-?.toml"):
+        config = re.sub(r"compute_threads = \d+", "compute_threads = 1", path.read_text())
+        path.write_text(config.replace("[storage]", "[storage]\nsegment_bytes = 1000000"))
+    cluster.mount_node_disks(DISK_MIB, DISK_MIB, DISK_MIB)
+    cluster.run_tap("--until", START + 11 * HOUR, name="b")
+
+
 def withdraw_trace(cluster: Cluster, start: int) -> None:
     options = ["--tap", "a", "--from", start, "--to", start + DAY, "--reason", "wrong file", "--confirm"]
     cluster.run_command("records", "withdraw", *options, timeout=120)
@@ -38,12 +51,7 @@ def withdraw_trace(cluster: Cluster, start: int) -> None:
 @pytest.mark.parametrize("variant", ["control", "future"])
 def test_other_tap_saves_after_file_larger_than_disks(cluster: Cluster, variant: str) -> None:
     """Tap a sends a small file of the first hour, and a large one of later hours or of next year."""
-    cluster.start_nodes("a", "b")
-    for path in cluster.data_directory.glob("node-?.toml"):
-        config = re.sub(r"compute_threads = \d+", "compute_threads = 1", path.read_text())
-        path.write_text(config.replace("[storage]", "[storage]\nsegment_bytes = 1000000"))
-    cluster.mount_node_disks(DISK_MIB, DISK_MIB, DISK_MIB)
-    cluster.run_tap("--until", START + 11 * HOUR, name="b")
+    start_nodes_on_small_disks(cluster)
     start = NEXT_YEAR if variant == "future" else START + HOUR
     files = [cluster.write_file("a.csv", encode_csv(build_records(range(100), 5))), generate_trace(cluster, start, 100)]
     command = cluster.start_process("tap", "--name", "a", *files)
@@ -75,3 +83,35 @@ def test_withdrawn_records_leave_full_disks(cluster: Cluster, start: int) -> Non
     cluster.wait_until(
         lambda: count_segment_bytes(cluster) < 16_000_000, "the log to shrink to its budget", timeout=120
     )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_withdrawn", [pytest.param(True, id="control"), pytest.param(False, id="not-withdrawn")])
+def test_other_tap_saves_after_live_input_larger_than_disks(cluster: Cluster, is_withdrawn: bool) -> None:
+    """Tap a reads records of next year from its standard input, so slowly that each batch advances its watermark."""
+    start_nodes_on_small_disks(cluster)
+    path = cluster.directory / generate_trace(cluster, NEXT_YEAR, 100)
+    command = [cluster.binary, "tap", "--name", "a", "--spool-dir", "spool-a", "--stdin", "--max-delay", "11h"]
+    with cluster.tap_log_path.open("ab") as log:
+        tap = subprocess.Popen(
+            command, cwd=cluster.directory, env=cluster.environment, stdin=subprocess.PIPE, stderr=log
+        )
+    cluster.resources.callback(tap.kill)
+    with path.open("rb") as trace:
+        while (chunk := trace.read(100_000)) and cluster.tap_log_path.read_text().count("retrying") < 3:
+            tap.stdin.write(chunk)
+            tap.stdin.flush()
+            time.sleep(0.1)
+    tap.kill()
+    tap.wait()
+    if is_withdrawn:
+        withdraw_trace(cluster, NEXT_YEAR)
+    cluster.run_command("taps", "retire", "a")
+
+    # About 1 MB of log: more than a batch of tap a, and less than the 15% that future-dated files leave free.
+    random = Random(0)
+    records = [
+        build_record(START + 11 * HOUR, 7, build_key(index), server_name=random.randbytes(80).hex())
+        for index in range(6000)
+    ]
+    cluster.send_file("b.csv", encode_csv(records), name="b", timeout=100)
