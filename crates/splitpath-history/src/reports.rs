@@ -137,14 +137,14 @@ fn check_reads_are_current(reads: &[Read], hours: &BTreeMap<&str, Versions>, vio
 fn check_version_chain(versions: &Versions, expectation: &Expectation, violations: &mut Violations) {
     for (_, report) in versions.values().filter(|(_, report)| report.version > 1) {
         let name = name_version(report);
-        let is_first = expectation.allows_skipped_numbers && report.previous_digest.is_none() && versions.len() == 1;
-        if !expectation.allows_corrections && !is_first {
-            violations.add_violation(Promise::Publication, format!("{name} is unexpected: {}", report.reason));
-        }
         let previous = versions
             .range(..report.version)
             .next_back()
             .map(|(_, &(_, previous))| previous);
+        let is_first = expectation.allows_skipped_numbers && report.previous_digest.is_none() && previous.is_none();
+        if !expectation.allows_corrections && !is_first {
+            violations.add_violation(Promise::Publication, format!("{name} is unexpected: {}", report.reason));
+        }
         if previous.is_some_and(|previous| Some(&previous.digest) != report.previous_digest.as_ref()) {
             violations.add_violation(
                 Promise::Publication,

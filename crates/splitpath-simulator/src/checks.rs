@@ -13,6 +13,7 @@ use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourReport;
 use splitpath_tap::TapConfig;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -289,36 +290,23 @@ fn sum_withdrawable_bytes(
     intervals.map(multiply_bytes).sum()
 }
 
-/// Sums the input of a tap in those intervals of the hour at `hour_ms` that were withdrawn after a reported loss in them.
-fn sum_lifted_bytes(world: &World, scenario: &Scenario, tap_index: usize, hour_ms: u64) -> i128 {
-    let state = &world.processing.state;
-    let is_lifted = |start_ms: u64| {
-        let end_ms = start_ms + splitpath_record::time::INTERVAL_MS;
-        world
-            .processing
-            .withdrawals
-            .entries
-            .iter()
-            .enumerate()
-            .any(|(index, withdrawal)| {
-                let is_undecoded =
-                    (scenario.files[tap_index].iter()).any(|files| files.has_undecoded_piece(start_ms..end_ms, index));
-                let request = &withdrawal.request;
-                let mut losses = state.processing.losses.entries.iter().take(withdrawal.loss_count);
-                state.streams.taps[&request.tap].name == scenario.taps[tap_index].name
-                    && request.time_ms.contains(&start_ms)
-                    && (is_undecoded
-                        || losses.any(|loss| {
-                            loss.taps.contains(&request.tap)
-                                && loss.time_ms.start < end_ms
-                                && start_ms < loss.time_ms.end
-                        }))
-            })
+/// Sums the bytes of a tap in `time_ms` that were released or reported as undecodable, and whose interval was withdrawn
+/// afterwards. They are neither counted, withdrawn nor marked.
+fn sum_lifted_bytes(world: &World, scenario: &Scenario, tap_index: usize, time_ms: Range<u64>) -> i128 {
+    let tap = world.processing.state.streams.find_tap(&scenario.taps[tap_index].name);
+    let is_withdrawn = |start_ms: u64, withdrawal_count: usize| {
+        let mut later = world.processing.withdrawals.entries.iter().skip(withdrawal_count);
+        time_ms.contains(&start_ms)
+            && later.any(|entry| Some(entry.request.tap) == tap && entry.request.time_ms.contains(&start_ms))
     };
-    let intervals = scenario.interval_bytes[tap_index].range(hour_ms..hour_ms + HOUR_MS);
-    intervals
-        .filter_map(|(&start_ms, byte_count)| is_lifted(start_ms).then_some(byte_count))
-        .sum()
+    let released_bytes: i128 = (world.released_blocks.iter())
+        .filter(|((stream, _, _), block)| {
+            Some(stream.tap) == tap && is_withdrawn(block.start_ms, block.withdrawal_count)
+        })
+        .map(|(_, block)| block.byte_count)
+        .sum();
+    let files = scenario.files[tap_index].as_ref();
+    released_bytes + files.map_or(0, |files| files.sum_undecoded_bytes(is_withdrawn))
 }
 
 /// No tap may have more bytes in an hour than its input. It may have fewer only if the hour's last version marks a loss
@@ -357,8 +345,7 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             // Their commands have failed with the cause. `compare_with_files` checks what sending all files again gives.
             let refused_bytes = (sent_files.filter(|_| is_loss_expected))
                 .map_or(0, |files| files.sum_unsent_bytes(start_ms..start_ms + HOUR_MS));
-            // A withdrawal cannot count the bytes that were lost before it. `compare_samples` checks the other intervals.
-            let lifted_bytes = sum_lifted_bytes(world, scenario, tap_index, start_ms)
+            let lifted_bytes = sum_lifted_bytes(world, scenario, tap_index, start_ms..start_ms + HOUR_MS)
                 .min((sum_withdrawable(1) - withdrawn_bytes).max(0));
             if actual > expected || (actual + refused_bytes + lifted_bytes < expected && loss.is_none()) {
                 differences.push(format!(

@@ -22,8 +22,9 @@ pub(crate) struct SimulatedFiles {
     commands: Vec<(Range<usize>, Vec<NamedTempFile>)>,
     /// The record index, start and bytes of each piece that no successful command has had.
     unsent_pieces: Mutex<Vec<(usize, u64, u64)>>,
-    /// The start of each piece of the commands that have reported undecodable sets, and the number of withdrawals before.
-    undecoded_pieces: Mutex<Vec<(u64, usize)>>,
+    /// The start and bytes of each piece of the commands that have reported undecodable sets, and the number of
+    /// withdrawals before.
+    undecoded_pieces: Mutex<Vec<(u64, u64, usize)>>,
     /// The files are parts of an IPFIX export with running totals and sampling. Otherwise they are binary traces.
     pub is_export: bool,
     /// A command of any run has been refused.
@@ -78,10 +79,12 @@ impl SimulatedFiles {
         selected.map(|&(.., byte_count)| i128::from(byte_count)).sum()
     }
 
-    /// Returns whether records in `time_ms` were reported as undecodable before the withdrawal at `withdrawal_index`.
-    pub fn has_undecoded_piece(&self, time_ms: Range<u64>, withdrawal_index: usize) -> bool {
-        (self.undecoded_pieces.lock().iter())
-            .any(|(start_ms, count)| time_ms.contains(start_ms) && *count <= withdrawal_index)
+    /// Sums the pieces that may be undecoded, if `is_selected` accepts their start and the number of earlier withdrawals.
+    pub fn sum_undecoded_bytes(&self, is_selected: impl Fn(u64, usize) -> bool) -> i128 {
+        let pieces = self.undecoded_pieces.lock();
+        let selected =
+            (pieces.iter()).filter(|&&(start_ms, _, withdrawal_count)| is_selected(start_ms, withdrawal_count));
+        selected.map(|&(_, byte_count, _)| i128::from(byte_count)).sum()
     }
 
     /// Runs all commands, and then sets the watermark `until_ms`. Returns the number of refusals.
@@ -137,14 +140,16 @@ impl SimulatedFiles {
                 result => {
                     result?;
                     let is_undecoded = has_undecodable_sets.load(Ordering::Relaxed);
-                    for (_, start_ms, _) in self
+                    for (_, start_ms, byte_count) in self
                         .unsent_pieces
                         .lock()
                         .extract_if(.., |(index, ..)| indexes.contains(index))
                     {
-                        self.undecoded_pieces
-                            .lock()
-                            .extend(is_undecoded.then_some((start_ms, withdrawal_count)));
+                        self.undecoded_pieces.lock().extend(is_undecoded.then_some((
+                            start_ms,
+                            byte_count,
+                            withdrawal_count,
+                        )));
                     }
                 }
             }

@@ -17,6 +17,7 @@ use splitpath_node::drain::find_drain_blocker;
 use splitpath_node::zones::get_zone_status;
 use splitpath_record::StreamId;
 use splitpath_record::time::{INTERVAL_MS, align_down};
+use splitpath_runtime::RpcError;
 use splitpath_storage::{BlockingLoss, fetch_replication_status, fetch_storage_status};
 use splitpath_tap::{change_tap, retire_tap_now};
 use std::sync::Arc;
@@ -317,7 +318,9 @@ impl Operator {
         Ok(())
     }
 
-    async fn release_loss(&self, BlockingLoss { lost, start_ms, notes }: BlockingLoss) -> Result<()> {
+    async fn release_loss(&self, loss: BlockingLoss) -> Result<()> {
+        self.world.lock().record_release(&loss);
+        let BlockingLoss { lost, start_ms, notes } = loss;
         tracing::info!("releasing {lost:?} from {start_ms}: {notes:?}");
         self.world.lock().count_event(RELEASE_EVENT);
         self.client
@@ -340,9 +343,17 @@ impl Operator {
                 .iter()
                 .all(|word| explanation.contains(word))
         {
-            // The override can take effect although its response is lost.
-            self.world.lock().count_event("ForceQuorum");
-            diagnosis.force_voters(&self.client).await?;
+            let result = diagnosis.force_voters(&self.client).await;
+            // The override can take effect although its response is lost, but not if it is refused.
+            let is_refused =
+                (result.as_ref()).is_err_and(|error| !matches!(error.downcast_ref(), Some(RpcError::Unreachable(_))));
+            let event = if is_refused {
+                "refused ForceQuorum"
+            } else {
+                "ForceQuorum"
+            };
+            self.world.lock().count_event(event);
+            result?;
         }
         bail!(explanation)
     }

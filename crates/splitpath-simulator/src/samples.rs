@@ -5,12 +5,13 @@ use crate::world::World;
 use anyhow::Result;
 use splitpath_archive::fetch_result;
 use splitpath_control::ControlClient;
-use splitpath_control::state::tap_changes::TapChangeKind;
+use splitpath_history::Event;
 use splitpath_planning::billing::AnnotatedStatementQuery;
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, format_time};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{
     RangeParameters, SampleCoverage, SampleRow, StatementOptions, StatementQuery, parse_utc_time,
 };
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Returns the samples from the first to the last hour with input, by tap index.
 pub(crate) async fn fetch_samples(client: &ControlClient, scenario: &Scenario) -> Result<Vec<Vec<SampleRow>>> {
@@ -36,18 +37,39 @@ pub(crate) async fn fetch_samples(client: &ControlClient, scenario: &Scenario) -
     Ok(samples)
 }
 
+/// Sums the saved bytes of the tap `name` that no withdrawal covers, by the start of their interval.
+fn sum_remaining_bytes(world: &World, name: &str) -> BTreeMap<u64, i128> {
+    let tap = world.processing.state.streams.find_tap(name);
+    let saved_batches = world.history.iter().filter_map(|entry| match entry.event {
+        Event::BatchSaved { stream, sequence } if Some(stream.tap) == tap => Some((stream, sequence)),
+        _ => None,
+    });
+    let withdrawals = &world.processing.withdrawals.entries;
+    let mut interval_bytes = BTreeMap::new();
+    for (stream, sequence) in BTreeSet::from_iter(saved_batches) {
+        for block in &world.batches[&(stream, sequence)].header.blocks {
+            let start_ms = align_down(block.slice_start_ms, INTERVAL_MS);
+            if !withdrawals
+                .iter()
+                .any(|entry| entry.has_block(stream, sequence, start_ms))
+            {
+                *interval_bytes.entry(start_ms).or_default() += block.counters.bytes.cast_signed();
+            }
+        }
+    }
+    interval_bytes
+}
+
 /// No interval may have more bytes than its input. A measured one may lack only withdrawn and refused records.
 pub(crate) fn compare_samples(world: &World, scenario: &Scenario) -> Vec<String> {
     let mut differences = Vec::new();
     let taps = &world.processing.state.streams.taps;
     for (tap_index, tap) in scenario.taps.iter().enumerate() {
         let sent_files = scenario.files[tap_index].as_ref().filter(|_| !tap.is_live);
-        // A statement omits only the empty intervals of a retired tap.
-        let was_retired = (taps.values().filter(|state| state.name == tap.name))
-            .flat_map(|state| &state.changes)
-            .any(|change| change.kind == TapChangeKind::Retired);
+        let remaining_bytes = sum_remaining_bytes(world, &tap.name);
+        // The operator restores a tap from the time of its retirement, so no interval is outside the link's life.
         for time in scenario.interval_bytes[tap_index].keys().copied().map(format_time) {
-            if !was_retired && world.samples[tap_index].iter().all(|sample| sample.time != time) {
+            if world.samples[tap_index].iter().all(|sample| sample.time != time) {
                 differences.push(format!(
                     "the statement of tap {} lacks the interval at {time}",
                     tap.name
@@ -61,10 +83,14 @@ pub(crate) fn compare_samples(world: &World, scenario: &Scenario) -> Vec<String>
             let is_withdrawn = (world.processing.withdrawals.entries.iter())
                 .any(|entry| taps[&entry.request.tap].name == tap.name && entry.request.time_ms.contains(&start_ms));
             let refused_bytes = sent_files.map_or(0, |files| files.sum_unsent_bytes(start_ms..start_ms + INTERVAL_MS));
-            let must_be_complete = sample.coverage == SampleCoverage::Measured && !is_withdrawn;
-            if actual > expected || must_be_complete && actual + refused_bytes < expected {
+            let min_bytes = if is_withdrawn {
+                remaining_bytes.get(&start_ms).copied().unwrap_or(0)
+            } else {
+                expected - refused_bytes
+            };
+            if actual > expected || sample.coverage == SampleCoverage::Measured && actual < min_bytes {
                 differences.push(format!(
-                    "the {:?} interval at {} has {actual} bytes of tap {}, but its input has {expected}",
+                    "the {:?} interval at {} has {actual} bytes of tap {}, expected {min_bytes} to {expected}",
                     sample.coverage, sample.time, tap.name
                 ));
             }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use splitpath_control::ClusterState;
 use splitpath_history::{Event, TimedEvent};
 use splitpath_record::{Batch, NodeId, StreamId, TapId};
+use splitpath_storage::BlockingLoss;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ pub(crate) struct World {
     pub history: Vec<TimedEvent>,
     /// Every batch that a tap has sent, by stream and sequence.
     pub batches: BTreeMap<(StreamId, u64), Batch>,
+    /// The blocks whose bytes a release may have removed, by stream, sequence and index in their batch.
+    pub released_blocks: BTreeMap<(StreamId, u64, usize), ReleasedBlock>,
     /// The machine that has last sent records of each tap.
     pub writers: BTreeMap<TapId, MachineIndex>,
     /// The names of the taps whose spool has been full.
@@ -102,6 +105,25 @@ impl World {
         });
     }
 
+    /// Records the blocks of the batches in `loss`, and those that its lost totals may have contained.
+    pub fn record_release(&mut self, loss: &BlockingLoss) {
+        let totals = (loss.notes.iter()).find(|note| note.text.starts_with("unpublished totals"));
+        for (&(stream, sequence), batch) in &self.batches {
+            let is_lost = (loss.lost.batches.get(&stream)).is_some_and(|sequences| sequences.contains(sequence));
+            for (index, block) in batch.header.blocks.iter().enumerate() {
+                if is_lost || totals.is_some_and(|note| note.time_ms.contains(&block.slice_start_ms)) {
+                    self.released_blocks
+                        .entry((stream, sequence, index))
+                        .or_insert(ReleasedBlock {
+                            start_ms: block.slice_start_ms,
+                            byte_count: block.counters.bytes.cast_signed(),
+                            withdrawal_count: self.processing.withdrawals.entries.len(),
+                        });
+                }
+            }
+        }
+    }
+
     /// Checks the safety of the replicated state machine: a version has the same content on every node, forever.
     pub fn record_state(&mut self, state: Arc<ClusterState>) {
         let encoded = postcard::to_vec(&*state).expect("the control state is serializable");
@@ -134,6 +156,13 @@ impl World {
                 .push(format!("version {version} of the control state has two contents"));
         }
     }
+}
+
+pub(crate) struct ReleasedBlock {
+    pub start_ms: u64,
+    pub byte_count: i128,
+    /// The number of withdrawals before the release.
+    pub withdrawal_count: usize,
 }
 
 /// The result of `splitpath backup`.
