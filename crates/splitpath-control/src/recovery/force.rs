@@ -1,6 +1,7 @@
 //! Explains why a cluster has no leader, and lets the operator continue without voters that are lost for good.
 
 use super::demotion::check_source;
+use super::time_correction::RecoveryTime;
 use super::voter_states::{VoterState, VoterStates};
 use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
 use crate::locator::REQUEST_TIMEOUT;
@@ -18,7 +19,7 @@ use splitpath_runtime::SUPPORTED_CLUSTER_VERSIONS;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -125,9 +126,14 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     let raise = (is_upgraded && source == Some(RecoverySource::Minority))
         .then(|| EncodedCommand::from_command(&Command::RaiseClusterVersion(3), *SUPPORTED_CLUSTER_VERSIONS.start()))
         .transpose()?;
+    let wall_time_ms = service.environment.host.get_wall_time_ms();
+    let recovery_time = source.is_some().then(|| RecoveryTime {
+        wall_time_ms,
+        recorded_at: Instant::now(),
+    });
     // The recovery is recorded first, so that no leader serves a tap from the old state.
     let commands = source
-        .map(|source| create_recovery_commands(service, source))
+        .map(|source| create_recovery_commands(source, wall_time_ms))
         .transpose()?
         .into_iter()
         .flatten();
@@ -151,16 +157,15 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         .raft
         .append_entries(request)
         .await?
-        .map(drop)
-        .map_err(|error| anyhow!("{error}"))
+        .map_err(|error| anyhow!("{error}"))?;
+    if recovery_time.is_some() {
+        service.recovery_time.send_replace(recovery_time);
+    }
+    Ok(())
 }
 
 /// Returns the commands that must precede a forced quorum.
-pub(crate) fn create_recovery_commands(
-    service: &ControlService,
-    source: RecoverySource,
-) -> Result<Vec<EncodedCommand>> {
-    let wall_time_ms = service.environment.host.get_wall_time_ms();
+pub(crate) fn create_recovery_commands(source: RecoverySource, wall_time_ms: u64) -> Result<Vec<EncodedCommand>> {
     let preparation = match source {
         // No node of the backup's release is left, and only the newest cluster version avoids reusing numbers.
         RecoverySource::Backup { .. } => Some(Command::RaiseClusterVersion(*SUPPORTED_CLUSTER_VERSIONS.end())),

@@ -14,6 +14,7 @@ pub mod gate;
 pub mod moved_voters;
 pub mod restore;
 pub mod shutdown;
+pub(crate) mod time_correction;
 pub mod voter_states;
 
 use crate::leader::voters::MAX_VOTER_COUNT;

@@ -35,6 +35,11 @@ pub enum Command {
         source: recovery::RecoverySource,
         wall_time_ms: u64,
     },
+    /// The last recovery took place at `wall_time_ms`. A wrong clock has dated it at `recorded_ms`.
+    CorrectRecoveryTime {
+        recorded_ms: u64,
+        wall_time_ms: u64,
+    },
 }
 
 impl Command {
@@ -45,6 +50,7 @@ impl Command {
             Self::Request(_) | Self::Streams(streams::StreamsCommand::AnnounceMarks { .. }) => 4,
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
+            Self::CorrectRecoveryTime { .. } => 4,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
             Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
             Self::Streams(
@@ -149,6 +155,13 @@ impl ClusterState {
             Command::Processing(command) => processing::apply_command(self, command),
             Command::RecordRecovery { source, wall_time_ms } => {
                 self.record_recovery(source, wall_time_ms);
+                Ok(())
+            }
+            Command::CorrectRecoveryTime {
+                recorded_ms,
+                wall_time_ms,
+            } => {
+                self.correct_recovery_time(recorded_ms, wall_time_ms);
                 Ok(())
             }
             Command::Archive(command) => self.archive.apply_command(command),

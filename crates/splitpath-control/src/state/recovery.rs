@@ -6,7 +6,7 @@ use super::restores::ForgottenBatches;
 use super::streams::{StreamKind, StreamStatus};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{NodeId, TapId};
+use splitpath_record::{NodeId, SequenceSet, TapId};
 use std::collections::BTreeSet;
 
 /// More streams than a tap opens between two backups. A recovery skips their names, which nodes may still have on disk.
@@ -46,6 +46,54 @@ impl ClusterState {
             RecoverySource::IntersectingVoters => None,
         };
         self.skip_lost_commands(wall_time_ms, loss_text);
+    }
+
+    pub(super) fn correct_recovery_time(&mut self, recorded_ms: u64, wall_time_ms: u64) {
+        self.restores
+            .move_hours_end(self.archive.published_until_ms, recorded_ms, wall_time_ms);
+        // Rejects the publications that were prepared with the former marks, or the former first version of an hour.
+        self.processing.sums_version += 1;
+        if wall_time_ms > recorded_ms {
+            self.extend_recovery_marks(recorded_ms..wall_time_ms);
+        } else {
+            self.shorten_recovery_marks(recorded_ms, wall_time_ms);
+        }
+    }
+
+    /// Published hours keep their marks. The losses of a recovery are those whose text names its time.
+    fn shorten_recovery_marks(&mut self, recorded_ms: u64, wall_time_ms: u64) {
+        let end_ms = wall_time_ms.max(self.archive.published_until_ms);
+        let recorded_time = format_time(recorded_ms);
+        for loss in &mut self.processing.losses.entries {
+            if loss.text.contains(&recorded_time) {
+                loss.text = loss.text.replace(&recorded_time, &format_time(wall_time_ms));
+                loss.time_ms.end = loss.time_ms.end.min(end_ms);
+                if loss.time_ms.is_empty() {
+                    loss.time_ms = 0..0;
+                }
+            }
+        }
+    }
+
+    fn extend_recovery_marks(&mut self, time_ms: std::ops::Range<u64>) {
+        let text = format!(
+            "the restore or forced quorum took place at {}, and what the taps had saved until then may be lost",
+            format_time(time_ms.end)
+        );
+        for tap in Vec::from_iter(self.streams.taps.keys().copied()) {
+            let Some(lost_from_ms) = self.restores.find_lost_from_ms(tap) else {
+                continue;
+            };
+            let lost_ms = SequenceSet::from(time_ms.start.max(lost_from_ms).min(time_ms.end)..time_ms.end);
+            for time_ms in lost_ms.difference(&self.streams.taps[&tap].get_inactive_ms()).ranges() {
+                let loss = ReportedLoss {
+                    taps: vec![tap],
+                    time_ms: time_ms.clone(),
+                    text: text.clone(),
+                };
+                report_lost_records(self, loss, 0);
+            }
+        }
     }
 
     /// `loss_text` is the note for the records that may be lost, if any.

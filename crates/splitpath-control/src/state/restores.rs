@@ -6,7 +6,7 @@
 
 use super::archive::{ArchiveState, PublicationId};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::MAX_TIME_MS;
+use splitpath_record::time::{HOUR_MS, MAX_TIME_MS};
 use splitpath_record::{BatchNumber, LedgerCommit, TapId};
 use splitpath_runtime::ClusterVersion;
 use std::collections::BTreeMap;
@@ -75,6 +75,24 @@ impl RestoreHistory {
             ledger_versions: None,
             forgotten_batches: BTreeMap::new(),
         });
+    }
+
+    /// Moves the end of the last restore's hours from `recorded_ms` to `end_ms`, unless that changes the first version
+    /// of a published hour.
+    pub(super) fn move_hours_end(&mut self, published_until_ms: u64, recorded_ms: u64, end_ms: u64) {
+        if let Some(Restore { hours_ms, .. }) = self.0.last_mut()
+            && hours_ms.end == recorded_ms
+            && published_until_ms <= recorded_ms.min(end_ms).next_multiple_of(HOUR_MS).max(hours_ms.start)
+        {
+            hours_ms.end = end_ms;
+        }
+    }
+
+    /// Returns the time from which the last restore may have lost records of `tap`, unless it is lossless.
+    pub(super) fn find_lost_from_ms(&self, tap: TapId) -> Option<u64> {
+        let restore = self.0.last().filter(|restore| !restore.is_lossless)?;
+        let batches = restore.forgotten_batches.get(&tap);
+        Some(batches.map_or(restore.hours_ms.start, |batches| batches.marked_from_ms))
     }
 
     /// Adds the ledger versions of its backup to the last restore.
