@@ -24,7 +24,7 @@ pub struct RecoveryGate {
     pub(super) refusal: Notify,
     /// The last leader or candidate that was refused. It can be a voter that the local log does not name yet.
     pub(super) refused_address: Mutex<Option<String>>,
-    /// The senders of vote requests since the last search for moved voters.
+    /// The senders of vote requests and voter queries since the last search for moved voters.
     pub(crate) candidate_addresses: Mutex<BTreeSet<String>>,
 }
 

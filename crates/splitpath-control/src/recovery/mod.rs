@@ -25,7 +25,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
-use splitpath_runtime::{Request, RetryPolicy, Router, define_rpc};
+use splitpath_runtime::{Peer, Request, RetryPolicy, Router, define_rpc};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +56,13 @@ define_rpc!(backup::BackUpControlState => backup::ControlBackup, method = 123, l
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<ReadVoterState>| {
         let voter = request.header.recovering_voter;
+        if matches!(request.peer, Peer::Node(_)) {
+            service
+                .gate
+                .candidate_addresses
+                .lock()
+                .extend(request.header.source_address);
+        }
         let state = read_voter_state(&service).await?;
         let configuration_id = shutdown::read_configuration_id(&service).await?;
         Ok(VoterState {
@@ -204,6 +211,7 @@ impl Recovery<'_> {
                 id: own_id,
                 incarnation: self.incarnation,
             }),
+            source_address: Some(local.node.address.clone()),
         };
         let states = VoterStates::collect_responses(&service.environment, &request, addresses, local.cluster_id).await;
         let excluded_id = if shutdown::is_disk_current(&local, &states) {

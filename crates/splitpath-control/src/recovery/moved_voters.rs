@@ -3,7 +3,7 @@
 //! Every Raft message names its target's id, so a wrong address can only make a message fail.
 
 use super::read_voter_state;
-use super::voter_states::VoterStates;
+use super::voter_states::{ReadVoterState, VoterStates};
 use crate::service::{ControlService, commit_command};
 use crate::{Command, MembershipCommand};
 use anyhow::Result;
@@ -53,7 +53,18 @@ async fn search_seeds(service: &ControlService) -> Result<()> {
     let local = read_voter_state(service).await?;
     let is_recorded = |address: &String| local.group.nodes().any(|(_, node)| node.addr == *address);
     let recorded_addresses = local.group.nodes().map(|(_, node)| node.addr.clone());
-    let mut states = VoterStates::collect(&service.environment, recorded_addresses.collect(), local.cluster_id).await;
+    // A voter whose log is behind sends no vote request, from which the others would learn its address.
+    let request = ReadVoterState {
+        recovering_voter: None,
+        source_address: Some(local.node.address.clone()),
+    };
+    let mut states = VoterStates::collect_responses(
+        &service.environment,
+        &request,
+        recorded_addresses.collect(),
+        local.cluster_id,
+    )
+    .await;
     if local.group.nodes().any(|(node, _)| !states.0.contains_key(node)) {
         let candidates = std::mem::take(&mut *service.gate.candidate_addresses.lock());
         let seeds = service

@@ -26,6 +26,9 @@ pub struct ReadVoterState {
     /// Set if the caller may end its recovery with the response.
     #[serde(with = "splitpath_record::since_v4")]
     pub recovering_voter: Option<RecoveringVoter>,
+    /// The caller's address, if it searches for a leader. The callee may know only a former one.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub source_address: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
