@@ -185,6 +185,7 @@ fn record_closed_hours(state: &mut ClusterState, tap: TapId, inactive_ms: &Seque
         .difference(&tap.get_inactive_ms())
         .intersection(&unpublished_ms.into());
     tap.closed_before_activation_ms = tap.closed_before_activation_ms.union(&closed_ms);
+    tap.ready_at_activation_ms = state.processing.live.ready_until_ms;
     // Discards a watermark that the planner has computed without `tap`, and a publication that lacks the note.
     state.processing.live.plan_count += 1;
     state.processing.sums_version += 1;

@@ -33,6 +33,9 @@ pub struct Tap {
     /// The time that had closed without this tap, but was not published, when the tap was added or restored for it.
     #[serde(with = "splitpath_record::since_v4")]
     pub closed_before_activation_ms: SequenceSet,
+    /// The live track's ready time when the tap was last added or restored. Until it advances, the tap may be behind it.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub ready_at_activation_ms: u64,
 }
 
 impl Tap {

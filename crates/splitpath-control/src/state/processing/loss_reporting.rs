@@ -31,15 +31,15 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
         .list_streams(tap)
         .map(|(_, stream)| stream.saved_prefix.watermark_ms);
     let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
-    let ready_until_ms = state
-        .processing
-        .live
-        .ready_until_ms
-        .min(registration.get_retirement_ms().unwrap_or(u64::MAX));
     let awaited_from_ms = match state.cluster_version {
         4.. => registration.get_awaited_from_ms(watermark_ms),
         _ => (registration.changes.last()).map(|change| change.time_ms.max(watermark_ms)),
     };
+    let mut ready_until_ms = state.processing.live.ready_until_ms;
+    if ready_until_ms <= registration.ready_at_activation_ms {
+        ready_until_ms = ready_until_ms.min(awaited_from_ms.unwrap_or(u64::MAX));
+    }
+    let ready_until_ms = ready_until_ms.min(registration.get_retirement_ms().unwrap_or(u64::MAX));
     awaited_from_ms
         .filter(|_| registration.get_retirement_ms().is_none())
         .unwrap_or(watermark_ms)
