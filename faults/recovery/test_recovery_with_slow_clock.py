@@ -120,6 +120,7 @@ def test_marks_return_when_slow_majority_is_corrected(cluster):
     log_path = cluster.directory / "node.log"
     cluster.wait_until(lambda: "the recovery took place at" in log_path.read_text(), "the shortened marks")
     cluster.write_file("offset", b"+0")
+    cluster.wait_until(lambda: log_path.read_text().count("the recovery took place at") == 2, "the extended marks")
 
     cluster.send_file("kept.csv", encode_csv(build_records(range(120), 1000, LOST_HOUR)))
     cluster.publish_hours(LOST_HOUR + HOUR)
