@@ -1,6 +1,7 @@
 //! Adds, cancels and expires withdrawals.
 
 use super::correction::Correction;
+use super::late_blocks::LateBlocks;
 use super::retention::get_recomputable_from_ms;
 use super::state::ProcessingState;
 use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
@@ -35,6 +36,8 @@ fn remove_expired_withdrawals(state: &mut ClusterState) {
     let recomputable_from_ms = get_recomputable_from_ms(state);
     let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
     entries.retain(|withdrawal| {
+        let Range { start, end } = withdrawal.request.time_ms;
+        let overlaps_time = |late: &LateBlocks| late.slices_ms.start < end && start < late.slices_ms.end;
         let has_uncounted_batches = state
             .streams
             .list_streams(withdrawal.request.tap)
@@ -45,10 +48,9 @@ fn remove_expired_withdrawals(state: &mut ClusterState) {
                     u64::MAX
                 };
                 state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
-                    || state
-                        .processing
-                        .list_uncounted_blocks()
-                        .any(|late| late.blocks.stream == stream_id)
+                    || state.processing.list_uncounted_blocks().any(|late| {
+                        late.blocks.stream == stream_id && (state.cluster_version < 4 || overlaps_time(late))
+                    })
             });
         let is_needed = withdrawal.is_mask_pending
             || withdrawal.request.time_ms.end > recomputable_from_ms
