@@ -23,6 +23,9 @@ const TOLERANCE_DIVISOR: i128 = 100;
 /// Inbound and outbound bytes, in our orientation. `None` if the interval has no sample.
 type IntervalBytes = Option<[i128; 2]>;
 
+/// [`IntervalBytes`], and the bytes without a direction, which only the rule `sum` bills.
+type BilledBytes = (IntervalBytes, i128);
+
 /// Why a peer's billable rate differs from ours.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Dispute {
@@ -126,13 +129,19 @@ struct Curves {
     peer: Vec<IntervalBytes>,
     /// Our samples under the contract's rule for unmeasured intervals: as billed, with the peer's framing, and with
     /// its time shift too.
-    billed: [Vec<IntervalBytes>; 3],
+    billed: [Vec<BilledBytes>; 3],
     /// Where `shifted` is inactive or unpublished. No rule makes a sample of zero there.
     is_inactive: Vec<bool>,
     framing_bytes: u16,
     shift_minutes: i64,
     is_swapped: bool,
     notes: Vec<String>,
+}
+
+impl Curves {
+    fn list_peer_bytes(&self) -> Vec<BilledBytes> {
+        self.peer.iter().map(|&bytes| (bytes, 0)).collect()
+    }
 }
 
 impl DisputeInput {
@@ -161,15 +170,16 @@ impl DisputeInput {
 
         let (peer_rule, peer_missing) = self.find_peer_rules(&curves);
         // Our samples, but with the peer's wherever one of us lacks the interval.
-        let merged = agreements
-            .iter()
-            .zip(curves.shifted.iter().zip(&curves.peer))
-            .map(|(agreement, (own, peer))| match agreement {
-                SampleAgreement::Agrees | SampleAgreement::Differs => *own,
-                _ => *peer,
-            });
+        let merged =
+            agreements
+                .iter()
+                .zip(curves.billed[2].iter().zip(&curves.peer))
+                .map(|(agreement, (own, peer))| match agreement {
+                    SampleAgreement::Agrees | SampleAgreement::Differs => *own,
+                    _ => (*peer, 0),
+                });
         let merged: Vec<_> = merged.collect();
-        let has_other_missing_rule = peer_missing != self.terms.missing && merged.contains(&None);
+        let has_other_missing_rule = peer_missing != self.terms.missing && merged.contains(&(None, 0));
         let steps = [
             (curves.framing_bytes != self.terms.framing_bytes).then(|| {
                 let description = format!(
@@ -242,7 +252,7 @@ impl DisputeInput {
         let causes = causes.collect();
         let peer_rate = self
             .invoiced_rate
-            .or_else(|| self.compute_billable_rate(&curves, &curves.peer, peer_rule, peer_missing))
+            .or_else(|| self.compute_billable_rate(&curves, &curves.list_peer_bytes(), peer_rule, peer_missing))
             .unwrap_or(0);
         let (samples, differing_ranges) = self.list_samples(&curves, &agreements);
         Ok(Dispute {
@@ -346,6 +356,17 @@ impl DisputeInput {
             let get_shifted = |index: usize| get_sample(index.checked_add_signed(-shift)?, framing_bytes, missing);
             indexes.clone().map(get_shifted).collect()
         };
+        let collect_billed = |(shift, framing_bytes): (isize, u16)| -> Vec<BilledBytes> {
+            let samples = collect_curve(shift, framing_bytes, self.terms.missing).into_iter();
+            let add_undirected = |(sample, index): (IntervalBytes, usize)| {
+                let undirected_bytes = sample.and(index.checked_add_signed(-shift)).map_or(0, |index| {
+                    series.get_bytes(Direction::Unknown, index)
+                        + i128::from(framing_bytes) * series.get_packets(Direction::Unknown, index)
+                });
+                (sample, undirected_bytes)
+            };
+            samples.zip(indexes.clone()).map(add_undirected).collect()
+        };
         let steps = [
             (0, self.terms.framing_bytes),
             (0, framing_bytes),
@@ -354,7 +375,7 @@ impl DisputeInput {
         Ok(Curves {
             own: collect_curve(0, self.terms.framing_bytes, MissingRule::Exclude),
             shifted: collect_curve(alignment.shift, framing_bytes, MissingRule::Exclude),
-            billed: steps.map(|(shift, framing_bytes)| collect_curve(shift, framing_bytes, self.terms.missing)),
+            billed: steps.map(collect_billed),
             is_inactive: collect_curve(alignment.shift, 0, MissingRule::Zero)
                 .iter()
                 .map(Option::is_none)
@@ -374,17 +395,18 @@ impl DisputeInput {
     fn compute_billable_rate(
         &self,
         curves: &Curves,
-        curve: &[IntervalBytes],
+        curve: &[BilledBytes],
         rule: DirectionRule,
         missing: MissingRule,
     ) -> Option<i128> {
         let coverage = curve.iter().zip(&curves.is_inactive).map(|sample| match sample {
-            (Some(_), _) => SampleCoverage::Measured,
-            (None, false) => SampleCoverage::Unmeasured,
-            (None, true) => SampleCoverage::Inactive,
+            ((Some(_), _), _) => SampleCoverage::Measured,
+            (_, false) => SampleCoverage::Unmeasured,
+            (_, true) => SampleCoverage::Inactive,
         });
         let mut series = LinkSeries::new(coverage.collect());
-        for (index, bytes) in curve.iter().enumerate() {
+        for (index, &(bytes, undirected_bytes)) in curve.iter().enumerate() {
+            series.add_traffic(Direction::Unknown, index, undirected_bytes, 0);
             DIRECTIONS
                 .into_iter()
                 .zip(bytes.unwrap_or_default())
@@ -412,9 +434,10 @@ impl DisputeInput {
             .into_iter()
             .chain(rules)
             .flat_map(|rule| [assumed.1, MissingRule::Exclude, MissingRule::Zero].map(|missing| (rule, missing)));
+        let peer_bytes = curves.list_peer_bytes();
         // An invoice is rounded, so distances within 0.01% are a tie.
         let get_distance = |&(rule, missing): &_| {
-            self.compute_billable_rate(curves, &curves.peer, rule, missing)
+            self.compute_billable_rate(curves, &peer_bytes, rule, missing)
                 .unwrap_or(0)
                 .abs_diff(invoiced_rate)
                 .max(invoiced_rate.unsigned_abs() / 10_000)
