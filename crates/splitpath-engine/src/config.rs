@@ -85,7 +85,14 @@ impl EngineConfig {
 
     pub(crate) fn check_limits(&self) -> Result<()> {
         const MAX_BYTES: u64 = 1 << 40;
+        /// The smallest share of a [`MemoryBudget`] is a sixteenth, and must not be 0.
+        const MIN_MEMORY_BUDGET_BYTES: u64 = 16;
 
+        let budget_bytes = self.memory_budget_bytes.unwrap_or(MAX_BYTES);
+        ensure!(
+            (MIN_MEMORY_BUDGET_BYTES..=MAX_BYTES).contains(&budget_bytes),
+            "engine.memory_budget_bytes must be in {MIN_MEMORY_BUDGET_BYTES}..={MAX_BYTES}, got {budget_bytes}"
+        );
         for (name, value, maximum) in [
             ("step_bytes", self.step_bytes, 1 << 30),
             ("commit_bytes", self.commit_bytes, MAX_BYTES),
@@ -94,11 +101,6 @@ impl EngineConfig {
             ("checkpoint_interval_ms", self.checkpoint_interval_ms, DAY_MS),
             ("chunk_bytes", self.chunk_bytes, 8 << 20),
             ("scatter_cache_bytes", self.scatter_cache_bytes, MAX_BYTES),
-            (
-                "memory_budget_bytes",
-                self.memory_budget_bytes.unwrap_or(MAX_BYTES),
-                MAX_BYTES,
-            ),
             ("correction_interval_ms", self.correction_interval_ms, DAY_MS),
             (
                 "max_classification_lag_ms",
