@@ -10,3 +10,5 @@
   within 2 minutes of a crash; gaps of files in over 256 different ranges of intervals; and files that fill gaps but have over 256
   of their own.
 - **Test.** The cases `gap-partly-withdrawn` and `300-gaps` in `faults/known/test_known_marks.py`; the seeded test in `crates/splitpath-source/tests/files/marks.rs`.
+- **Examined, not run.** Merging the live gaps beyond 32 that mark the same intervals, as for files, is unsound. Only the ledger knows which listed gaps a file has retracted, by the digests
+  of their bounds. A merged gap has other bounds, so its parts would be retracted again, which cancels the marks of real losses. A higher limit only moves the fault.

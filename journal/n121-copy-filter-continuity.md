@@ -7,3 +7,6 @@
   A new pair starts with the choice under its exporter's first address.
 - **Cost.** A standby also selects its records. After a tap of 0.3.0, or beyond 1,024 pairs, it has only the history of its own copy of the export.
 - **Test.** `faults/live/test_meter_continuity.py`, `faults/known/test_open_live.py` and `crates/splitpath-netflow/tests/meter_changes.rs`.
+- **Tried.** Without that history, a standby's gap counts as time that the meter has reported. With that rule removed, `test_meter_pause_is_marked_by_standby_with_gap` passes, but a rolling
+  upgrade with two healthy meters leaves an exact interval partial, with 60,000 rejected bytes (`test_standby_downtime_beside_previous_release_is_no_meter_pause`). In both, the standby has copies
+  whose originals can be in its gap, and only the other tap knows. The false mark takes plain use and the missing one three coincidences, so the rule stays.

@@ -18,9 +18,11 @@ from flow_encoding import (
     encode_nfdump,
 )
 from interval_checker import MESSAGE_COUNT, assert_exact_and_complete, build_flows, get_export_time, list_samples
+from test_known_takeover import start_standby_tap, stop_when_saved
 from test_meter_continuity import encode_lagging_copies
 from test_meter_copies import EGRESS, INGRESS, build_path
 from test_takeover_addresses import TAKEOVER_TIMEOUT, start_taps
+from test_upgraded_history import start_release
 
 
 def export_with_rolling_restart(cluster, datagrams, downtime_indexes, takeover_index):
@@ -62,6 +64,26 @@ def encode_alternating_bursts():
 def test_standby_downtime_is_no_meter_pause(cluster, missed_count):
     datagrams = encode_lagging_copies(Exporter(), range(MESSAGE_COUNT))
     export_with_rolling_restart(cluster, datagrams, range(201, 201 + missed_count), 231)
+    assert_exact_and_complete(cluster)
+
+
+def test_standby_downtime_beside_previous_release_is_no_meter_pause(cluster):
+    """The active tap runs 0.3.0, whose position has no history of the meters."""
+    current_binary = cluster.binary
+    start_release(cluster, "SPLITPATH_0_3_BINARY")
+    active = cluster.start_listener("--standby", "--interface", 11)
+    cluster.stop_nodes()
+    cluster.binary = current_binary
+    cluster.start_nodes()
+    cluster.wait_until_saved(active, TAKEOVER_TIMEOUT)
+    standby, sender = start_standby_tap(cluster, "--interface", 11), cluster.open_sender()
+    datagrams = encode_lagging_copies(Exporter(), range(MESSAGE_COUNT))
+    send_datagrams(sender, datagrams[:201], active, standby)
+    send_datagrams(sender, datagrams[201:207], active)
+    send_datagrams(sender, datagrams[207:231], active, standby)
+    stop_when_saved(cluster, active)
+    send_datagrams(sender, datagrams[231:], standby)
+    stop_when_saved(cluster, standby)
     assert_exact_and_complete(cluster)
 
 

@@ -422,7 +422,13 @@ impl FileGaps {
                 latest.last.precedes(**start) && start.time.unix_ms <= latest.last.time.unix_ms + MAX_BACKFILL_GAP_MS
             })
             .filter(|start| !self.reaches_live_start(domain, **start))
-            .map(|start| [latest.last, *start]);
+            .map(|&(mut start)| {
+                // It has waited for its template. Its counts matter only if its number includes its own records.
+                if start.counts.is_incomplete && !sequence.counts_own_records() {
+                    (start.counts.is_incomplete, start.counts.flow_count) = (false, start.counts.flow_count.max(1));
+                }
+                [latest.last, start]
+            });
         let nearest = [previous, find_nearest(&|range| [latest.last, range.first]).or(live_gap)];
         let gaps = nearest.into_iter().flatten().filter(is_new_gap);
         let describe_gap = |[first, last]: [MessageSummary; 2]| {
