@@ -3,8 +3,19 @@
 import pytest
 
 from cluster_driver import Cluster
-from flow_encoding import HOUR, INTERVAL, START, Exporter, build_flow, build_key, build_key_fields, build_time_fields
-from interval_checker import list_samples
+from flow_encoding import (
+    HOUR,
+    INTERVAL,
+    START,
+    Exporter,
+    build_flow,
+    build_key,
+    build_key_fields,
+    build_nfdump_row,
+    build_time_fields,
+    encode_nfdump,
+)
+from interval_checker import assert_exact_and_complete, assert_measured_intervals_exact, list_samples
 
 ACTIVE_TIMEOUT = 60
 RECORD_BYTES = 60_000
@@ -63,3 +74,21 @@ def test_burst_in_lost_total_is_in_no_measured_interval(cluster: Cluster, is_los
     samples = {minute: sample for minute, *sample in list_samples(cluster)}
     assert samples[25][0] == "partial" if is_lost else samples[25] == ["measured", 325_000]
     assert samples[30] == ["measured", 325_000]
+
+
+@pytest.mark.parametrize("missing_index", [4, None], ids=["missing-file", "control"])
+def test_measured_interval_after_missing_nfdump_file_is_exact(cluster: Cluster, missing_index: int | None) -> None:
+    """The files rotate 5 s before the end of each interval."""
+    paths = []
+    for file_index in range(-1, 13):
+        ends = range(START + file_index * INTERVAL - 5, START + (file_index + 1) * INTERVAL - 5)
+        rows = [
+            build_nfdump_row(START - 370 + (end - START + 370) % 60 - 60, end, RECORD_BYTES, build_key(end % 60))
+            for end in ends
+        ]
+        if file_index != missing_index:
+            paths.append(cluster.write_file(f"nfcapd.{101 + file_index}.json", encode_nfdump(rows)))
+    cluster.start_nodes()
+    cluster.run_tap("--time-zone", "UTC", *paths)
+    check_samples = assert_measured_intervals_exact if missing_index else assert_exact_and_complete
+    check_samples(cluster, INTERVAL * RECORD_BYTES)

@@ -71,10 +71,13 @@ struct PreviousSampling {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct LossTotals {
+pub(crate) struct LossTotals {
     export_ms: u64,
     totals: [u64; LOSS_TARGETS.len()],
 }
+
+/// By template id and scope values.
+pub(crate) type LossTotalTable = BTreeMap<[u64; 4], LossTotals>;
 
 /// The options of one observation domain.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -87,7 +90,7 @@ pub(crate) struct Metadata {
     pub is_boot_time_announced: bool,
     previous_sampling: Option<PreviousSampling>,
     /// By template id and scope values.
-    loss_totals: BTreeMap<[u64; 4], LossTotals>,
+    pub loss_totals: BTreeMap<[u64; 4], LossTotals>,
     /// The export time of the exporter's very first message, if that was seen. Its loss totals count from then.
     pub first_export_ms: Option<u64>,
     /// The rates of caches and line cards, by the hash of their scope. No field of a flow record selects among them.
@@ -416,6 +419,14 @@ impl Metadata {
             ..SourceQuality::default()
         };
         quality.has_loss().then_some((quality, previous.export_ms))
+    }
+
+    /// Takes the `totals` that another collector has received, and whose growth it has reported.
+    pub fn add_newer_loss_totals(&mut self, totals: &LossTotalTable) {
+        for (key, other) in totals {
+            let own = self.loss_totals.entry(*key).or_insert(*other);
+            *own = std::cmp::max_by_key(*other, *own, |totals| totals.export_ms);
+        }
     }
 
     pub fn get_boot_ms(&self, process: &ProcessMetadata) -> Option<u64> {

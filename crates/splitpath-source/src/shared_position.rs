@@ -29,7 +29,10 @@ pub enum SourceKind {
 
 pub(crate) fn encode_file_state(state: &Collector) -> Bytes {
     let points = state.link_selector.list_counted_points().remove_histories();
-    encode_position(FILE_STATE_TAG, &(&state.coverage_monitor, points))
+    encode_position(
+        FILE_STATE_TAG,
+        &(&state.coverage_monitor, points, state.list_final_options()),
+    )
 }
 
 fn find_tag(position: &[u8]) -> Option<&'static [u8]> {

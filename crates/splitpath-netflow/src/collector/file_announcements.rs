@@ -2,6 +2,7 @@
 //!
 //! An exporter can repeat them less often than files rotate, so their values are listed by sequence number.
 
+use crate::handover::SequenceOptions;
 use crate::message::ExportMessage;
 use crate::metadata::ProcessMetadata;
 use crate::sampling::{Sampling, SamplingQuery, SamplingScope, SamplingTable, limit_unscaled_period};
@@ -154,14 +155,20 @@ impl Announcement {
     }
 }
 
-impl Segment {
+impl MessageSummary {
     /// The number 0 follows nothing, because some writers begin every file with it.
-    fn is_followed_by(&self, sequence: u32, export_ms: u64) -> bool {
-        let MessageSummary { counts, time, .. } = self.last;
-        let step = sequence.wrapping_sub(self.last.sequence);
+    pub fn is_followed_by(&self, sequence: u32, export_ms: u64) -> bool {
+        let Self { counts, time, .. } = self;
+        let step = sequence.wrapping_sub(self.sequence);
         sequence > 0
             && time.unix_ms <= export_ms
             && [counts.flow_count, counts.flow_count + counts.options_count].contains(&step)
+    }
+}
+
+impl Segment {
+    fn is_followed_by(&self, sequence: u32, export_ms: u64) -> bool {
+        self.last.is_followed_by(sequence, export_ms)
     }
 
     /// Excludes the first message.
@@ -344,6 +351,28 @@ impl FileAnnouncements {
 
     fn iter_rate_segments(&self, domain: u32) -> impl Iterator<Item = &Segment> + Clone {
         self.segments.get(&(domain, RATES_ID)).into_iter().flatten()
+    }
+
+    /// Returns the announced rates other than 1 that hold at the end of each sequence.
+    pub fn iter_final_rates(&self) -> impl Iterator<Item = SequenceOptions> {
+        let domains = self.segments.iter().filter(|((_, id), _)| *id == RATES_ID);
+        domains.flat_map(move |(&(domain, _), segments)| {
+            let latest = remove_superseded_segments(Vec::from_iter(segments)).into_iter();
+            latest.filter_map(move |segment| {
+                let is_borrowed = matches!(segment.value, Announcement::ProcessRates(_));
+                let is_valid = segment.is_announced
+                    && segment.value.is_sampled()
+                    && !(is_borrowed && self.may_be_outdated(segment, u64::MAX));
+                Some(SequenceOptions {
+                    domain,
+                    last: segment.last,
+                    rates: segment.value.get_rates().filter(|_| is_valid)?.clone(),
+                    is_borrowed,
+                    loss_totals: BTreeMap::new(),
+                    delta_timeout_ms: None,
+                })
+            })
+        })
     }
 
     /// Returns whether `message` was decoded before, in another sequence than that of `previous`.

@@ -52,6 +52,8 @@ pub struct RowFiles {
     /// Their marks return only with a file next to their gap.
     withdrawn_intervals: SequenceSet,
     marks: MarkSet,
+    /// A row has started at the end of its predecessor, so the rows after a missing file are spread over its time.
+    pub(crate) has_continued_rows: bool,
 }
 
 /// The times of one file's rows, by exporter.
@@ -167,7 +169,7 @@ impl RowFiles {
             let margin_ms = (lead_ms + 2 * INTERVAL_MS).min(end_ms - start_ms);
             let ends_ms = [
                 start_ms.saturating_sub(lead_ms)..start_ms + margin_ms,
-                end_ms - margin_ms..end_ms,
+                end_ms - margin_ms..end_ms + lead_ms * u64::from(self.has_continued_rows),
             ];
             let mut gap = SequenceSet::from_iter(ends_ms.iter().map(to_intervals));
             if !self.unlisted_ms.is_disjoint(&(start_ms + 1..end_ms).into()) {

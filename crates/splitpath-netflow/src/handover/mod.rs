@@ -5,6 +5,7 @@
 
 mod address_change;
 mod checkpoint;
+mod final_options;
 mod forwarding;
 mod input_transitions;
 mod message_status;
@@ -21,6 +22,8 @@ mod text_gaps;
 mod text_stream;
 
 pub use checkpoint::DecoderCheckpoint;
+pub use final_options::FinalOptions;
+pub(crate) use final_options::SequenceOptions;
 pub use forwarding::MissedMessageFinder;
 pub(crate) use input_transitions::MAX_TRANSITION_MS;
 pub use input_transitions::{FileEnds, InputTransitions};

@@ -81,6 +81,11 @@ impl ExportProgress {
     }
 }
 
+pub(super) fn decode_options(encoded: &[u8]) -> Option<(Metadata, ExporterProfile)> {
+    let state = postcard::from_bytes::<SessionState>(encoded).ok()?;
+    Some((state.metadata, state.profile))
+}
+
 fn digest_names(names: &ApplicationNames) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_vec(names).expect("the names are serializable"))
 }

@@ -281,6 +281,10 @@ impl LedgerRound {
                 live_from_ms,
                 start.is_supplement,
             );
+            // A running tap reports the growth of its loss totals itself.
+            if !start.is_supplement {
+                self.exporter_states.current.inherited_options = progress.list_final_options();
+            }
         }
         let live_position = positions.remove(&SourceKind::Spool);
         let live_monitor;

@@ -9,7 +9,7 @@ use crate::shared_position::FILE_STATE_TAG;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, Handover};
+use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, FinalOptions, Handover};
 use splitpath_record::{Record, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -85,6 +85,9 @@ pub(super) struct SpoolPosition {
     /// The choices of the files that have preceded the first run.
     #[serde(with = "splitpath_record::since_v4")]
     pub file_points: CountedPoints,
+    /// The options at the end of those files.
+    #[serde(with = "splitpath_record::since_v4")]
+    pub file_options: FinalOptions,
     /// The runs of this spool for which `identifies_run` is false, and which count as read.
     #[serde(skip)]
     pub skipped_run_ids: BTreeSet<u64>,
@@ -233,12 +236,12 @@ pub(crate) fn decode_link_state(encoded: &[u8]) -> Result<(CoverageMonitor, Coun
 
 /// Makes the live position `encoded` continue `file_state`, which is a result of `Source::take_file_state`.
 pub(crate) fn apply_file_state(encoded: &[u8], file_state: &[u8]) -> Result<Bytes> {
-    let (monitor, points) = decode_position(FILE_STATE_TAG, file_state)?;
+    let (monitor, points, options) = decode_position(FILE_STATE_TAG, file_state)?;
     let mut position = SpoolPosition::decode(encoded)?;
     position.coverage_monitor.inherit_faults(&monitor);
     // Input that was read must give the same records when it is decoded again.
     if position.get_last_offset().is_none() {
-        position.file_points = points;
+        (position.file_points, position.file_options) = (points, options);
     }
     Ok(position.encode(POSITION_TAG[1]))
 }
