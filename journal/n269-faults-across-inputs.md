@@ -8,3 +8,4 @@
 - **Cost.** A new part of the shared position, after `finish-upgrade`. Up to 1,024 rates and totals in it and in position 4.
 - **Test.** `faults/live/test_inherited_faults.py`, `test_inherited_silence_end.py` and `test_inherited_options.py`.
 - **Still open.** Files state no exporter, so nothing passes across a sequence gap, nor to a tap that has had live input before. The tap then begins like a new one.
+  A link that returns to its first kind of input sees the other's messages as a sequence gap, so that time is exact but partial. That was not tried.

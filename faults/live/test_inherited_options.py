@@ -88,3 +88,13 @@ def test_ignored_rate_is_not_inherited(cluster):
     )
     send_part(cluster, "udp", 1, encode_messages(exporter), "--field", "ignore=34")
     assert_exact_and_complete(cluster)
+
+
+@pytest.mark.parametrize("routes", ["file-udp-file", "udp-file-udp", "file-file-udp"])
+def test_return_to_first_input_leaves_no_mark(cluster, routes):
+    """Each input has 20 minutes of one sequence, and no message is missing."""
+    cluster.start_nodes()
+    messages = encode_messages(Exporter(sequence=5000))
+    for part_index, route in enumerate(routes.split("-")):
+        send_part(cluster, route, part_index, messages[120 * part_index : 120 * part_index + 120])
+    assert_exact_and_complete(cluster)
