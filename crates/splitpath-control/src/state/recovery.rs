@@ -34,6 +34,7 @@ pub(super) fn describe_restore(wall_time_ms: u64) -> String {
 
 impl ClusterState {
     pub(super) fn record_recovery(&mut self, source: RecoverySource, wall_time_ms: u64) {
+        let is_backup = matches!(source, RecoverySource::Backup { .. });
         let loss_text = match source {
             RecoverySource::Backup { last_log_index, voters } => {
                 self.membership.record_restore(last_log_index, voters);
@@ -45,7 +46,7 @@ impl ClusterState {
             )),
             RecoverySource::IntersectingVoters => None,
         };
-        self.skip_lost_commands(wall_time_ms, loss_text);
+        self.skip_lost_commands(wall_time_ms, loss_text, is_backup);
     }
 
     pub(super) fn correct_recovery_time(&mut self, recorded_ms: u64, wall_time_ms: u64) {
@@ -96,13 +97,19 @@ impl ClusterState {
         }
     }
 
-    /// `loss_text` is the note for the records that may be lost, if any.
-    pub(super) fn skip_lost_commands(&mut self, wall_time_ms: u64, loss_text: Option<String>) {
+    /// `loss_text` is the note for the records that may be lost, if any. With `marks_unpublished_hours`, those
+    /// include the records behind a tap's watermark.
+    pub(super) fn skip_lost_commands(
+        &mut self,
+        wall_time_ms: u64,
+        loss_text: Option<String>,
+        marks_unpublished_hours: bool,
+    ) {
         let is_lossless = loss_text.is_none();
         let next_epochs = Vec::from_iter(self.streams.taps.iter().map(|(&id, tap)| (id, tap.next_epoch)));
         self.skip_used_names(wall_time_ms, is_lossless);
         if let Some(text) = loss_text {
-            self.report_forgotten_batches(next_epochs, wall_time_ms, &text);
+            self.report_forgotten_batches(next_epochs, wall_time_ms, &text, marks_unpublished_hours);
         }
         // Nodes may hold batches by which a paused stream was continued.
         for stream in Vec::from_iter(self.streams.streams.keys().copied()) {
@@ -159,11 +166,21 @@ impl ClusterState {
     }
 
     /// `next_epochs` are those before the recovery.
-    fn report_forgotten_batches(&mut self, next_epochs: Vec<(TapId, u32)>, wall_time_ms: u64, text: &str) {
+    fn report_forgotten_batches(
+        &mut self,
+        next_epochs: Vec<(TapId, u32)>,
+        wall_time_ms: u64,
+        text: &str,
+        marks_unpublished_hours: bool,
+    ) {
         for (tap, next_epoch) in next_epochs {
             let end_ms = wall_time_ms.min(self.streams.taps[&tap].get_retirement_ms().unwrap_or(u64::MAX));
             let live = (self.streams.list_unsealed_streams(tap)).find(|(_, stream)| stream.kind == StreamKind::Live);
             let late_from_ms = live.and_then(|(_, stream)| stream.find_late_from_ms(&stream.saved_prefix));
+            let unpublished_from_ms = self.streams.taps[&tap]
+                .get_awaited_from_ms(self.archive.published_until_ms)
+                .filter(|_| marks_unpublished_hours);
+            let late_from_ms = late_from_ms.into_iter().chain(unpublished_from_ms).min();
             if self.cluster_version >= 4 {
                 let first_number = live.map_or((next_epoch, 0), |(id, stream)| {
                     (id.epoch, stream.saved_prefix.batch_count)

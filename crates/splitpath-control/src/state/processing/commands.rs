@@ -108,7 +108,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         }
         ProcessingCommand::RecordRestore { .. } if state.cluster_version >= 4 => {}
         ProcessingCommand::RecordRestore { wall_time_ms } => {
-            state.skip_lost_commands(wall_time_ms, Some(describe_restore(wall_time_ms)))
+            state.skip_lost_commands(wall_time_ms, Some(describe_restore(wall_time_ms)), false)
         }
         ProcessingCommand::PublishLosses {
             entry_count,
