@@ -51,6 +51,10 @@ pub async fn finish_upgrade(client: &ControlClient) -> Result<ClusterVersion> {
             .await;
         let (version, mut peers) = response
             .with_context(|| format!("cannot check the release of node {:?}; start or remove it", member.name))?;
+        // The connections of an outdated node have its version, whatever its peers support.
+        if version < target {
+            peers.clear();
+        }
         // Every role counts, because a tap can run with an administrator's credential.
         peers.push((Peer::Node(member.name.clone()), version));
         outdated.extend(
