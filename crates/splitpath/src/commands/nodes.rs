@@ -1,6 +1,6 @@
 //! `splitpath nodes`: changes the membership of a running cluster.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis, finish_upgrade};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_node::drain::find_drain_blocker;
@@ -104,6 +104,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .await
         }
         Action::Remove { selection, wait, force } => {
+            let names = selection.names.clone();
             let (client, nodes) = resolve_selection(selection).await?;
             if force {
                 remove_votes(&client, &nodes, &wait).await?;
@@ -118,6 +119,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                 wait_until_drained(&client, &nodes, &wait).await?;
             }
             propose_change(&client, MembershipCommand::Remove(nodes.clone())).await?;
+            let state = client.fetch_state().await?;
+            if let Some(name) = names.iter().find(|name| state.membership.find_node(name).is_some()) {
+                bail!(
+                    "node {name:?} has joined with a new data directory meanwhile, and is a member; repeat the command for it"
+                );
+            }
             wait_until_not_voting(&client, &nodes, &wait).await
         }
         Action::ReplaceVoter {
