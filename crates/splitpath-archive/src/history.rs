@@ -114,13 +114,8 @@ impl Archive {
     /// version names the digest of the one before it.
     pub(crate) async fn verify_chain(&self) -> Result<Verification> {
         const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(15);
-        tokio::select! {
-            biased;
-            result = self.verify_publications() => result,
-            () = self.store.wait_for_stalled_read(READ_TIMEOUT) => {
-                anyhow::bail!("the disk has not answered a read of a report for {READ_TIMEOUT:?}")
-            }
-        }
+        self.run_with_read_timeout(READ_TIMEOUT, self.verify_publications())
+            .await
     }
 
     async fn verify_publications(&self) -> Result<Verification> {

@@ -42,6 +42,6 @@ pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use links::fetch_links;
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
-pub use query::ArchiveQuery;
+pub use query::{ArchiveQuery, StalledReadError};
 pub use query_budget::{QueryBudget, QuerySize};
 pub use transfer::copy_publications;

@@ -16,6 +16,10 @@ use crate::protocol::{BodyVersion, RunQuery};
 use crate::query_budget::QuerySize;
 use crate::{Archive, DiffQuery, FeedQuery, HourQuery, ReportPage, VersionListQuery};
 
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has not answered a read of a report for {0:?}")]
+pub struct StalledReadError(Duration);
+
 /// A read of the archive.
 pub trait ArchiveQuery: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The method number of the query's RPC.
@@ -88,7 +92,7 @@ impl Archive {
         let encoded_query = postcard::to_vec(&query)?;
         let forward_query = async {
             self.store.wait_for_stalled_read(crate::store::READ_HEDGE_DELAY).await;
-            let client = ControlClient::new(self.environment.clone(), self.list_peer_addresses());
+            let client = self.create_peer_client();
             let request = RunQuery::<Q>(postcard::from_bytes_exact(&encoded_query)?, BodyVersion::NEWEST);
             anyhow::Ok(client.call_any_with_body(&request, Q::TIMEOUT).await?)
         };
@@ -96,6 +100,24 @@ impl Archive {
             biased;
             result = self.run_local_query(query) => result,
             Ok((version, body)) = forward_query => version?.decode_body(&body),
+        }
+    }
+
+    /// Returns a client of the other nodes that store the archive.
+    pub fn create_peer_client(&self) -> ControlClient {
+        ControlClient::new(self.environment.clone(), self.list_peer_addresses())
+    }
+
+    /// Runs `work`, but fails with a [`StalledReadError`] once any read has waited `timeout` for the local disk.
+    pub async fn run_with_read_timeout<T>(
+        &self,
+        timeout: Duration,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = self.store.wait_for_stalled_read(timeout) => Err(StalledReadError(timeout).into()),
         }
     }
 

@@ -5,7 +5,7 @@ use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
 use crate::state::StateScope;
 use crate::tap_proxy::ProxyNetwork;
-use crate::{ClusterState, Command, ControlError, MembershipState};
+use crate::{ClusterState, Command, Control, ControlError, MembershipState};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc, RpcError};
@@ -56,6 +56,18 @@ impl ControlClient {
             scope,
             cached_state: Arc::default(),
             ..self.clone()
+        }
+    }
+
+    /// Gives this client the members' addresses at each change of the leader of `control`. A node whose Raft log has
+    /// failed names no leader, so a client on that node needs other candidates.
+    pub async fn follow_members(self, control: Control) {
+        let mut leader = control.subscribe_leader();
+        loop {
+            self.locator.update_addresses(&control.get_state().membership);
+            if leader.changed().await.is_err() {
+                return;
+            }
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_archive::{Archive, QuerySize};
+use splitpath_archive::{Archive, QuerySize, StalledReadError};
 use splitpath_control::state::billing::BillingWrite;
 use splitpath_control::{ClusterState, Command, ControlClient, ControlError, Rejection, RequestId, RequestTopic};
 use splitpath_report::DateParameters;
@@ -18,6 +18,8 @@ use super::outcome::{ActionPlan, BillingOutcome};
 use super::store::BillingStore;
 
 const ACTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// If a read waits this long for the disk before the action is proposed, another node runs the action.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// For this long, an action without an id is repeated if another one was committed while it was prepared.
 const CONFLICT_RETRY_DURATION: Duration = Duration::from_secs(60);
 
@@ -119,10 +121,19 @@ impl BillingRequest {
         .await
     }
 
-    /// Runs this request on the node of `archive`. An invalid one fails with a [`QueryError`].
+    /// Runs this request on the node of `archive`, or on a peer if its disk hangs. An invalid request fails with a
+    /// [`QueryError`].
     pub async fn run_on(&self, client: &ControlClient, archive: &Archive) -> Result<BillingOutcome> {
-        self.run_once(client, |request| async move { request.serve_copy(archive).await })
-            .await
+        self.run_once(client, |request| async move {
+            match request.serve_copy(archive).await {
+                Err(error) if error.is::<StalledReadError>() => {
+                    let peers = archive.create_peer_client();
+                    Ok(peers.call_any(&request, ACTION_TIMEOUT).await.context(error)??)
+                }
+                result => result,
+            }
+        })
+        .await
     }
 
     /// Passes this request to `send_copy`, with an id unless it is a dry run.
@@ -160,7 +171,8 @@ impl BillingRequest {
     ///
     /// After a conflict, the client repeats a request that has an id. This repeats one that has none.
     async fn serve_copy(&self, archive: &Archive) -> Result<BillingOutcome> {
-        let _permit = archive.query_budget.acquire_permit(QuerySize::Large).await?;
+        let acquire_permit = archive.query_budget.acquire_permit(QuerySize::Large);
+        let _permit = archive.run_with_read_timeout(READ_TIMEOUT, acquire_permit).await?;
         let mut state = archive.synchronize_catalog().await?;
         check_cluster_version(&state)?;
         let started_at = tokio::time::Instant::now();
@@ -182,10 +194,11 @@ impl BillingRequest {
         if let Some(outcome) = state.requests.find_response(self.request_id)? {
             return Ok(outcome);
         }
+        let plan_action = self.plan_action(BillingStore { archive, state });
         let ActionPlan {
             mut outcome,
             mut documents,
-        } = self.plan_action(BillingStore { archive, state }).await?;
+        } = archive.run_with_read_timeout(READ_TIMEOUT, plan_action).await?;
         if let Some(expected) = &self.confirmation.expected_digest {
             ensure!(
                 *expected == outcome.digest,

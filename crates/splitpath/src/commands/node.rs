@@ -87,6 +87,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     start_audit_replication(environment, node.control.clone(), &file.name, directory, &router);
     revocations.follow_cluster(node.control.clone());
     if let Some((listener, acceptor)) = http_listener {
+        tokio::spawn(client.clone().follow_members(node.control.clone()));
         let state = HttpState {
             node: node.clone(),
             client,
