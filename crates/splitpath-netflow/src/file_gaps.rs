@@ -228,6 +228,22 @@ impl FileGaps {
             (self.repeated_intervals.union(&intervals.collect())).limit_range_count(MAX_ENTRY_COUNT);
     }
 
+    pub fn contains_messages(&self, file: &Self) -> bool {
+        (file.received_ranges.iter())
+            .all(|new| (self.received_ranges.iter()).any(|range| range.covers_range(new.domain, [new.first, new.last])))
+    }
+
+    /// Returns whether `file` has messages, and a range ends at or after one of its ranges.
+    pub fn reaches_messages(&self, file: &Self) -> bool {
+        file.received_ranges.iter().any(|new| {
+            (self.received_ranges.iter()).any(|range| range.domain == new.domain && new.last.precedes(range.last))
+        })
+    }
+
+    pub fn list_domains(&self) -> BTreeSet<u32> {
+        self.received_ranges.iter().map(|range| range.domain).collect()
+    }
+
     pub fn contains_message(&self, domain: u32, message: MessageSummary) -> bool {
         (self.received_ranges.iter())
             .any(|range| range.domain == domain && range.first.precedes(message) && message.precedes(range.last))
@@ -235,7 +251,7 @@ impl FileGaps {
 
     /// Hashes the first message of the latest range of each domain of `file`, whose messages are the latest ones.
     pub fn compute_sequence_id(&self, file: &Self) -> Option<u64> {
-        let domains = BTreeSet::from_iter(file.received_ranges.iter().map(|range| range.domain));
+        let domains = file.list_domains();
         let ranges =
             (domains.into_iter()).filter_map(|domain| self.received_ranges.iter().find(|range| range.domain == domain));
         let hash_range = |MessageRange { domain, first, .. }: &MessageRange| {
@@ -553,8 +569,7 @@ impl FileGaps {
 
     /// Returns the latest message of each domain, unless two of its sequences reach into that message's interval.
     pub fn iter_last_messages(&self) -> impl Iterator<Item = (u32, MessageSummary)> {
-        let domains = BTreeSet::from_iter(self.received_ranges.iter().map(|range| range.domain));
-        domains.into_iter().filter_map(|domain| {
+        self.list_domains().into_iter().filter_map(|domain| {
             let mut ends =
                 (self.received_ranges.iter()).filter_map(|range| (range.domain == domain).then_some(range.last));
             let last = ends.clone().max_by_key(|end| (end.time.unix_ms, end.sequence))?;

@@ -1,5 +1,6 @@
 //! What a collector knows about messages and running totals that files deliver again.
 
+use crate::file_gaps::FileGaps;
 use crate::interim::InterimTable;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage};
 use crate::sampling::MAX_OPTIONS_INTERVAL_MS;
@@ -155,6 +156,25 @@ impl Collector {
         self.interim_table.unknown_until_ms
     }
 
+    /// For the collector of resent files, returns whether the file with `findings` directly follows its messages.
+    pub fn is_continued_by_resent_file(&self, findings: &FileFindings) -> bool {
+        !findings.messages.list_domains().is_empty()
+            && (self.interim_table.counted_messages).is_continued_by(&findings.messages)
+    }
+
+    /// For the collector of resent files, returns whether the file with `findings` is the next one of a series that is
+    /// sent again. The collector that has found them must have had its last messages, or later ones.
+    pub fn awaits_late_file(&self, findings: &FileFindings) -> bool {
+        findings.earlier_messages.reaches_messages(&findings.messages)
+            && self.file_gaps.is_continued_by(&findings.messages)
+    }
+
+    /// For the collector of resent files, returns whether it has messages, but of no domain of the file with `findings`.
+    pub fn lacks_resent_domains(&self, findings: &FileFindings) -> bool {
+        let [own, added] = [&self.interim_table.counted_messages, &findings.messages].map(FileGaps::list_domains);
+        !own.is_empty() && !added.is_empty() && own.is_disjoint(&added)
+    }
+
     pub fn extend_unknown_time(&mut self, until_ms: u64) {
         self.interim_table.unknown_until_ms = self.get_unknown_until_ms().max(until_ms);
     }
@@ -241,6 +261,9 @@ impl Collector {
                     entry.session.templates.clone_from(&copy.session.templates);
                 }
             }
+        }
+        // A file that was missing can replace withdrawn time, and the files after it need its templates and rates.
+        if has_other_options || !findings.earlier_messages.contains_messages(&findings.messages) {
             self.file_announcements = later.file_announcements;
         }
     }

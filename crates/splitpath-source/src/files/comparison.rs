@@ -137,10 +137,21 @@ pub(super) async fn plan_file(
         && !times
             .time_ms
             .is_disjoint(&(0..round.exporter_states.current.get_unknown_until_ms()).into());
+    // A file that was missing, or has no records, must not leave a gap in a series that is sent again.
+    let awaited_ms = (round.exporter_states.resent.as_ref())
+        .filter(|(_, state)| state.awaits_late_file(&times.findings))
+        .and_then(|&(end_ms, _)| match file_ms.is_empty() {
+            true => Some(SequenceSet::from(end_ms..end_ms + 1)),
+            false => Some(file_ms.clone()).filter(|file_ms| {
+                end_ms <= file_ms.get_bounds().end && !file_ms.is_disjoint(&ledger.get_all_withdrawn_ms())
+            }),
+        })
+        .filter(|time_ms| time_ms.get_bounds().start > 0);
     let mut resent_start_ms = None;
     if has_exporter_state
         && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger)
             .or((has_unsaved_totals || lacks_totals).then_some(file_ms))
+            .or(awaited_ms)
     {
         let mut reader = FileReader::open(version, options, &round.exporter_states.current, false)?;
         let findings = reader.scan_times(&SequenceSet::default())?.findings;

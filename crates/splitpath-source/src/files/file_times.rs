@@ -5,7 +5,7 @@ use crate::start_index::{StartIndex, StartIndexBuilder};
 use crate::tally::get_digest_limit;
 use fearless_simd::{Level, dispatch};
 use hashbrown::HashMap;
-use splitpath_netflow::{CountedPoints, FileFindings};
+use splitpath_netflow::FileFindings;
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{
     CandidateFilter, MAX_RECORD_DURATION_MS, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, TimeFilter,
@@ -147,7 +147,6 @@ impl FileTimesBuilder {
             record_count: groups.iter().map(|(_, group)| group.record_count).sum(),
             has_running_totals: false,
             findings: FileFindings::default(),
-            counted_points: CountedPoints::default(),
             tail_from_ms: last_body_group.map_or(1, |((index, _), _)| (index + 1) << GROUP_SHIFT),
         }
     }
@@ -172,8 +171,6 @@ pub(super) struct FileTimes {
     pub is_ascending: bool,
     pub has_running_totals: bool,
     pub findings: FileFindings,
-    /// The choices of meter after the file.
-    pub counted_points: CountedPoints,
     /// The records that end at or after this time are few enough to keep their digests. The next file overlaps them.
     pub tail_from_ms: u64,
 }

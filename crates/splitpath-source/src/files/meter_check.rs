@@ -18,7 +18,18 @@ pub(super) async fn find_saved_copies(
     round: &LedgerRound,
 ) -> Result<SequenceSet> {
     let mut copied_ms = SequenceSet::default();
-    let Some(other_points) = round.live_meters.select_differing(&times.counted_points) else {
+    if round.live_meters.count_pairs() == 0 {
+        return Ok(copied_ms);
+    }
+    // A scan selects no link, so only this pass shows the choices that the file makes.
+    let mut reader = FileReader::open(version, options, state, false)?;
+    reader.visit_records(|_| true, |_| {})?;
+    let mut next_state = Collector::default();
+    reader.records.swap_collector(&mut next_state);
+    let Some(other_points) = round
+        .live_meters
+        .select_differing(&next_state.link_selector.list_counted_points())
+    else {
         return Ok(copied_ms);
     };
     let mut other_state = state.clone();

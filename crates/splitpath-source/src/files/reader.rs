@@ -298,7 +298,6 @@ impl FileReader {
         let mut state = Collector::default();
         self.records.swap_collector(&mut state);
         times.has_running_totals = state.has_running_totals();
-        times.counted_points = state.link_selector.list_counted_points();
         times.findings = state.take_file_findings();
         self.records.swap_collector(&mut state);
         Ok(times)

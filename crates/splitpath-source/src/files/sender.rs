@@ -652,6 +652,13 @@ impl FileSender {
         if let Some(previous_state) = previous_state {
             state.keep_reported_gaps(previous_state, output);
         }
+        // The sequence numbers show a second router only after the file, when its own marks have been made.
+        if file.plan.resent_until_ms.is_some() {
+            let marks = (self.options.decode.link).apply_coverage(&mut state.coverage_monitor, <_>::default());
+            if !is_file_saved && file.plan.marked_length == 0 {
+                output.defects.dated_quality.extend(marks);
+            }
+        }
         if version.length > 0 {
             state.add_row_series(version.compute_series_id());
         }
