@@ -138,8 +138,20 @@ pub(super) async fn plan_file(
             .time_ms
             .is_disjoint(&(0..round.exporter_states.current.get_unknown_until_ms()).into());
     // A file that was missing, or has no records, must not leave a gap in a series that is sent again.
+    let is_late_row_file =
+        times.findings.sequence_id.is_none() && times.max_end_ms <= round.exporter_states.current.get_latest_row_ms();
+    // Only the current state shows that a saved record has been spread over the file's time.
+    let may_be_displaced = !times.findings.overtaken_records.is_empty()
+        && entries.iter().any(|entry| {
+            entry.summary.is_intact(&ledger) && entry.summary.time_ms.get_bounds().end > file_ms.get_bounds().end
+        });
     let awaited_ms = (round.exporter_states.resent.as_ref())
-        .filter(|(_, state)| state.awaits_late_file(&times.findings))
+        .filter(|(end_ms, state)| {
+            let follows_rows = is_late_row_file
+                && (state.has_repeated_starts() || times.has_running_totals)
+                && file_ms.get_bounds().contains(end_ms);
+            !may_be_displaced && (follows_rows || state.awaits_late_file(&times.findings))
+        })
         .and_then(|&(end_ms, _)| match file_ms.is_empty() {
             true => Some(SequenceSet::from(end_ms..end_ms + 1)),
             false => Some(file_ms.clone()).filter(|file_ms| {

@@ -62,7 +62,7 @@ pub(super) struct ExporterStates {
 
 impl ExporterStates {
     /// Makes `resent` fit a file of `time_ms`, and returns what `scan_file` finds under that state. It keeps its history
-    /// if the file follows the last one, or if all running totals that the file repeats are from messages that it has had.
+    /// if the file follows the last one or that of its router, or if all running totals that the file repeats are from messages that it has had.
     pub fn prepare_resent_state(
         &mut self,
         time_ms: Range<u64>,
@@ -70,8 +70,19 @@ impl ExporterStates {
         withdrawal_count: usize,
         scan_file: impl Fn(&Collector) -> Result<FileTimes>,
     ) -> Result<FileTimes> {
-        let continued = (self.resent.as_ref()).filter(|(end_ms, _)| may_repeat_totals || time_ms.contains(end_ms));
-        let continued_times = continued.map(|(_, state)| scan_file(state)).transpose()?;
+        let mut continued_times = None;
+        if let Some((end_ms, state)) = &self.resent {
+            if may_repeat_totals || time_ms.contains(end_ms) {
+                continued_times = Some(scan_file(state)?);
+            } else if state.has_repeated_starts() {
+                // The files of several routers alternate, and end at different times.
+                continued_times = Some(scan_file(state)?).filter(|FileTimes { findings, .. }| {
+                    findings.overtaken_records.is_empty()
+                        && (state.is_continued_by_resent_file(findings)
+                            || time_ms.start <= *end_ms && state.lacks_resent_domains(findings))
+                });
+            }
+        }
         let is_usable = |FileTimes { findings, .. }: &FileTimes| {
             findings.repeated_ends_ms.is_none() || may_repeat_totals && findings.overtaken_count == 0
         };
