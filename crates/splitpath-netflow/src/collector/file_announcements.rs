@@ -2,6 +2,7 @@
 //!
 //! An exporter can repeat them less often than files rotate, so their values are listed by sequence number.
 
+use crate::element::Target;
 use crate::handover::SequenceOptions;
 use crate::message::ExportMessage;
 use crate::metadata::ProcessMetadata;
@@ -11,7 +12,7 @@ use crate::session::Session;
 use crate::session_table::SessionKey;
 use crate::template::TemplateDefinition;
 use crate::warning::Warning;
-use crate::{Collector, Defect, DefectKind, DomainTemplates, Output};
+use crate::{Collector, Defect, DefectKind, DomainTemplates, Exporter, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{SequenceSet, SourceQuality};
@@ -471,6 +472,7 @@ impl Collector {
         let key = self.sessions.get_key(index);
         if !open_sessions.contains_key(&key) {
             self.restore_earlier_files(key, message);
+            self.restore_boot_time(key, message);
         }
         // The domains of a late file can have sessions in different processes. One without any rate may be another router's.
         if self.file_announcements.outdated_keys.contains(&key)
@@ -482,6 +484,40 @@ impl Collector {
             process
                 .sampling
                 .copy_rates(&self.file_announcements.process_rates, |_| true);
+        }
+    }
+
+    /// If the sequence of `message` has announced a boot time before it, takes that from the sessions which it precedes.
+    fn restore_boot_time(&mut self, key: SessionKey, message: &ExportMessage) {
+        let (sequence, export_ms) = (message.sequence, message.time.unix_ms);
+        let states_boot_time = |segment: &Segment| {
+            matches!(&segment.value, Announcement::Template(definition)
+                if definition.is_options && definition.has_field(Target::BootTime))
+                && segment.is_announced
+                && (segment.is_followed_by(sequence, export_ms) || segment.contains_message(sequence, export_ms))
+        };
+        let get_boot_ms = |key: &SessionKey, session: &Session| {
+            session
+                .metadata
+                .get_boot_ms(self.sessions.processes.get(&key.process_id)?)
+        };
+        let segments = (self.file_announcements.segments).range((key.domain, 0)..=(key.domain, u16::MAX));
+        if get_boot_ms(&key, &self.sessions.entries[&key].session).is_some()
+            || !segments.flat_map(|(_, segments)| segments).any(states_boot_time)
+        {
+            return;
+        }
+        let later_sessions = (self.sessions.iter_candidates(Exporter::Local, message)).filter(|(_, entry)| {
+            (entry.session.sequence.get_newest()).is_some_and(|newest| {
+                export_ms <= newest.time.unix_ms && newest.sequence.wrapping_sub(sequence).cast_signed() >= 0
+            })
+        });
+        let mut times_ms =
+            BTreeSet::from_iter(later_sessions.filter_map(|(key, entry)| get_boot_ms(key, &entry.session)));
+        times_ms.retain(|&boot_ms| boot_ms <= export_ms);
+        // Several boot times are those of several routers.
+        if times_ms.len() == 1 {
+            self.sessions.entries[&key].session.metadata.boot_ms = times_ms.pop_first();
         }
     }
 
