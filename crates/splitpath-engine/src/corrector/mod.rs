@@ -11,7 +11,7 @@ use crate::services::{Retry, Services};
 use anyhow::{Context, Result};
 use log_reader::StageJob;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::Revision;
+use splitpath_control::state::processing::{CorrectionKind, Revision};
 use splitpath_record::{PARTITION_COUNT, PartitionSet};
 use stage::{JoinedFlows, StageJoin};
 use std::sync::Arc;
@@ -101,12 +101,10 @@ impl Corrector {
             planned_steps: Vec::new(),
         };
         // A later checkpoint before the stage can complete, after which this one and its log may be deleted.
-        let checkpoint_ms = job
-            .state
-            .processing
-            .live
-            .find_checkpoint(job.stage.plan.time_ms.start)
-            .0;
+        let live = &job.state.processing.live;
+        let checkpoint_ms = live.find_checkpoint(job.stage.plan.time_ms.start).0;
+        // A withdrawal's changed blocks are searched in all batches of the floor.
+        let floor_ms = matches!(*job.correction.kind, CorrectionKind::Withdrawals).then(|| live.get_floor().0);
         let needs_checkpoint = !job.correction.is_expired();
         let job_partitions = job.partitions.clone();
         let job_time_ms = job.stage.plan.time_ms.clone();
@@ -121,6 +119,7 @@ impl Corrector {
             // A node that was suspected by mistake must not keep the holders scanning beside its successor.
             pending.is_none_or(|pending| !job_partitions.is_subset(pending))
                 || needs_checkpoint && !state.processing.live.checkpoints.contains_key(&checkpoint_ms)
+                || floor_ms.is_some_and(|floor_ms| floor_ms != state.processing.live.get_floor().0)
         };
         let result = tokio::select! {
             biased;

@@ -16,7 +16,9 @@ use anyhow::{Context, Result};
 use changed_input::ChangedInput;
 use shared_scan::EncodedFilter;
 use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{CorrectionChange, CorrectionPhase, Revision, is_correction_publishable};
+use splitpath_control::state::processing::{
+    CorrectionChange, CorrectionKind, CorrectionPhase, Revision, is_correction_publishable,
+};
 use std::sync::Arc;
 
 impl Coordinator {
@@ -51,6 +53,17 @@ impl Coordinator {
         }
     }
 
+    /// Returns once the floor differs from that of `state`. A read of that floor's batches may then never end, because
+    /// their holders delete them.
+    async fn wait_for_floor_change(&self, state: &ClusterState) {
+        let floor_ms = state.processing.live.get_floor().0;
+        let mut states = self.services.control.subscribe();
+        let has_other_floor = |state: &Arc<ClusterState>| state.processing.live.get_floor().0 != floor_ms;
+        if states.wait_for(has_other_floor).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// Proposes the next stage or the publication, if one is possible. `cached` and `filter` are kept between calls.
     async fn advance_correction(
         &self,
@@ -68,9 +81,14 @@ impl Coordinator {
             return Ok(());
         }
         let sums_version = state.processing.sums_version;
+        let reads_floor_batches = matches!(*correction.kind, CorrectionKind::Withdrawals);
         let changes = match cached.take().filter(|changes| changes.sums_version == sums_version) {
             Some(changes) => cached.insert(changes),
-            None => cached.insert(self.fetch_changed_input(&state, correction).await),
+            None => tokio::select! {
+                biased;
+                () = self.wait_for_floor_change(&state), if reads_floor_batches => return Ok(()),
+                changes = self.fetch_changed_input(&state, correction) => cached.insert(changes),
+            },
         };
         if !is_planning {
             return self.publish_correction(revision, changes).await;
@@ -90,13 +108,10 @@ impl Coordinator {
         if let Some(plan) = &mut plan {
             plan.holders = stages::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow());
             if plan.is_filtered && plan.is_distributed {
-                let mut states = self.services.control.subscribe();
-                let floor_ms = state.processing.live.get_floor().0;
                 let scan = tokio::select! {
                     biased;
                     scan = self.prepare_shared_scan(&state, correction, plan, changes, filter) => scan?,
-                    // Batches that the requests name may be deleted now.
-                    Ok(_) = states.wait_for(|state| state.processing.live.get_floor().0 != floor_ms) => return Ok(()),
+                    () = self.wait_for_floor_change(&state) => return Ok(()),
                 };
                 plan.shared_scan = Some(scan);
             }
