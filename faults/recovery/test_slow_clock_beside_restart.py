@@ -1,10 +1,11 @@
 """One slow clock deletes no retained batch while another node restarts (FAULT-14, CORR-17). Requires libfaketime."""
 
+import re
 import time
 
 import pytest
 
-from flow_encoding import DAY, HOUR, REPLY, START, build_key, build_record, encode_csv
+from flow_encoding import DAY, HOUR, REPLY, START, build_key, build_record, encode_csv, format_time
 from known_support import build_clock_environment, set_node_settings
 
 BACKFILL_START = START - 10 * DAY
@@ -37,3 +38,37 @@ def test_log_of_backfill_is_kept(cluster, offset):
     cluster.wait_until_published()
     details = cluster.query_json("status")["retained_from"], cluster.query_json("report")[0]["notes"]
     assert cluster.get_label_bytes() == {"video": 51_000, "unclassified-one-sided": 2}, details
+
+
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["control", "other-node-stopped"])
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        (
+            ("contracts", "set", "a", "--currency", "USD", "--price", 1),
+            ("contracts", "set", "a", "--price", 2, "--yes"),
+        ),
+        (("links", "set-capacity", "1G", "a"), ("links", "set-capacity", "2G", "a")),
+    ],
+    ids=["price", "capacity"],
+)
+def test_change_is_not_backdated(cluster, first, change, is_stopped):
+    """The clock of node-1 is 40 days behind. A refusal that asks for `--from` is right too."""
+    cluster.start_nodes()
+    cluster.run_command(*first)
+    cluster.stop_node(1)
+    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", b"-40d"))
+    cluster.start_process("node", "--config", "cluster/node-1.toml", **environment)
+    time.sleep(6)
+    if is_stopped:
+        cluster.stop_node(3)
+        time.sleep(6)
+
+    result = cluster.run_command(*change, check=False)
+
+    assert result.returncode == 0 or is_stopped, result.stderr
+    if result.returncode == 0:
+        assert re.search(r"from (\S+Z) on", result.stderr)[1] > format_time(time.time() - HOUR), result.stderr
+    else:
+        assert "clocks disagree" in result.stderr
+        cluster.run_command(*change, "--from", format_time(START))

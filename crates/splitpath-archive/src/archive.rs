@@ -10,6 +10,7 @@ use anyhow::Result;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use splitpath_control::{Control, PublicationId};
+use splitpath_report::range::QueryError;
 use splitpath_report::{HourContent, SectionReader};
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use tokio::time::Instant;
@@ -90,15 +91,21 @@ impl Archive {
         &self.control
     }
 
-    /// Returns the time on which the members of `state` agree, since this node's own clock can be wrong.
-    pub async fn fetch_cluster_time_ms(&self, state: &splitpath_control::ClusterState) -> Result<u64> {
+    /// Returns the time on which the members of `state` agree, since this node's own clock can be wrong. With
+    /// `requires_agreement`, fails with a [`QueryError`] if there is no majority for one time.
+    pub async fn fetch_cluster_time_ms(
+        &self,
+        state: &splitpath_control::ClusterState,
+        requires_agreement: bool,
+    ) -> Result<u64> {
         let members = state.membership.members.values();
         let addresses: Vec<_> = members.map(|member| member.address.clone()).collect();
         if addresses.len() < 2 {
             return Ok(self.environment.host.get_wall_time_ms());
         }
         let client = splitpath_control::ControlClient::new(self.environment.clone(), addresses);
-        Ok(client.fetch_clock().await?.get_time_ms())
+        let time_ms = client.fetch_clock().await?.get_checked_time_ms(requires_agreement);
+        Ok(time_ms.map_err(|rejection| QueryError(rejection.to_string()))?)
     }
 
     /// In a query, the token is cancelled once nobody waits for the result.

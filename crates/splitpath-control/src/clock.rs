@@ -1,9 +1,10 @@
 //! The cluster's clock: the median of the nodes' wall clocks, which one wrong host cannot advance.
 
 use crate::protocol::ReadWallClock;
-use crate::{ControlClient, ControlError, MembershipState};
+use crate::{ControlClient, ControlError, MembershipState, Rejection};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_runtime::Environment;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -31,6 +32,20 @@ impl ClusterClock {
     /// Returns the later median, which one wrong host cannot delay.
     pub fn get_latest_time_ms(&self) -> u64 {
         self.get_time_ms() + self.uncertainty_ms
+    }
+
+    /// Like `get_time_ms`. With `requires_agreement`, fails if the medians are over an interval apart, since either can
+    /// be the wrong one.
+    pub fn get_checked_time_ms(&self, requires_agreement: bool) -> Result<u64, Rejection> {
+        if requires_agreement && self.uncertainty_ms > INTERVAL_MS {
+            return Err(Rejection::Invalid(format!(
+                "the nodes' clocks disagree between {} and {}, and nothing was stored: correct them, or start the nodes \
+                 that are down. A change with --from needs no clock",
+                format_time(self.get_time_ms()),
+                format_time(self.get_latest_time_ms())
+            )));
+        }
+        Ok(self.get_time_ms())
     }
 
     /// Like [`ControlClient::fetch_clock`], for a process that knows the `membership`.

@@ -99,7 +99,12 @@ async fn commit_changes(
     version: Option<u32>,
     plan_changes: impl FnOnce(&LinkSettings, EffectiveDates) -> anyhow::Result<Vec<LinkChange>>,
 ) -> Result<StatusCode, ApiError> {
-    let dates = dates.resolve_dates(state.client.fetch_clock().await?.get_time_ms())?;
+    let now_ms = state
+        .client
+        .fetch_clock()
+        .await?
+        .get_checked_time_ms(dates.from.is_none());
+    let dates = dates.resolve_dates(now_ms.map_err(|rejection| ApiError::new(StatusCode::CONFLICT, rejection))?)?;
     let cluster_state = state.node.archive.synchronize_catalog().await?;
     let current = state.node.archive.get_links(&cluster_state);
     let version = version.unwrap_or(current.version + 1);

@@ -28,7 +28,10 @@ impl BillingStore<'_> {
         dates: &DateParameters,
         change: Option<&ContractChange>,
     ) -> Result<ActionPlan> {
-        let now_ms = self.archive.fetch_cluster_time_ms(self.state).await?;
+        let now_ms = self
+            .archive
+            .fetch_cluster_time_ms(self.state, dates.from.is_none())
+            .await?;
         let old_history = self.read_contract_history(link).await?;
         let old_contract = old_history.to_contract();
         let time_zone = (dates.time_zone.clone())

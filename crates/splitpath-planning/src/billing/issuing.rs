@@ -147,7 +147,7 @@ impl BillingStore<'_> {
             documents: Vec::new(),
         };
         let mut last_number = self.read_last_bill_number().await?;
-        let now_ms = self.archive.fetch_cluster_time_ms(self.state).await?;
+        let now_ms = self.archive.fetch_cluster_time_ms(self.state, true).await?;
         let mut digests = Vec::new();
         for ((link, mut bills), latest) in contracts.keys().zip(periods).zip(results) {
             let mut effect = bills.find_valid_bill().map_or_else(
@@ -302,7 +302,7 @@ impl BillingStore<'_> {
             bill.number
         );
         bill.voiding = Some(Voiding {
-            voided_at: format_time(self.archive.fetch_cluster_time_ms(self.state).await?),
+            voided_at: format_time(self.archive.fetch_cluster_time_ms(self.state, true).await?),
             reason: reason.to_owned(),
         });
         Ok(ActionPlan {

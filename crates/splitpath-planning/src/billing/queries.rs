@@ -83,7 +83,7 @@ pub async fn list_current_bill_months(archive: &Archive) -> Result<BTreeMap<Stri
     let state = archive.synchronize_catalog().await?;
     let time_ms = match archive.get_stored_range(None) {
         Some(stored_ms) => stored_ms.end,
-        None => archive.fetch_cluster_time_ms(&state).await?,
+        None => archive.fetch_cluster_time_ms(&state, false).await?,
     };
     // Unlike a direct read, a query goes to another node if the local disk stalls.
     let list = archive.run_query(ContractListQuery::default()).await?;

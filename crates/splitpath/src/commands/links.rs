@@ -110,7 +110,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ),
     };
     let client = cluster.connect()?;
-    let dates = dates.resolve_dates(client.fetch_clock().await?.get_time_ms())?;
+    let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
     let current = splitpath_archive::fetch_links(&client).await?;
     let version = current.version + 1;
     let mut settings = LinkSettings {
