@@ -165,3 +165,17 @@ export instead, even seeds without a fault failed. [running-totals-in-files.md](
 
 Those seeds also did not repeat: the stored exporter state listed its totals in the order of a randomly seeded hash map, and a
 blob's digest decides its holders. Tables of up to 4,096 entries are now stored sorted.
+
+## Stricter checks before 0.4.0
+
+Three exemptions were narrowed: a withdrawal after a loss excuses only the released or undecoded bytes, a refused `force-quorum` excuses no
+skipped number, and no interval of a retired and restored tap may be missing. No seed failed by these. The runs were the seeds 9,400,000 to
+9,401,999, and these selections: 800 from 9,410,000 with withdrawals, short retention and total loss; 800 from 9,420,000 with withdrawals;
+and 1,200 from 9,500,000 with withdrawals and short retention. Ten of the 4,800 failed.
+
+| seeds | failure | state |
+|---|---|---|
+| 9430480, 9454959 | a withdrawal never finished | fixed, see [withdrawal-stalled-by-floor.md](withdrawal-stalled-by-floor.md) |
+| 9400228 | a first version with a high number after a forced quorum was unexpected | the check was wrong: it required that hour to have no later version |
+| 9401113, 9401733, 9401821, 9401977, 9422791, 9501193 | a standby marked a listening gap, with exact bytes | probably the simulator's fault, and left as it is. Each host's export ends at its own burst, so a standby can lack the last saved messages, and a backlog has drained times before its process's start, like a clock step. Without both, the first four and 600 seeds with standbys passed |
+| 9433693 | late records past retention had the rules of a reclassification that a loss had ended | the reference model expects the earlier rules, but the new ones are in force, and the hour has its note. Left as it is |
