@@ -103,7 +103,7 @@ pub(crate) async fn fence_and_seal(
                 Some(start_ms) => StreamsCommand::SealAfterLoss {
                     stream: stream_id,
                     saved_prefix,
-                    wall_time_ms: client.fetch_clock().await?.get_latest_time_ms(),
+                    wall_time_ms: fetch_seal_time_ms(client).await?,
                     damaged_from_ms: (start_ms < u64::MAX).then_some(start_ms),
                 },
             }
@@ -112,6 +112,13 @@ pub(crate) async fn fence_and_seal(
         state = client.fetch_state().await?;
     }
     Ok(state)
+}
+
+/// After a loss, often only two nodes report their clock. This host's clock then decides between them.
+async fn fetch_seal_time_ms(client: &ControlClient) -> Result<u64> {
+    let clock = client.fetch_clock().await?;
+    let local_time_ms = client.environment().host.get_wall_time_ms();
+    Ok(local_time_ms.max(clock.get_time_ms()).min(clock.get_latest_time_ms()))
 }
 
 /// Returns `None` unless batch `sequence` may have been saved on two nodes that are removed or have damage in its place,

@@ -81,8 +81,9 @@ impl RestoreHistory {
     /// of a published hour.
     pub(super) fn move_hours_end(&mut self, published_until_ms: u64, recorded_ms: u64, end_ms: u64) {
         if let Some(Restore { hours_ms, .. }) = self.0.last_mut()
-            && hours_ms.end == recorded_ms
-            && published_until_ms <= recorded_ms.min(end_ms).next_multiple_of(HOUR_MS).max(hours_ms.start)
+            // The hours have no end if the backup's published hours were ahead of `recorded_ms`.
+            && (hours_ms.end == recorded_ms || hours_ms.end == u64::MAX && hours_ms.start <= end_ms + HOUR_MS)
+            && published_until_ms <= hours_ms.end.min(end_ms).next_multiple_of(HOUR_MS).max(hours_ms.start)
         {
             hours_ms.end = end_ms;
         }

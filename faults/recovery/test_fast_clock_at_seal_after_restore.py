@@ -1,0 +1,49 @@
+"""N721: one fast clock does not mark the hours after a restore, if a live tap returns early (FAULT-14, OPS-17).
+
+Requires libfaketime.
+"""
+
+import pytest
+
+from cluster_driver import poll_until, send_datagrams
+from flow_encoding import HOUR, START, Exporter, build_records, encode_csv
+from known_support import assert_exact_and_unmarked, build_clock_environment
+from test_recovery_with_slow_clock import wait_for_up_count
+
+# Over 3 hours after the restore.
+LATER_HOUR = START + 16 * HOUR
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("index", "offset"),
+    [(2, "+0"), (2, "+8h"), (1, "+8h")],
+    ids=["control", "fast-second-node", "fast-restored-node"],
+)
+def test_hour_after_restore_is_complete(cluster, index, offset):
+    """The backup has an open live stream. Its tap restarts before node-3 joins. `--allow-future` replaces a wait."""
+    cluster.start_nodes()
+    tap = cluster.start_listener()
+    send_datagrams(cluster.open_sender(), Exporter().encode_stream(120), tap)
+    cluster.wait_until_saved(tap)
+    cluster.run_command("backup", "backup.tar.gz")
+    tap.stop_process()
+
+    cluster.destroy_nodes(1, 2, 3)
+    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
+    for node_index in (1, 2):
+        config_path = f"cluster/node-{node_index}.toml"
+        cluster.start_process("node", "--config", config_path, **(environment if node_index == index else {}))
+    wait_for_up_count(cluster, 2)
+    cluster.run_command("nodes", "remove", "--force", "node-3", check=False)
+    assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
+    cluster.export_datagrams([])
+    cluster.start_node(3)
+    wait_for_up_count(cluster, 3)
+    cluster.write_file("offset", b"+0")
+
+    content = encode_csv(build_records(range(120), 1000, LATER_HOUR))
+    cluster.send_file("later.csv", content, "--allow-future", "--until", LATER_HOUR + HOUR + 30)
+    cluster.wait_until_published()
+    assert_exact_and_unmarked(cluster, 120_000, start=LATER_HOUR, end=LATER_HOUR + HOUR)
