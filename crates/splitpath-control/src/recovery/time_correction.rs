@@ -25,19 +25,16 @@ pub(crate) async fn correct_recovery_times(service: &ControlService) -> Result<(
         let Some(time) = *times.borrow_and_update() else {
             continue;
         };
-        let mut recorded_ms = time.wall_time_ms;
-        while !times.has_changed()?
-            && !correct_recovery_time(service, time, &mut recorded_ms)
-                .await
-                .unwrap_or(false)
-        {
+        while !times.has_changed()? && !correct_recovery_time(service, time).await.unwrap_or(false) {
             sleep(POLL_INTERVAL).await;
         }
     }
 }
 
-/// Moves `recorded_ms`, the time in the state, to that by the cluster's clock. Returns whether it is final.
-async fn correct_recovery_time(service: &ControlService, time: RecoveryTime, recorded_ms: &mut u64) -> Result<bool> {
+/// Returns `false` while the clocks of an even number of nodes leave open whether the recovery was later than `time`.
+///
+/// It is never moved back, because slow clocks of the other nodes would then leave a loss unmarked.
+async fn correct_recovery_time(service: &ControlService, time: RecoveryTime) -> Result<bool> {
     if service.leader.borrow().is_none() {
         return Ok(false);
     }
@@ -50,24 +47,22 @@ async fn correct_recovery_time(service: &ControlService, time: RecoveryTime, rec
     let [earliest_ms, latest_ms] =
         [clock.get_time_ms(), clock.get_latest_time_ms()].map(|now_ms| now_ms.saturating_sub(elapsed_ms));
     // A mark covers whole intervals.
-    let [first_index, last_index, recorded_index] =
-        [earliest_ms, latest_ms, *recorded_ms].map(|time_ms| time_ms.div_ceil(INTERVAL_MS));
-    if !(first_index..=last_index).contains(&recorded_index) {
-        let command = Command::CorrectRecoveryTime {
-            recorded_ms: *recorded_ms,
-            wall_time_ms: latest_ms,
-        };
-        service
-            .locator
-            .call_leader(&Propose(command), REQUEST_TIMEOUT)
-            .await?
-            .result?;
-        tracing::warn!(
-            "by the cluster's clock, the recovery took place at {}",
-            format_time(latest_ms)
-        );
-        *recorded_ms = latest_ms;
+    let is_after_marks = |time_ms: u64| time_ms > time.wall_time_ms.next_multiple_of(INTERVAL_MS);
+    if !is_after_marks(earliest_ms) {
+        return Ok(!is_after_marks(latest_ms));
     }
-    // If the other clocks were the wrong ones, the marks are extended again when they step forward.
-    Ok(first_index == last_index && clock.get_time_ms() >= time.wall_time_ms)
+    let command = Command::CorrectRecoveryTime {
+        recorded_ms: time.wall_time_ms,
+        wall_time_ms: latest_ms,
+    };
+    service
+        .locator
+        .call_leader(&Propose(command), REQUEST_TIMEOUT)
+        .await?
+        .result?;
+    tracing::warn!(
+        "by the cluster's clock, the recovery took place at {}",
+        format_time(latest_ms)
+    );
+    Ok(true)
 }

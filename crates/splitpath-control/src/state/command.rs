@@ -35,7 +35,7 @@ pub enum Command {
         source: recovery::RecoverySource,
         wall_time_ms: u64,
     },
-    /// The last recovery took place at `wall_time_ms`. A wrong clock has dated it at `recorded_ms`.
+    /// The last recovery took place at `wall_time_ms`. A slow clock has dated it at the earlier `recorded_ms`.
     CorrectRecoveryTime {
         recorded_ms: u64,
         wall_time_ms: u64,

@@ -54,29 +54,7 @@ impl ClusterState {
             .move_hours_end(self.archive.published_until_ms, recorded_ms, wall_time_ms);
         // Rejects the publications that were prepared with the former marks, or the former first version of an hour.
         self.processing.sums_version += 1;
-        if wall_time_ms > recorded_ms {
-            self.extend_recovery_marks(recorded_ms..wall_time_ms);
-        } else {
-            self.shorten_recovery_marks(recorded_ms, wall_time_ms);
-        }
-    }
-
-    /// Published hours keep their marks. The losses of a recovery are those whose text names its time.
-    fn shorten_recovery_marks(&mut self, recorded_ms: u64, wall_time_ms: u64) {
-        let end_ms = wall_time_ms.max(self.archive.published_until_ms);
-        let recorded_time = format_time(recorded_ms);
-        for loss in &mut self.processing.losses.entries {
-            if loss.text.contains(&recorded_time) {
-                loss.text = loss.text.replace(&recorded_time, &format_time(wall_time_ms));
-                loss.time_ms.end = loss.time_ms.end.min(end_ms);
-                if loss.time_ms.is_empty() {
-                    loss.time_ms = 0..0;
-                }
-            }
-        }
-    }
-
-    fn extend_recovery_marks(&mut self, time_ms: std::ops::Range<u64>) {
+        let time_ms = recorded_ms..wall_time_ms;
         let text = format!(
             "the restore or forced quorum took place at {}, and what the taps had saved until then may be lost",
             format_time(time_ms.end)

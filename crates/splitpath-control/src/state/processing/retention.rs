@@ -26,12 +26,18 @@ impl Track {
     }
 
     /// Drops old checkpoints so that the remaining ones are evenly spaced in wall time.
-    pub(super) fn thin_checkpoints(&mut self) {
+    pub(super) fn thin_checkpoints(&mut self, cluster_version: splitpath_runtime::ClusterVersion) {
         let usable: Vec<_> = self.list_usable_checkpoints().collect();
         if usable.len() > MAX_CHECKPOINT_COUNT {
             let windows = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3);
-            let closest =
-                windows.min_by_key(|window| window[2].1.wall_time_ms.saturating_sub(window[0].1.wall_time_ms));
+            let closest = windows.min_by_key(|window| {
+                let (first_ms, last_ms) = (window[0].1.wall_time_ms, window[2].1.wall_time_ms);
+                match cluster_version {
+                    // Otherwise each successor of a checkpoint with a future date would be dropped.
+                    4.. => last_ms.abs_diff(first_ms),
+                    _ => last_ms.saturating_sub(first_ms),
+                }
+            });
             let (time_ms, _) = closest.expect("there are more than three old checkpoints")[1];
             self.checkpoints.remove(&time_ms);
         }

@@ -6,6 +6,7 @@ use crate::{Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, NodeId, PartitionSet, StreamId};
+use splitpath_runtime::ClusterVersion;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -249,7 +250,12 @@ impl Track {
         }
     }
 
-    pub(super) fn record_sum(&mut self, sum: SpanSum, settings: &JoinSettings) -> Result<(), Conflict> {
+    pub(super) fn record_sum(
+        &mut self,
+        sum: SpanSum,
+        settings: &JoinSettings,
+        cluster_version: ClusterVersion,
+    ) -> Result<(), Conflict> {
         let SpanSum {
             end_ms,
             open_hours,
@@ -270,17 +276,17 @@ impl Track {
         }
         self.summed_until_ms = end_ms;
         self.open_hours = open_hours;
-        self.drop_checkpointed_steps();
+        self.drop_checkpointed_steps(cluster_version);
         Ok(())
     }
 
     /// Drops the steps and incomplete checkpoints that precede the recovery checkpoint.
-    pub(super) fn drop_checkpointed_steps(&mut self) {
+    pub(super) fn drop_checkpointed_steps(&mut self, cluster_version: ClusterVersion) {
         let (recovery_ms, _) = self.get_recovery_checkpoint();
         self.steps.retain(|step| step.time_ms.start >= recovery_ms);
         self.checkpoints
             .retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
-        self.thin_checkpoints();
+        self.thin_checkpoints(cluster_version);
     }
 }
 

@@ -171,9 +171,14 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
                 .live
                 .get_coverage_mut(output)?
                 .add_parts(owner, parts)?;
-            state.processing.live.drop_checkpointed_steps();
+            state.processing.live.drop_checkpointed_steps(state.cluster_version);
         }
-        TrackChange::Sum { sum, .. } => state.processing.live.record_sum(sum, &state.settings.join)?,
+        TrackChange::Sum { sum, .. } => {
+            state
+                .processing
+                .live
+                .record_sum(sum, &state.settings.join, state.cluster_version)?
+        }
         TrackChange::Publish { publication, .. } => publish_hours(state, publication)?,
         TrackChange::AdvanceFloor { floor_ms } => {
             // The coordinator may have chosen `floor_ms` before a reclassification was accepted.
