@@ -28,8 +28,6 @@ struct LatestAnnouncement {
     period_ms: u64,
     /// The most between any two such announcements.
     max_period: ExportClock,
-    /// Two consecutive periods have been equal, which shows a timer. A start or a commit also sends the options.
-    is_periodic: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,14 +55,11 @@ impl RateHistory {
             clock: self.clock,
             period_ms: 0,
             max_period: ExportClock::default(),
-            is_periodic: false,
         });
         let period_ms = export_ms
             .checked_sub(latest.export_ms)
             .filter(|&period_ms| period_ms > 0)?;
-        latest.is_periodic |= period_ms.min(latest.period_ms) > TIMER_JITTER_MS
-            && period_ms.abs_diff(latest.period_ms) <= TIMER_JITTER_MS;
-        let is_regular = latest.is_periodic && period_ms + TIMER_JITTER_MS >= latest.period_ms;
+        let is_regular = latest.period_ms > 0 && period_ms + TIMER_JITTER_MS >= latest.period_ms;
         if is_repeated {
             let message_count = self.clock.template_message_count - latest.clock.template_message_count;
             latest.period_ms = period_ms;
@@ -91,7 +86,7 @@ impl RateHistory {
             return ExpiredScopes::new();
         }
         self.expire_scopes(|latest| {
-            let is_overdue = latest.is_periodic
+            let is_overdue = latest.period_ms > 0
                 && clock.elapsed_ms > latest.clock.elapsed_ms + latest.max_period.elapsed_ms + MAX_OPTIONS_INTERVAL_MS
                 // One announcement can be lost.
                 && clock.template_message_count

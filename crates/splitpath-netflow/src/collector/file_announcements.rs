@@ -370,7 +370,6 @@ impl FileAnnouncements {
                     rates: segment.value.get_rates().filter(|_| is_valid)?.clone(),
                     is_borrowed,
                     loss_totals: BTreeMap::new(),
-                    delta_timeout_ms: None,
                 })
             })
         })

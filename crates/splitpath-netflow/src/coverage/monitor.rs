@@ -166,11 +166,9 @@ impl CoverageMonitor {
     /// undone if the other one continues, because two concurrent domains can name an interface differently.
     fn continue_interface_names(&mut self, key: ExportDomain, names: &BTreeMap<u32, Vec<AnnouncedName>>) {
         let mut interfaces = std::mem::take(&mut self.domains.entry(key).or_default().interfaces);
-        let is_predecessor =
-            |other: &DomainCoverage, index, interval| other.precedes_domain(&self.domains[&key], index, interval);
         for (&index, identity) in &mut interfaces {
             let has_continued = |(other, interval): &mut (ExportDomain, u64)| {
-                (self.domains.get(other)).is_some_and(|other| !is_predecessor(other, index, *interval))
+                (self.domains.get(other)).is_some_and(|other| !other.precedes_domain(index, *interval))
             };
             if identity.predecessor.take_if(has_continued).is_some() {
                 identity.expected = identity.current.clone();
@@ -179,7 +177,7 @@ impl CoverageMonitor {
         for (&index, first) in names.iter().filter_map(|(index, names)| Some((index, names.first()?))) {
             let others = (self.domains.iter())
                 .filter(|(other_key, _)| other_key.exporter == key.exporter)
-                .filter(|(_, other)| is_predecessor(other, index, first.interval))
+                .filter(|(_, other)| other.precedes_domain(index, first.interval))
                 .filter_map(|(other_key, other)| Some((*other_key, other.interfaces.get(&index)?)));
             if !interfaces.contains_key(&index)
                 && let Some((other_key, other)) = others.max_by_key(|(_, other)| other.current.interval)
@@ -468,19 +466,14 @@ impl DomainCoverage {
         (self.interfaces.get(&index)).is_some_and(|identity| identity.current.interval >= interval)
     }
 
-    /// Returns whether this domain has begun before `successor`, and has ended by `interval`, in which `successor` has
-    /// first named the interface `index`. They can share only the interval of the change.
-    fn precedes_domain(&self, successor: &Self, index: u32, interval: u64) -> bool {
+    /// Returns whether this domain has begun before `interval` and has ended by it. Another domain has first named the
+    /// interface `index` in it. The records of both can overlap, because a restarted export has cached flows.
+    fn precedes_domain(&self, index: u32, interval: u64) -> bool {
         let has_earlier_name =
             (self.interfaces.get(&index)).is_some_and(|identity| identity.expected.interval < interval);
         (has_earlier_name || !self.received_intervals.is_disjoint(&(0..interval).into()))
             && !self.has_name_since(index, interval + 1)
             && !self.received_intervals.contains(interval + 1)
-            && self
-                .received_intervals
-                .intersection(&successor.received_intervals)
-                .len()
-                <= 1
     }
 
     pub fn iter_faults(&self) -> impl Iterator<Item = FaultCause> {

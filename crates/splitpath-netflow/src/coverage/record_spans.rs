@@ -1,5 +1,6 @@
 //! How far back the flows reach that a domain had not yet exported when it fell silent.
 
+use crate::continuation::MAX_ACTIVE_TIMEOUT_MS;
 use serde::{Deserialize, Serialize};
 use splitpath_record::SequenceSet;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
@@ -38,7 +39,8 @@ impl RecordSpans {
     /// Returns the number of intervals before `silent_since` in which an unexported flow can have begun.
     pub fn count_unexported_intervals(&self, silent_since: u64) -> u64 {
         let spans = self.0.range(get_recent_hours(silent_since)).map(|(_, &span)| span);
-        1 + spans.max().unwrap_or(1)
+        // A longer record is a first running total, or has a wrong start.
+        1 + spans.max().unwrap_or(1).min(MAX_ACTIVE_TIMEOUT_MS / INTERVAL_MS)
     }
 
     /// Keeps the hours that a silence after a range of `received_intervals` needs.

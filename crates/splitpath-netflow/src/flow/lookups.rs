@@ -113,7 +113,6 @@ impl HalfLookups {
         lookups.iter().for_each(|lookup| lookup.prefetch_bucket(table));
         for ((&row, lookup), key) in rows.iter().zip(lookups).zip(&self.directed_keys) {
             let mut record = get_record_without_evidence(records, row);
-            let mut is_rerouted = false;
             if lookup.counter_kind != CounterKind::Delta {
                 let values = chunk.get_row(row.index() % CHUNK_ROW_COUNT);
                 let create_lookup = |stated_start, exporter_hash| {
@@ -150,16 +149,9 @@ impl HalfLookups {
                     rules.follow_moved_start(lookup, &mut record, table, profile, |start| {
                         create_lookup(Some(start), stated_hash).key
                     });
-                    let interface = values.get_or_zero(Target::IngressInterface);
-                    is_rerouted =
-                        rules.detect_rerouted_total((lookup, interface as u32), &record, table, profile, |other| {
-                            // `compute_keys` adds the record's interface to the exporter's hash.
-                            let hash = stated_hash.wrapping_sub(interface).wrapping_add(other.into());
-                            create_lookup(lookup.stated_start, hash).key
-                        });
                 }
             }
-            let mut lookup = HalfLookup { is_rerouted, ..*lookup };
+            let mut lookup = *lookup;
             // The type of service can change within a flow whose start is repeated.
             if rules.type_of_service != 0 && profile.has_repeated_starts && lookup.counter_kind == CounterKind::Delta {
                 let values = chunk.get_row(row.index() % CHUNK_ROW_COUNT);

@@ -95,13 +95,13 @@ impl ExportProgress {
         }
         let export_ms = message.time.unix_ms;
         let has_same_address = |other: &SenderKey| other.exporter.get_address() == key.exporter.get_address();
-        // An export is reconfigured either at its address, or to a new one. Any later message there shows that it is running.
-        let is_known_address = self.sessions.keys().any(has_same_address);
-        let is_related = |other: &SenderKey| has_same_address(other) == is_known_address;
-        let latest_ms = (self.sessions.iter())
-            .filter(|(other, session)| is_candidate(other, session) && is_related(other))
-            .map(|(_, session)| session.get_newest_export_ms())
-            .max();
+        // An export is reconfigured either at its address, or to a new one, so each of the two groups has a latest session.
+        let latest_ms = [false, true].map(|is_same_address| {
+            (self.sessions.iter())
+                .filter(|(other, session)| is_candidate(other, session) && has_same_address(other) == is_same_address)
+                .map(|(_, session)| session.get_newest_export_ms())
+                .max()
+        });
         let candidates = Vec::from_iter(self.sessions.iter_mut().filter(|(other, session)| {
             is_candidate(other, session)
                 && (session.first_export_ms + MIN_OVERLAP_MS..=export_ms).contains(&session.get_newest_export_ms())
@@ -124,9 +124,8 @@ impl ExportProgress {
             let has_gap = min_distance.is_some() && measure_distance(session) == min_distance;
             // A reconfigured export begins its numbers again.
             let is_reconfigured = is_initial
-                && is_related(other)
                 && !session.is_closed
-                && Some(session.get_newest_export_ms()) == latest_ms;
+                && Some(session.get_newest_export_ms()) == latest_ms[usize::from(has_same_address(other))];
             let silence_ms = export_ms - session.get_newest_export_ms();
             let time_ms = session.estimate_event_times(session.received_ms..session.received_ms + silence_ms);
             let change = session.address_change.get_or_insert(AddressChange {
@@ -138,7 +137,7 @@ impl ExportProgress {
                 change.sequence.get_or_insert(message.sequence);
             }
             // At one address this is a restart, whose datagrams can be lost in any time. Another router can take over at once.
-            let is_restart = is_known_address && matches!(other.exporter, Exporter::Udp(_));
+            let is_restart = has_same_address(other) && matches!(other.exporter, Exporter::Udp(_));
             if has_gap || is_reconfigured && (is_restart || silence_ms > MIN_OVERLAP_MS) {
                 change.extend_mark(time_ms, output);
             }

@@ -7,10 +7,8 @@ use super::session_state::{add_missing_rates, decode_options};
 use crate::Collector;
 use crate::message::{ExportMessage, IPFIX_VERSION};
 use crate::metadata::{LossTotalTable, Metadata};
-use crate::profile::ExporterProfile;
 use crate::sampling::SamplingTable;
 use crate::sequence::MessageSummary;
-use crate::session::Session;
 use crate::session_table::SessionEntry;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -29,8 +27,6 @@ pub(crate) struct SequenceOptions {
     /// Other domains have announced `rates`.
     pub is_borrowed: bool,
     pub loss_totals: LossTotalTable,
-    /// See `ExporterProfile::estimate_delta_timeout_ms`.
-    pub delta_timeout_ms: Option<u64>,
 }
 
 /// The options at the ends of the sequences of one kind of input.
@@ -39,15 +35,13 @@ pub struct FinalOptions(Vec<SequenceOptions>);
 
 impl SequenceOptions {
     /// Omits the rates. Returns `None` if nothing else is to be inherited.
-    fn from_session(domain: u32, last: MessageSummary, metadata: &Metadata, profile: &ExporterProfile) -> Option<Self> {
-        let delta_timeout_ms = profile.estimate_delta_timeout_ms();
-        (!metadata.loss_totals.is_empty() || delta_timeout_ms.is_some()).then(|| Self {
+    fn from_session(domain: u32, last: MessageSummary, metadata: &Metadata) -> Option<Self> {
+        (!metadata.loss_totals.is_empty()).then(|| Self {
             domain,
             last,
             rates: SamplingTable::default(),
             is_borrowed: false,
             loss_totals: metadata.loss_totals.clone(),
-            delta_timeout_ms,
         })
     }
 }
@@ -70,8 +64,8 @@ impl ExportProgress {
     pub fn list_final_options(&self) -> FinalOptions {
         let sessions = self.sessions.iter().filter(|(key, _)| key.version == IPFIX_VERSION);
         FinalOptions::from_ends(sessions.filter_map(|(key, session)| {
-            let (metadata, profile) = decode_options(&session.state)?;
-            SequenceOptions::from_session(key.domain, session.sequence.get_newest()?, &metadata, &profile)
+            let metadata = decode_options(&session.state)?;
+            SequenceOptions::from_session(key.domain, session.sequence.get_newest()?, &metadata)
         }))
     }
 }
@@ -85,7 +79,7 @@ impl Collector {
             .iter()
             .filter_map(|(key, SessionEntry { session, .. })| {
                 let last = session.sequence.get_newest()?;
-                SequenceOptions::from_session(key.domain, last, &session.metadata, &session.profile)
+                SequenceOptions::from_session(key.domain, last, &session.metadata)
             });
         FinalOptions::from_ends(self.file_announcements.iter_final_rates().chain(sessions))
     }
@@ -100,11 +94,7 @@ impl Collector {
         });
         for end in preceding {
             let process_id = self.sessions.get_key(index).process_id;
-            let Session { metadata, profile, .. } = &mut self.sessions.entries[index].session;
-            if let Some(timeout_ms) = end.delta_timeout_ms {
-                profile.add_continuation(timeout_ms);
-                (profile.has_repeated_starts, profile.inherited_until_ms) = (true, message.time.unix_ms);
-            }
+            let metadata = &mut self.sessions.entries[index].session.metadata;
             metadata.add_newer_loss_totals(&end.loss_totals);
             // A mapping can make this collector ignore the announcement.
             let is_remapped = RATE_ELEMENT_IDS

@@ -81,9 +81,9 @@ impl ExportProgress {
     }
 }
 
-pub(super) fn decode_options(encoded: &[u8]) -> Option<(Metadata, ExporterProfile)> {
+pub(super) fn decode_options(encoded: &[u8]) -> Option<Metadata> {
     let state = postcard::from_bytes::<SessionState>(encoded).ok()?;
-    Some((state.metadata, state.profile))
+    Some(state.metadata)
 }
 
 fn digest_names(names: &ApplicationNames) -> u64 {
