@@ -30,8 +30,16 @@ struct Schedule<'a> {
 }
 
 impl Schedule<'_> {
-    /// Returns the start of the period of `month`, and the terms that determine it: those nearest to the month's first day.
+    /// Returns the start of the period of `month`, and the terms that determine it. If the zone changes by over a day,
+    /// the next month's billing day can come first. This period is then empty.
     fn find_period_start(&self, month: Date) -> Option<(u64, &ContractTerms)> {
+        let (start_ms, terms) = self.find_billing_day(month)?;
+        let next = (month.checked_add(1.month()).ok()).and_then(|month| self.find_billing_day(month));
+        Some((next.map_or(start_ms, |(next_ms, _)| start_ms.min(next_ms)), terms))
+    }
+
+    /// Returns the start of the billing day of `month` by the terms nearest to the month's first day, and those terms.
+    fn find_billing_day(&self, month: Date) -> Option<(u64, &ContractTerms)> {
         let first_ms = convert_to_ms(month.tomorrow().ok()?, &TimeZone::fixed(jiff::tz::offset(12)))?;
         let Range { start, end } = self.time_ms;
         let earlier_ms = start..(first_ms + 1).clamp(start + 1, end);
@@ -209,6 +217,27 @@ mod tests {
     use super::*;
 
     const ZONES: [&str; 3] = ["UTC", "Pacific/Kiritimati", "Pacific/Pago_Pago"];
+
+    #[test]
+    fn zone_change_of_over_one_day_bills_no_time_twice() {
+        let start_ms = convert_to_ms(jiff::civil::date(2026, 2, 4), &TimeZone::UTC).unwrap();
+        let end_ms = start_ms + 1000 * HOUR_MS;
+        let mut contract = Contract::default();
+        for (from_ms, billing_day, zone) in [(start_ms, 28, ZONES[2]), (start_ms + HOUR_MS, 1, ZONES[1])] {
+            let terms = ContractTerms {
+                billing_day,
+                billing_zone: zone.to_owned(),
+                ..ContractTerms::default()
+            };
+            contract.set_value(from_ms..end_ms, Some(terms));
+        }
+        let months = jiff::civil::date(2026, 1, 1).series(1.month()).take(4);
+        let periods = months.flat_map(|month| list_bill_periods(&contract, month));
+        let billed_ms: u64 = periods
+            .map(|period| period.billed_ms.end - period.billed_ms.start)
+            .sum();
+        assert_eq!(billed_ms, end_ms - start_ms);
+    }
 
     proptest! {
         #[test]

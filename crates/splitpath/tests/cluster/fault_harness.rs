@@ -45,7 +45,8 @@ fn retention_races_with_lost_disks() {
 #[test]
 fn retention_races_with_late_records_and_faults() {
     let (_, history) = run_harness("--late-every 31 --faults kill,kill-tap", SHORT_RETENTION);
-    assert!(history.contains("FloorAdvanced") && history.contains("late records"));
+    assert!(history.contains("FloorAdvanced"));
+    assert!(history.contains("late records"));
 }
 
 #[test]
