@@ -177,5 +177,5 @@ and 1,200 from 9,500,000 with withdrawals and short retention. Ten of the 4,800 
 |---|---|---|
 | 9430480, 9454959 | a withdrawal never finished | fixed, see [withdrawal-stalled-by-floor.md](withdrawal-stalled-by-floor.md) |
 | 9400228 | a first version with a high number after a forced quorum was unexpected | the check was wrong: it required that hour to have no later version |
-| 9401113, 9401733, 9401821, 9401977, 9422791, 9501193 | a standby marked a listening gap, with exact bytes | probably the simulator's fault, and left as it is. Each host's export ends at its own burst, so a standby can lack the last saved messages, and a backlog has drained times before its process's start, like a clock step. Without both, the first four and 600 seeds with standbys passed |
+| 9401113, 9401733, 9401821, 9401977, 9422791, 9501193 | a standby marked a listening gap, with exact bytes | the simulator's fault. Each host's export ended at its own burst, so a standby could lack the last saved messages, and a backlog had drained times before its process's start, like a clock step. The export to standbys now lasts 60 s, and has no such times. The first four and 600 seeds with standbys then passed. A restart after 60 s can still cause it |
 | 9433693 | late records past retention had the rules of a reclassification that a loss had ended | the reference model expects the earlier rules, but the new ones are in force, and the hour has its note. Left as it is |

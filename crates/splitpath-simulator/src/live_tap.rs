@@ -19,6 +19,8 @@ use std::time::Duration;
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 /// A standby leaves the first burst in its socket for up to this long, so that it can miss an announcement.
 const MAX_STANDBY_DELAY_MS: u64 = 8000;
+/// The export to a pair of standbys lasts beyond the faults, so that both hosts receive the same last bursts.
+const MIN_STANDBY_EXPORT_MS: u64 = 60_000;
 const MAX_GROUP_BURST_COUNT: usize = 8;
 
 pub(crate) struct SimulatedLiveInput {
@@ -104,12 +106,14 @@ impl LiveTap {
         }
         let bursts = &self.input.bursts;
         // One more burst proves to a restarted process that it has missed nothing.
-        let end_ms = self.input.duration_ms.max(self.world.lock().now_ms);
+        let started_ms = self.world.lock().now_ms;
+        let min_end_ms = self.input.standby_machine.map_or(0, |_| MIN_STANDBY_EXPORT_MS);
+        let end_ms = self.input.duration_ms.max(started_ms).max(min_end_ms);
         let last_index = bursts.partition_point(|burst| burst.sent_at_ms <= end_ms);
         let mut received_count = self.received_count.load(Ordering::Relaxed);
         while received_count <= last_index {
             tokio::time::sleep(SYNC_INTERVAL).await;
-            received_count += self.append_due_bursts(&mut writer, &bursts[received_count..]);
+            received_count += self.append_due_bursts(&mut writer, &bursts[received_count..], started_ms);
             while !writer.sync_group()? {
                 self.world.lock().count_event("full spool");
                 self.world.lock().full_spool_taps.insert(tap_name.clone());
@@ -121,7 +125,7 @@ impl LiveTap {
     }
 
     /// Returns how many of `bursts` it has appended.
-    fn append_due_bursts(&self, writer: &mut SpoolWriter, bursts: &[Burst]) -> usize {
+    fn append_due_bursts(&self, writer: &mut SpoolWriter, bursts: &[Burst], started_ms: u64) -> usize {
         let mut world = self.world.lock();
         let due_count = bursts
             .partition_point(|burst| burst.sent_at_ms <= world.now_ms)
@@ -145,7 +149,10 @@ impl LiveTap {
             .map_or(world.now_ms, |next| next.sent_at_ms.min(world.now_ms));
         let wall_time_ms = world.wall_start_ms + drained_ms;
         drop(world);
-        writer.append_drained_time(wall_time_ms);
+        // A socket is never empty before its process has started. The tap would take that for a step of its clock.
+        if drained_ms >= started_ms {
+            writer.append_drained_time(wall_time_ms);
+        }
         due_count
     }
 }
