@@ -10,4 +10,5 @@
 - **Cost.** An added router or domain can mark the silence of a removed router.
 - **Test.** `test_export_downtime_is_marked_*` and `test_added_domain_beside_running_export_leaves_no_mark` in `faults/live/test_router_maintenance.py`;
   `test_short_export_downtime_is_marked` in `faults/known/test_open_remainders.py`.
-- **Still open.** There is no mark while another session of the address continues, or for a downtime under a minute with a new address or over TCP (read, not run).
+  Expected to fail: `test_export_downtime_is_marked_beside_other_domain` and `test_short_export_downtime_is_marked_with_new_address_or_over_tcp` in `faults/live/test_router_maintenance.py`.
+- **Still open.** There is no mark while another session of the address continues, or for a downtime under a minute with a new address or over TCP.

@@ -11,6 +11,7 @@
 - **Cost.** Documents take up to 1/32 of the state's budget. The vote-only node stores about 1 MB per hour of a site's outage,
   but keeps 256 MiB free. If its disk hangs, each such publication waits 5 s longer. Needs cluster version 4.
 - **Test.** `faults/operations/test_lost_publications.py`.
+  Expected to fail: `test_earlier_report_is_readable_after_loss_of_last_running_site` in `faults/operations/test_lost_publication_with_full_disk.py`.
 - **Remains.** If every copy is destroyed and a voter with the newest state survives, a restore is still needed. That takes a
   further fault, such as a vote-only node whose disk was full.
 - **Rejected.** A release that moves the chain back to the newest surviving file. Only its lost successor proves that this file was

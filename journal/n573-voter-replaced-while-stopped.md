@@ -8,4 +8,5 @@
   This replaces the marker of N485. A voter that only fell behind is in that configuration, and is accepted.
 - **Cost.** The file `control/voters`, written at each change of voters, and about 60 bytes per poll.
 - **Test.** `test_override_from_replaced_voter_loses_no_report` and `test_restarted_observer_refuses_override_from_replaced_voter`.
+  Expected to fail: `test_override_from_replaced_voter_without_observer_loses_no_report` in `faults/operations/test_override_without_observer.py`.
 - **Remains.** If no node that has run since the replacement answers, nothing can tell the two logs apart.

@@ -9,3 +9,4 @@
 - **Cost.** Needs cluster version 4. If the floor advances between the withdrawal and the file, or the watermarks are still in the
   floor's interval, the withdrawal that the refusal names is needed once more.
 - **Test.** `faults/engine/test_replacement_at_floor_beside_live_tap.py`.
+  Expected to fail: `test_file_replaces_hour_of_floor_during_upgrade` in `faults/engine/test_replacement_at_floor_during_upgrade.py`.

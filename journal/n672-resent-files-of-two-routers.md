@@ -6,3 +6,4 @@
 - **Fix.** It is also kept if the file's sequence numbers directly continue that state, or if its domains are new to it and it begins by that end.
 - **Cost.** One more pass over such a file. Rows of nfdump have no sequence numbers, and routers can share a domain id: send such files again one router after the other.
 - **Test.** `faults/files/test_repeated_starts_of_two_routers.py`.
+  Expected to fail: `test_resent_files_restore_withdrawn_interval` in `faults/files/test_resent_alternating_files.py`.

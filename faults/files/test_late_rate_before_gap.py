@@ -1,5 +1,7 @@
 """A late IPFIX file's sampling rate scales or marks the later files, also across a missing one (LIVE-25)."""
 
+from collections import Counter
+
 import pytest
 
 from cluster_driver import Cluster
@@ -60,3 +62,21 @@ def test_concurrent_unsampled_router_has_no_mark(cluster: Cluster) -> None:
     cluster.run_tap(*write_series(cluster))
     cluster.publish_hours()
     assert cluster.is_complete()
+
+
+@pytest.mark.parametrize("order", [(0, 1, 3), (0, 3, 1)], ids=["control", "late-change"])
+def test_files_at_earlier_rate_after_gap_are_scaled_or_marked(cluster: Cluster, order: tuple[int, ...]) -> None:
+    """N614: file 0 announces a sampling interval of 10, and file 1 one of 100. File 2 is missing."""
+    cluster.start_nodes()
+    exporter, files = Exporter(sequence=50_000), []
+    for index in range(4):
+        messages = []
+        if index < 2:
+            record = [(149, 4, exporter.domain), (34, 4, 100 if index else 10)]
+            export_time = START + 900 * index
+            messages.append(exporter.encode_records(record, template_id=300, scope_count=1, export_time=export_time))
+        files.append(b"".join(messages + encode_messages(exporter, range(90 * index, 90 * (index + 1)))))
+    for index in order:
+        cluster.send_file(f"{index}.ipfix", files[index])
+    expected_bytes = Counter({minute: (10 if minute < 15 else 100) * INTERVAL_BYTES for minute in range(0, 60, 5)})
+    assert_measured_intervals_exact(cluster, expected_bytes)

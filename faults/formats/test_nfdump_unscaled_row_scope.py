@@ -41,3 +41,16 @@ def test_unsampled_history_of_over_one_day_has_no_mark(cluster: Cluster) -> None
     oldest_row = unscaled_rows[0] | {"first": first, "last": last, "received": last}
     cluster.send_file("0.json", encode_nfdump([oldest_row, *unscaled_rows]), "--time-zone", "UTC")
     assert_exact_and_complete(cluster, 30_000)
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)], ids=["control", "backfill"])
+def test_unscaled_file_over_one_hour_before_scaled_rows_is_marked(cluster: Cluster, order: tuple[int, int]) -> None:
+    """N612: the unscaled rows end at minute 60, and the scaled ones begin at minute 130."""
+    cluster.start_nodes()
+    files = [
+        [build_row(index, 1000, False) for index in range(MESSAGE_COUNT)],
+        [build_row(index, 1_000_000, True) for index in range(780, 840)],
+    ]
+    for index in order:
+        cluster.send_file(f"{index}.json", encode_nfdump(files[index]), "--time-zone", "UTC")
+    assert_measured_intervals_exact(cluster, 30_000_000)

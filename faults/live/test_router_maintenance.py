@@ -11,6 +11,7 @@ from interval_checker import (
     assert_exact_and_complete,
     assert_measured_intervals_exact,
     build_flows,
+    connect_exporter,
     encode_messages,
     get_export_time,
 )
@@ -178,6 +179,44 @@ def test_records_decoded_with_template_from_before_restart_are_marked(cluster, l
         datagrams.append(exporter.encode_sets(*sets, build_data_set(256, *flows), export_time=get_export_time(index)))
     for part in (datagrams[lost_count:180], datagrams[180:]):
         send_datagrams(sender, part, tap)
+        cluster.wait_until_saved(tap)
+    tap.stop_process()
+    assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize(
+    ("version", "domain"), [(9, 256), (10, 256), (9, 512)], ids=["control", "other-version", "other-domain"]
+)
+def test_export_downtime_is_marked_beside_other_domain(cluster, version, domain):
+    """N447: the export is down from minute 21 to minute 24. Domain 1 of its address continues to send options."""
+    cluster.start_nodes()
+    other, old = Exporter(9, domain=1, sequence=5000), Exporter(9, domain=256, sequence=100_000)
+    new, datagrams = Exporter(version, domain=domain), []
+    for index in range(MESSAGE_COUNT):
+        datagrams.append(encode_interface_table(other, index, {11: b"Hu0/0/0/0.100"}))
+        if not 126 <= index < 144:
+            datagrams += encode_messages(old if index < 126 else new, [index])
+    cluster.export_datagrams(datagrams)
+    assert_measured_intervals_exact(cluster)
+
+
+@pytest.mark.parametrize("restart_index", [144, 130], ids=["control", "40-seconds"])
+@pytest.mark.parametrize("protocol", ["udp", "tcp"])
+def test_short_export_downtime_is_marked_with_new_address_or_over_tcp(cluster, protocol, restart_index):
+    """N447: the export stops at minute 21. It restarts at another address over UDP, or in another domain over TCP."""
+    cluster.start_nodes()
+    tap = cluster.start_listener(protocol=protocol)
+    indexes = range(restart_index, MESSAGE_COUNT)
+    sessions = {
+        "127.0.0.1": encode_messages(Exporter(domain=256, sequence=100_000), range(126)),
+        "127.0.0.2": encode_messages(Exporter(domain=256 if protocol == "udp" else 512), indexes, indexes[::6]),
+    }
+    for address, messages in sessions.items():
+        if protocol == "udp":
+            send_datagrams(cluster.open_sender(address), messages, tap)
+        else:
+            # The first connection stays open, because a close by the exporter means that nothing is lost.
+            connect_exporter(cluster, tap).sendall(b"".join(messages))
         cluster.wait_until_saved(tap)
     tap.stop_process()
     assert_measured_intervals_exact(cluster)

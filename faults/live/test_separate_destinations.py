@@ -1,11 +1,19 @@
 """A router's two destinations are two transport sessions, each with its own sequence numbers and template ids
 (RFC 7011 sections 3.1 and 3.4.1). A takeover then affects only the intervals around it (STBY-6)."""
 
+import time
+
 import pytest
 
-from cluster_driver import send_datagrams
+from cluster_driver import poll_until, send_datagrams
 from flow_encoding import START, Exporter, Key, build_data_set, build_key, build_key_fields, build_uptime_fields
-from interval_checker import MESSAGE_COUNT, MESSAGE_PERIOD, get_export_time, list_samples
+from interval_checker import (
+    MESSAGE_COUNT,
+    MESSAGE_PERIOD,
+    assert_measured_intervals_exact,
+    get_export_time,
+    list_samples,
+)
 
 # The default template timeout of Cisco IOS XR, 30 minutes, in messages.
 TEMPLATE_PERIOD = 180
@@ -69,3 +77,30 @@ def test_standby_keeps_templates_of_its_own_destination(
     errors = [sample for sample in later_samples if sample[1:] != ("measured", INTERVAL_BYTES)]
     hourly_bytes = cluster.get_hourly_bytes()
     assert not errors, f"{sum(hourly_bytes.values())} bytes in {len(hourly_bytes)} hours; {errors}"
+
+
+@pytest.mark.parametrize("standby_template_ids", [(256, 257), (257, 256)], ids=["control", "other-template-ids"])
+def test_standby_without_earlier_message_adds_no_bytes(cluster, standby_template_ids):
+    """N443: the standby's first message follows the takeover, and precedes its first template by 10 s."""
+    takeover_index = TEMPLATE_PERIOD - 1
+    cluster.start_nodes()
+    active = cluster.start_listener("--standby", spool_directory="spool-0")
+    datagrams = encode_export(Exporter(9, sequence=100_000), (256, 257), range(takeover_index))
+    send_datagrams(cluster.open_sender(), datagrams, active)
+    cluster.wait_until_saved(active)
+    standby = cluster.start_listener("--standby", spool_directory="spool-1")
+    cluster.wait_until(lambda: cluster.get_tap_status()["standby_count"] == 1, "a standby")
+    active.stop_process()
+    cluster.wait_until_saved(standby)
+    datagrams = encode_export(Exporter(9, sequence=200_000), standby_template_ids, range(takeover_index, MESSAGE_COUNT))
+    send_datagrams(cluster.open_sender(), datagrams, standby)
+    # Records with wrong times can hold the watermark for minutes. The stop then saves the input.
+    watermark = time.time() - standby.max_delay
+    poll_until(lambda: cluster.get_watermark() > watermark, 10)
+    standby.stop_process()
+    cluster.publish_hours()
+    hourly_bytes = cluster.get_hourly_bytes()
+    total_bytes = sum(hourly_bytes.values())
+    assert total_bytes <= 12 * INTERVAL_BYTES, f"{total_bytes} bytes in {len(hourly_bytes)} hours"
+    assert list(hourly_bytes) == [START]
+    assert_measured_intervals_exact(cluster, INTERVAL_BYTES)

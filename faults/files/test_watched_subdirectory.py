@@ -1,0 +1,24 @@
+"""A file in a subdirectory of a watched directory is counted, or its time is marked (LIVE-13, COV-10)."""
+
+import pytest
+
+from cluster_driver import Cluster, poll_until
+from flow_encoding import START, build_records, encode_csv
+from known_support import assert_exact_or_marked
+from test_watched_symlinks import FIRST_CONTENT, wait_for_entry, write_old_file
+
+
+@pytest.mark.parametrize("path", ["second.csv", "router2/second.csv"], ids=["control", "subdirectory"])
+def test_file_in_subdirectory_is_counted_or_marked(cluster: Cluster, path: str) -> None:
+    """N710: both files have records of the hour at START."""
+    cluster.start_nodes()
+    cluster.add_watched_file("first.csv", FIRST_CONTENT)
+    content = encode_csv(build_records(range(120), 7, START + 10))
+    second_path = write_old_file(cluster.watched_directory / path, content)
+    tap = cluster.start_tap("--watch", "watched", max_delay=2)
+    wait_for_entry(cluster, "sent/first.csv")
+    poll_until(lambda: not second_path.exists() or path in str(cluster.query_json("status")["alarms"]), 20)
+    cluster.wait_until_saved(tap)
+    tap.stop_process()
+    cluster.wait_until_published()
+    assert_exact_or_marked(cluster, 120_840)
