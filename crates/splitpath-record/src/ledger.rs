@@ -316,8 +316,9 @@ pub trait LedgerStore: Send + Sync {
     fn lock_ledger(&self) -> LedgerRequest<(u64, Arc<Ledger>)>;
 
     /// For a supplement that holds the lock, keeps the live tap from saving records that end in `reservation.time_ms` until
-    /// the commit. Later queries include all that it saved before. Returns the ledger's new version. Needs cluster version 4.
-    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<u64>;
+    /// the commit. Later queries include all that it saved before. Returns the ledger's new version, and the live tap's
+    /// position after those records. Needs cluster version 4.
+    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Bytes)>;
 
     /// Returns whether the source, which has sent records under a reservation, must commit because the live tap waits.
     fn is_release_due(&self) -> bool;

@@ -153,8 +153,8 @@ impl LedgerStore for MemoryLedger {
         Box::pin(ready(Ok((stored.version, Arc::new(stored.ledger.clone())))))
     }
 
-    fn reserve_times(&self, _: TimeReservation) -> LedgerRequest<u64> {
-        Box::pin(ready(Ok(self.0.lock().version)))
+    fn reserve_times(&self, _: TimeReservation) -> LedgerRequest<(u64, Bytes)> {
+        Box::pin(ready(Ok((self.0.lock().version, Bytes::new()))))
     }
 
     fn is_release_due(&self) -> bool {

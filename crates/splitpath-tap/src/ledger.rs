@@ -344,7 +344,7 @@ impl LedgerStore for ClusterLedgerStore {
         })
     }
 
-    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<u64> {
+    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Bytes)> {
         let stream = self.stream;
         let client = self.client.clone();
         let locked = self.locked.clone();
@@ -354,7 +354,15 @@ impl LedgerStore for ClusterLedgerStore {
             let version = locked.lock().version;
             let version = (reservations.reserve_times(&client, stream, version, reservation, &live_prefix)).await?;
             locked.lock().version = version;
-            Ok(version)
+            let acknowledged = live_prefix.lock().clone();
+            let prefix = match acknowledged {
+                Some((_, prefix)) => prefix,
+                None => {
+                    let state = retry_operation("read the live tap's position", None, || client.fetch_state()).await?;
+                    state.streams.taps[&stream.tap].get_resume_point()
+                }
+            };
+            Ok((version, split_position(&prefix.source_position).0))
         })
     }
 

@@ -261,7 +261,16 @@ impl LedgerRound {
             awaited_epochs: self.live_history.epochs.clone(),
             precedes_ledger: |epoch, position, version| matches!(LiveHistory::decode(position), Ok(Some(history)) if history.precedes_ledger(epoch, version)),
         };
-        self.version = self.store.reserve_times(reservation).await?;
+        let live_position;
+        (self.version, live_position) = self.store.reserve_times(reservation).await?;
+        // Past retention, only these entries show the live input since the run's start.
+        if let Some(current) = LiveHistory::decode(&live_position)?
+            && current.entries.iter().any(|entry| !entry.summary.time_ms.is_empty())
+        {
+            self.live_history.epochs = self.live_history.epochs.union(&current.epochs);
+            self.live_history.entries.extend(current.entries);
+            self.live_history.merge_entries(&self.ledger);
+        }
         self.needs_reservation = false;
         Ok(())
     }
