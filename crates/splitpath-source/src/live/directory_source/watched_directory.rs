@@ -66,10 +66,25 @@ fn is_temporary_name(name: &str) -> bool {
 fn is_alias(directory: &Path, path: &Path) -> bool {
     let find_target_directory = || directory.join(path.read_link().ok()?).parent()?.canonicalize().ok();
     find_target_directory().is_some_and(|target_directory| {
-        (["", SENT_DIRECTORY, REFUSED_DIRECTORY].iter())
-            .flat_map(|name| directory.join(name).canonicalize())
-            .any(|listed_directory| listed_directory == target_directory)
+        directory
+            .canonicalize()
+            .is_ok_and(|own_directory| own_directory == target_directory)
+            || ([SENT_DIRECTORY, REFUSED_DIRECTORY].iter())
+                .flat_map(|name| directory.join(name).canonicalize())
+                .any(|archive_directory| target_directory.starts_with(archive_directory))
     })
+}
+
+/// Returns whether the symbolic link `path` in `directory` names an input file.
+fn is_input_link(directory: &Path, path: &Path) -> bool {
+    let target = path.read_link().unwrap_or_default();
+    ![SENT_DIRECTORY, REFUSED_DIRECTORY]
+        .iter()
+        .any(|name| path.ends_with(name))
+        && !target
+            .file_name()
+            .is_some_and(|name| is_temporary_name(&name.to_string_lossy()))
+        && !is_alias(directory, path)
 }
 
 /// If `path` is a relative symbolic link, replaces it by an absolute one, which keeps its target when it is moved.
@@ -94,7 +109,7 @@ fn list_directory(directory: &Path) -> io::Result<Vec<FileVersion>> {
         let path = entry.path();
         if !is_temporary_name(&entry.file_name().to_string_lossy())
             && (entry.file_type())
-                .is_ok_and(|file_type| file_type.is_file() || file_type.is_symlink() && !is_alias(directory, &path))
+                .is_ok_and(|file_type| file_type.is_file() || file_type.is_symlink() && is_input_link(directory, &path))
         {
             files.extend(FileVersion::read_entry(&path));
         }
@@ -160,7 +175,7 @@ fn find_free_path(destination: &Path, file: &FileVersion) -> io::Result<PathBuf>
     let preferred_path = destination.join(file.path.file_name().unwrap_or_default());
     let mut path = preferred_path.clone();
     let mut copy_number = 0;
-    while path != file.path && path.try_exists()? {
+    while path != file.path && (path.is_symlink() || path.try_exists()?) {
         copy_number += 1;
         path = preferred_path.with_added_extension(copy_number.to_string());
     }
