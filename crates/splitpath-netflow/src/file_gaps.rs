@@ -185,12 +185,25 @@ impl FileGaps {
     }
 
     /// Returns the ranges of `domain`. One that begins within another, because its file was repeated, is a part of that.
-    fn merge_repeated_ranges(&self, domain: u32) -> Vec<MessageRange> {
+    /// With `requires_file_start`, it must begin exactly where a file of that range does.
+    fn merge_repeated_ranges(&self, domain: u32, requires_file_start: bool) -> Vec<MessageRange> {
+        let has_file_start = |earlier: &MessageRange, first: MessageSummary| {
+            first.precedes(earlier.first)
+                || self.file_ranges.iter().any(|file| {
+                    file.last.sequence.wrapping_add(file.last.counts.flow_count) == first.sequence
+                        && file.last.precedes(first)
+                        && earlier.covers_range(file.domain, [file.first, file.last])
+                })
+        };
         let mut ranges = Vec::from_iter(self.received_ranges.iter().filter(|range| range.domain == domain));
         ranges.sort_by_key(|range| range.first.time.unix_ms);
         let mut merged = Vec::<MessageRange>::new();
         for range in ranges {
-            match (merged.iter_mut()).find(|earlier| earlier.covers_range(domain, [range.first; 2])) {
+            let repeated = merged.iter_mut().find(|earlier| {
+                earlier.covers_range(domain, [range.first; 2])
+                    && (!requires_file_start || has_file_start(earlier, range.first))
+            });
+            match repeated {
                 Some(earlier) if earlier.last.precedes(range.last) => earlier.last = range.last,
                 Some(earlier) if range.last.precedes(earlier.last) => {}
                 _ => merged.push(*range),
@@ -203,12 +216,20 @@ impl FileGaps {
     /// from two routers, because they end at about the same time with contradictory numbers.
     pub fn find_shared_intervals(&self, domain: u32) -> [SequenceSet; 2] {
         let [mut possible, mut certain] = <[SequenceSet; 2]>::default();
-        let ranges = self.merge_repeated_ranges(domain);
+        // The range of a second router can begin within the numbers of the first, and must remain in `possible`.
+        let ranges = self.merge_repeated_ranges(domain, true);
         for (index, left) in ranges.iter().enumerate() {
             for right in ranges[..index].iter().filter(|right| left.overlaps_times(right)) {
                 let start_ms = left.first.time.unix_ms.max(right.first.time.unix_ms);
                 let end_ms = left.last.time.unix_ms.min(right.last.time.unix_ms);
                 possible.insert_range(start_ms / INTERVAL_MS..end_ms / INTERVAL_MS + 1);
+            }
+        }
+        let ranges = self.merge_repeated_ranges(domain, false);
+        for (index, left) in ranges.iter().enumerate() {
+            for right in ranges[..index].iter().filter(|right| left.overlaps_times(right)) {
+                let start_ms = left.first.time.unix_ms.max(right.first.time.unix_ms);
+                let end_ms = left.last.time.unix_ms.min(right.last.time.unix_ms);
                 if left.last.time.unix_ms.abs_diff(right.last.time.unix_ms) < INTERVAL_MS
                     && !left.last.precedes(right.last)
                     && !right.last.precedes(left.last)
