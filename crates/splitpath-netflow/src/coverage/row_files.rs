@@ -244,11 +244,6 @@ impl RowFiles {
             );
             let min_steps: [_; READING_COUNT] =
                 std::array::from_fn(|index| pairs.iter().filter_map(|(.., steps)| steps[index]).min());
-            // Equal consecutive steps are the rotation period of their time if the rows of one leave no room for a file.
-            let runs = pairs.chunk_by(|(.., left), (.., right)| {
-                let mut common_steps = left.iter().zip(right).filter_map(|(left, right)| left.zip(*right));
-                common_steps.next_back().is_some_and(|(left, right)| left == right)
-            });
             // Rounds to whole files, because names with seconds have jitter.
             let skips_file = |steps: [_; READING_COUNT], index: usize| {
                 steps[index] > min_steps[index].map(|min_step| min_step + min_step / 2)
@@ -257,8 +252,10 @@ impl RowFiles {
                 let steps = measure_steps(number, next_number);
                 (steps.iter().rposition(Option::is_some)).is_some_and(|index| !skips_file(steps, index))
             };
-            let silent_runs = runs.filter(|run| run.iter().all(|(previous, next, _)| has_silence(previous.1, next.1)));
-            for &((number, previous), (_, next), steps) in silent_runs.flatten() {
+            let silent_pairs = pairs
+                .iter()
+                .filter(|(previous, next, _)| has_silence(previous.1, next.1));
+            for &((number, previous), (_, next), steps) in silent_pairs {
                 let readings = || (0..READING_COUNT).filter(|&index| steps[index].is_some());
                 let silence_ms = previous.last_end_ms + 1..next.first_end_ms;
                 let fills_gap = |file: &RowFile| match file.times {
