@@ -6,4 +6,4 @@
 - **Fix.** The marks of a restore begin no later than the first unpublished hour in which the tap was active.
 - **Cost.** Intervals of those hours that had no records are marked too. The others lost their records with the log anyway.
 - **Test.** `faults/recovery/test_restore_of_unpublished_gap.py`.
-- **Remains.** A forced quorum keeps the log, so its marks still begin at the watermark. Late records before it are as in K4.
+- **Remains.** A forced quorum had the same gap: see N726.

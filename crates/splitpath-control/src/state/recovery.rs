@@ -34,7 +34,6 @@ pub(super) fn describe_restore(wall_time_ms: u64) -> String {
 
 impl ClusterState {
     pub(super) fn record_recovery(&mut self, source: RecoverySource, wall_time_ms: u64) {
-        let is_backup = matches!(source, RecoverySource::Backup { .. });
         let loss_text = match source {
             RecoverySource::Backup { last_log_index, voters } => {
                 self.membership.record_restore(last_log_index, voters);
@@ -46,7 +45,7 @@ impl ClusterState {
             )),
             RecoverySource::IntersectingVoters => None,
         };
-        self.skip_lost_commands(wall_time_ms, loss_text, is_backup);
+        self.skip_lost_commands(wall_time_ms, loss_text, true);
     }
 
     pub(super) fn correct_recovery_time(&mut self, recorded_ms: u64, wall_time_ms: u64) {
