@@ -97,6 +97,7 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         has_all_commands,
         is_upgraded,
     } = request;
+    check_source_with_members(service, &voters).await?;
     let local = read_voter_state(service).await?;
     ensure!(
         !local.has_leader && local.last_log_id == Some(last_log_id),
@@ -162,6 +163,29 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         service.recovery_time.send_replace(recovery_time);
     }
     Ok(())
+}
+
+/// Applies [`check_source`] to the responses of this node's members and seeds, which the client's `nodes` may lack.
+async fn check_source_with_members(service: &ControlService, voters: &BTreeMap<NodeId, BasicNode>) -> Result<()> {
+    let local = read_voter_state(service).await?;
+    if local.is_restored {
+        return Ok(());
+    }
+    let members = service.get_applied_state().membership.members.clone();
+    let addresses = (members.values().map(|member| member.address.clone()))
+        .chain(service.config.seeds.iter().cloned())
+        .collect();
+    let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;
+    let witnesses = states.0.values().filter(|state| state.cluster_id == local.cluster_id);
+    let Some(witness) = witnesses.max_by_key(|state| state.reported_group.as_ref().map(|group| group.log_id)) else {
+        return Ok(());
+    };
+    // A log that is ahead of the local one was unknown to the client, and would be discarded.
+    let has_log = |node| {
+        let last_log_id = states.0.get(&node).and_then(|state| state.last_log_id);
+        voters.contains_key(&node) || last_log_id.is_some() && last_log_id <= local.last_log_id
+    };
+    check_source(&local, witness, has_log)
 }
 
 /// Returns the commands that must precede a forced quorum.
