@@ -21,6 +21,8 @@ pub struct ClusterClock {
     read_at: Instant,
     /// How far the later median of an even number of clocks is ahead of the earlier one.
     uncertainty_ms: u64,
+    /// The offsets of the earliest and the latest clock from `time_ms`, unless a majority is within `INTERVAL_MS`.
+    disagreement_ms: Option<(u64, u64)>,
 }
 
 impl ClusterClock {
@@ -34,15 +36,15 @@ impl ClusterClock {
         self.get_time_ms() + self.uncertainty_ms
     }
 
-    /// Like `get_time_ms`. With `requires_agreement`, fails if the medians are over an interval apart, since either can
-    /// be the wrong one.
+    /// Like `get_time_ms`. With `requires_agreement`, fails unless a majority of the clocks that answered is within
+    /// `INTERVAL_MS`, since the median can otherwise be a wrong one.
     pub fn get_checked_time_ms(&self, requires_agreement: bool) -> Result<u64, Rejection> {
-        if requires_agreement && self.uncertainty_ms > INTERVAL_MS {
+        if requires_agreement && let Some((behind_ms, ahead_ms)) = self.disagreement_ms {
             return Err(Rejection::Invalid(format!(
                 "the nodes' clocks disagree between {} and {}, and nothing was stored: correct them, or start the nodes \
-                 that are down. A change with --from needs no clock",
-                format_time(self.get_time_ms()),
-                format_time(self.get_latest_time_ms())
+                 that are down",
+                format_time(self.get_time_ms().saturating_sub(behind_ms)),
+                format_time(self.get_time_ms() + ahead_ms)
             )));
         }
         Ok(self.get_time_ms())
@@ -61,6 +63,7 @@ impl ClusterClock {
                 time_ms,
                 read_at: Instant::now(),
                 uncertainty_ms: 0,
+                disagreement_ms: None,
             }));
             clocks.sort_by_cached_key(ClusterClock::get_time_ms);
             let agrees = |window: &[ClusterClock]| {
@@ -76,8 +79,17 @@ impl ClusterClock {
             ));
         }
         let (earlier, later) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let get_offset_ms = |first: &Self, last: &Self| last.get_time_ms().saturating_sub(first.get_time_ms());
+        let has_majority = clocks
+            .windows(clocks.len() / 2 + 1)
+            .any(|window| get_offset_ms(&window[0], &window[window.len() - 1]) <= INTERVAL_MS);
+        let offsets_ms = (
+            get_offset_ms(&clocks[0], &earlier),
+            get_offset_ms(&earlier, &clocks[clocks.len() - 1]),
+        );
         Ok(Self {
-            uncertainty_ms: later.get_time_ms().saturating_sub(earlier.get_time_ms()),
+            uncertainty_ms: get_offset_ms(&earlier, &later),
+            disagreement_ms: (!has_majority).then_some(offsets_ms),
             ..earlier
         })
     }
