@@ -1,25 +1,26 @@
 # The cost of the bug fixes
 
-This compares `d1f992e`, before the fixes, with `67477869`, after them. The median CPU time rose by 8% for live IPFIX and by 5% for CSV.
+This compares `d1f992e`, before the fixes, with `f8e12565`, after them. The median CPU time rose by 9% for live IPFIX and by 3% for CSV.
 Both cost more in all three pairs of runs, and both medians lie above the earlier commit's range. The sizes are imprecise: there are
-only three pairs, and the ranges for live IPFIX overlap. Every report equalled the ground truth.
+only three pairs, and the two commits' ranges overlap for both workloads. The live increase is in the taps; the nodes' change is
+within the noise. Every report equalled the ground truth. Fixes after `f8e12565` are not measured.
 
-| Median and range of three runs | `d1f992e` | `67477869` | Change of the median | Change within a pair |
+| Median and range of three runs | `d1f992e` | `f8e12565` | Change of the median | Change within a pair |
 |---|---|---|---|---|
-| Live IPFIX, CPU-seconds | 10.93 (10.93–11.72) | 11.77 (11.26–11.94) | +7.7% | +3.0% (+1.9 to +7.7) |
-| Of which in taps | 5.81 (5.68–6.03) | 6.14 (5.97–6.32) | +5.7% | +4.8% (+2.8 to +8.1) |
-| Of which in nodes | 5.25 (5.12–5.69) | 5.62 (5.29–5.63) | +7.0% | +3.3% (-1.3 to +7.2) |
-| CSV, CPU-seconds | 17.52 (16.89–17.99) | 18.31 (18.16–18.98) | +4.5% | +7.5% (+1.8 to +8.3) |
-| CSV, wall seconds | 2.20 (2.14–2.23) | 2.68 (2.66–2.81) | +22.2% | +22.2% (+19.2 to +31.3) |
+| Live IPFIX, CPU-seconds | 10.49 (10.23–11.36) | 11.48 (10.86–11.74) | +9.4% | +3.5% (+1.0 to +14.8) |
+| Of which in taps | 5.50 (5.18–5.87) | 6.20 (5.89–6.27) | +12.7% | +7.1% (+5.6 to +21.0) |
+| Of which in nodes | 5.05 (4.99–5.49) | 5.28 (4.97–5.47) | +4.5% | -0.4% (-3.9 to +8.3) |
+| CSV, CPU-seconds | 17.89 (17.28–18.06) | 18.39 (17.93–18.87) | +2.8% | +4.5% (+0.3 to +6.4) |
+| CSV, wall seconds | 2.19 (2.18–2.21) | 2.62 (2.57–2.78) | +19.3% | +19.9% (+17.3 to +25.8) |
 
-Flows per CPU-second fell from 676,000 to 628,000 for live IPFIX, and from 1,129,000 to 1,081,000 for CSV.
+Flows per CPU-second fell from 704,000 to 644,000 for live IPFIX, and from 1,106,000 to 1,076,000 for CSV.
 
-A replay takes 0.49 s longer. Of that, 0.4 s is the fixed wait at a cluster's creation, from the [fix of K18](k18-reinstalled-founders.md).
-`bench` also creates a cluster, outside its timed part: both commands together took 38.6 s (38.5–38.6) before and 39.5 s (39.4–39.6) after,
+A replay takes 0.42 s longer. Of that, 0.4 s is the fixed wait at a cluster's creation, from the [fix of K18](k18-reinstalled-founders.md).
+`bench` also creates a cluster, outside its timed part: both commands together took 38.6 s (38.6–38.7) before and 39.5 s (39.4–39.6) after,
 while the `wall_seconds` that `bench` reports stayed at 32.3 to 32.4.
 
-An earlier comparison of `d1f992e` with `e156499`, over five pairs, gave +6.8% CPU for live IPFIX and +2.3% for CSV. The two
-comparisons differ by less than the pairs within either.
+Earlier comparisons with `d1f992e` gave +6.8% CPU for live IPFIX and +2.3% for CSV at `e156499` (five pairs), and +7.7% and +4.5% at
+`67477869` (three pairs), so the three comparisons differ by less than the pairs within this one.
 
 ## Method
 
@@ -47,13 +48,13 @@ The runs are in order. The medians exclude the warm-up.
 
 | Pair | Commit | Live CPU-seconds | In taps | In nodes | Save latency p99; worst, ms | Report delay, ms | Node MiB | CSV CPU-seconds | CSV wall seconds |
 |---|---|---|---|---|---|---|---|---|---|
-| Warm-up | `d1f992e` | 10.49 | 5.54 | 4.95 | 8.8; 10.0 | 139 | 252 | 17.43 | 2.20 |
-| Warm-up | `67477869` | 11.32 | 6.03 | 5.29 | 10.7; 15.3 | 153 | 259 | 18.20 | 2.65 |
-| 1 | `d1f992e` | 10.93 | 5.68 | 5.25 | 9.7; 16.5 | 145 | 251 | 16.89 | 2.20 |
-| 1 | `67477869` | 11.77 | 6.14 | 5.63 | 10.7; 11.2 | 164 | 258 | 18.16 | 2.68 |
-| 2 | `d1f992e` | 10.93 | 5.81 | 5.12 | 9.5; 16.3 | 129 | 251 | 17.99 | 2.23 |
-| 2 | `67477869` | 11.26 | 5.97 | 5.29 | 10.1; 19.3 | 179 | 257 | 18.31 | 2.66 |
-| 3 | `d1f992e` | 11.72 | 6.03 | 5.69 | 11.4; 16.1 | 146 | 251 | 17.52 | 2.14 |
-| 3 | `67477869` | 11.94 | 6.32 | 5.62 | 9.7; 13.2 | 155 | 257 | 18.98 | 2.81 |
+| Warm-up | `d1f992e` | 10.02 | 4.99 | 5.03 | 8.3; 12.4 | 146 | 251 | 17.55 | 2.28 |
+| Warm-up | `f8e12565` | 11.34 | 6.08 | 5.26 | 8.7; 14.9 | 124 | 260 | 17.71 | 2.63 |
+| 1 | `d1f992e` | 11.36 | 5.87 | 5.49 | 9.0; 10.1 | 137 | 253 | 18.06 | 2.21 |
+| 1 | `f8e12565` | 11.48 | 6.20 | 5.28 | 11.7; 19.5 | 132 | 265 | 18.87 | 2.78 |
+| 2 | `d1f992e` | 10.23 | 5.18 | 5.05 | 7.9; 12.6 | 150 | 247 | 17.28 | 2.18 |
+| 2 | `f8e12565` | 11.74 | 6.27 | 5.47 | 9.6; 11.1 | 148 | 253 | 18.39 | 2.62 |
+| 3 | `d1f992e` | 10.49 | 5.50 | 4.99 | 16.7; 60.8 | 156 | 256 | 17.89 | 2.19 |
+| 3 | `f8e12565` | 10.86 | 5.89 | 4.97 | 9.1; 12.5 | 131 | 257 | 17.93 | 2.57 |
 
 Both commits stored 30.5 to 30.6 bytes per flow and copy of the live traffic.
