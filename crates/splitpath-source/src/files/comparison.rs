@@ -16,7 +16,7 @@ use super::repeats::{RepeatCheck, SentPrefix};
 use super::resemblance::MatchSummary;
 use crate::tally::get_digest_limit;
 use anyhow::Result;
-use late_interims::{find_displaced_times, list_selected_records};
+use late_interims::{find_displaced_remainders, find_displaced_times, list_selected_records};
 use splitpath_netflow::{Collector, FileFindings};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
@@ -159,6 +159,8 @@ pub(super) async fn plan_file(
             }),
         })
         .filter(|time_ms| time_ms.get_bounds().start > 0);
+    // The state of resent files has not had the records that follow the gap.
+    let late_deltas = times.findings.late_deltas.clone();
     let mut resent_start_ms = None;
     if has_exporter_state
         && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger)
@@ -219,11 +221,15 @@ pub(super) async fn plan_file(
     let copied_ms = find_saved_copies(version, times, options, state, round).await?;
     plan.conflicts.add_times(RefusalCause::OtherMeter, &copied_ms);
 
-    let overtaken = &times.findings.overtaken_records;
-    let mut displaced_ms = find_displaced_times(overtaken, &entries, round).await?;
+    let overtaken = [&times.findings.overtaken_records[..], &late_deltas].concat();
+    let mut displaced_ms = find_displaced_times(&overtaken, &entries, round).await?;
     if !displaced_ms.is_empty() {
-        let selected = list_selected_records(overtaken, version, options, state)?;
+        let selected = list_selected_records(&overtaken, version, options, state)?;
         displaced_ms = find_displaced_times(&selected, &entries, round).await?;
+    }
+    if !find_displaced_remainders(&late_deltas, &entries, &ledger).is_empty() {
+        let selected = list_selected_records(&late_deltas, version, options, state)?;
+        displaced_ms = displaced_ms.union(&find_displaced_remainders(&selected, &entries, &ledger));
     }
     plan.displaced_ms = displaced_ms.align_ranges(INTERVAL_MS);
     if !displaced_ms.is_empty() {

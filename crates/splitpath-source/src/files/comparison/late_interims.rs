@@ -7,7 +7,9 @@ use crate::files::reader::{FileReader, FileVersion, ReadOptions};
 use anyhow::Result;
 use splitpath_netflow::Collector;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{CandidateFilter, PieceFilter, PieceQuery, Record, RecordDigest, SequenceSet, TimeFilter};
+use splitpath_record::{
+    CandidateFilter, Ledger, PieceFilter, PieceQuery, Record, RecordDigest, SequenceSet, TimeFilter,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -59,6 +61,28 @@ pub(super) fn list_selected_records(
         |record| selected.extend(remaining.take(&(RecordDigest::from_record(record).key_hash, record.end_ms))),
     )?;
     Ok(selected)
+}
+
+/// Returns the times that still count of the partly withdrawn records that span the end of one of the `late_deltas`.
+/// The log lacks the start of such a record, so only the `entries` with a list of their records can show it.
+pub(super) fn find_displaced_remainders(
+    late_deltas: &[(u64, u64)],
+    entries: &[Arc<FileEntry>],
+    ledger: &Ledger,
+) -> SequenceSet {
+    let mut remainders_ms = SequenceSet::default();
+    // If live input has saved the deltas, the listed records were not sent.
+    if late_deltas.is_empty() || entries.iter().any(|entry| entry.summary.kind == EntryKind::Live) {
+        return remainders_ms;
+    }
+    for entry in entries {
+        if entry.get_digests_from_ms() == 0 && !entry.summary.is_intact(ledger) {
+            let spanning = find_spanning_records(entry.records.iter_records().collect(), late_deltas).into_iter();
+            let spanning_ms = SequenceSet::from_iter(spanning.map(|record| record.get_start_ms()..record.end_ms));
+            remainders_ms = remainders_ms.union(&spanning_ms.intersection(&entry.summary.get_counted_ms(ledger)));
+        }
+    }
+    remainders_ms
 }
 
 /// Returns the times of the saved records that cover one of the `overtaken` records, given by key hash and end. The
