@@ -1,0 +1,8 @@
+# N781: a link to a complete file with a temporary name is never sent
+
+- **Found by.** The model tester of the final code.
+- **Symptom.** 120,000 of 120,840 bytes, without a mark.
+- **Cause.** The fix of N752 judges the target's name. Release 0.3.0 ignores all links.
+- **Fix.** Not tried.
+- **Cost.** None.
+- **Test.** `faults/files/test_watched_link_targets.py`, which fails.
