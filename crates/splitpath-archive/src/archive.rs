@@ -9,10 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::Result;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
-use splitpath_control::{Control, PublicationId};
+use splitpath_control::Control;
 use splitpath_report::range::QueryError;
 use splitpath_report::{HourContent, SectionReader};
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
+use splitpath_state::PublicationId;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -95,7 +96,7 @@ impl Archive {
     /// `requires_agreement`, fails with a [`QueryError`] if there is no majority for one time.
     pub async fn fetch_cluster_time_ms(
         &self,
-        state: &splitpath_control::ClusterState,
+        state: &splitpath_state::ClusterState,
         requires_agreement: bool,
     ) -> Result<u64> {
         let members = state.membership.members.values();

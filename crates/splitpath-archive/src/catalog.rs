@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use splitpath_control::state::restores::RestoreHistory;
-use splitpath_control::{ClusterState, PublicationId};
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::range::QueryError;
 use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
+use splitpath_state::restores::RestoreHistory;
+use splitpath_state::{ClusterState, PublicationId};
 
 use crate::publication::{Manifest, verify_section};
 use crate::store::PublicationStore;

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use splitpath_control::{ClusterState, ControlClient, Member};
+use splitpath_control::ControlClient;
 use splitpath_record::time::format_time;
 use splitpath_report::HourReport;
+use splitpath_state::{ClusterState, Member};
 
 use crate::protocol::{BodyVersion, CatchUp, GetRepairAlarm, RunQuery};
 use crate::{ArchiveQuery, HourQuery};

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{Stream, StreamExt, stream};
-use splitpath_control::{ClusterState, ControlClient, Member, PublicationId};
+use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Rpc, WorkClass};
+use splitpath_state::{ClusterState, Member, PublicationId};
 use tokio::time::{Instant, timeout};
 
 use crate::Archive;

@@ -2,9 +2,9 @@
 
 use crate::document_manifest::DocumentHeader;
 use crate::publication::Manifest;
-use splitpath_control::PublicationId;
-use splitpath_control::state::processing::ReportedLoss;
 use splitpath_record::LinkSettings;
+use splitpath_state::PublicationId;
+use splitpath_state::processing::ReportedLoss;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

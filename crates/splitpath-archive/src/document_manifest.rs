@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use splitpath_control::PublicationId;
 use splitpath_record::Digest;
+use splitpath_state::PublicationId;
 
 /// The first byte of a manifest.
 const FORMAT_VERSION: u8 = 1;

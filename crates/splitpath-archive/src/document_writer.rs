@@ -3,10 +3,10 @@
 use crate::archive::Archive;
 use crate::publication::encode_documents;
 use anyhow::Result;
-use splitpath_control::state::documents::ArchivedDocuments;
-use splitpath_control::{ClusterState, Command};
 use splitpath_record::Digest;
 use splitpath_runtime::{RetryPolicy, get_limits};
+use splitpath_state::documents::ArchivedDocuments;
+use splitpath_state::{ClusterState, Command};
 use std::sync::Arc;
 use std::time::Duration;
 

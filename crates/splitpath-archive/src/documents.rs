@@ -1,16 +1,16 @@
-//! Reads the [documents](splitpath_control::state::documents) of a state, whether they are pending or archived.
+//! Reads the [documents](splitpath_state::documents) of a state, whether they are pending or archived.
 
 use crate::archive::{Archive, read_with_fallback};
 use crate::document_catalog::DocumentLocation;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use splitpath_control::state::billing::BILLING_KEY_PREFIX;
-use splitpath_control::state::encoding::decode_with_version;
-use splitpath_control::state::links::{LINKS_KEY_PREFIX, format_links_key};
-use splitpath_control::state::processing::{ReportedLoss, format_loss_key, format_rules_key};
-use splitpath_control::{ClusterState, PublicationId};
 use splitpath_record::{Digest, LinkSettings};
+use splitpath_state::billing::BILLING_KEY_PREFIX;
+use splitpath_state::encoding::decode_with_version;
+use splitpath_state::links::{LINKS_KEY_PREFIX, format_links_key};
+use splitpath_state::processing::{ReportedLoss, format_loss_key, format_rules_key};
+use splitpath_state::{ClusterState, PublicationId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -5,9 +5,12 @@ use crate::protocol::{CatchUp, CheckCopies, GetRepairAlarm, ReadManifest, ReadRa
 use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use splitpath_control::{Control, PublicationId};
+use splitpath_control::Control;
 use splitpath_report::range::{QueryError, TrafficQuery};
-use splitpath_runtime::{Access, Environment, MemoryBudget, Peer, Request, Router, Rpc, RpcError, get_limits};
+use splitpath_runtime::{
+    Access, Authorize, Environment, MemoryBudget, Peer, Request, Router, Rpc, RpcError, get_limits,
+};
+use splitpath_state::PublicationId;
 use std::path::PathBuf;
 
 impl Archive {

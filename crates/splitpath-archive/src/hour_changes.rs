@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_control::state::processing::select_tap_reasons;
 use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_report::SectionReader;
 use splitpath_report::range::HourSamples;
+use splitpath_state::processing::select_tap_reasons;
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use splitpath_control::{ArchiveState, ClusterState};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, align_down};
 use splitpath_report::{HourContent, HourReport, SectionKind, SectionReader};
 use splitpath_runtime::{WorkClass, get_limits};
+use splitpath_state::{ArchiveState, ClusterState};
 
 use crate::Archive;
 use crate::catalog::{ArchivedVersion, check_publication_number};

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splitpath_control::{ControlClient, PublicationId};
+use splitpath_control::ControlClient;
 use splitpath_record::time::DAY_MS;
 use splitpath_report::{ImplausibleTraffic, PlausibilityCheck, SectionReader};
 use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
+use splitpath_state::PublicationId;
 use tokio::sync::Mutex;
 
 use crate::Archive;

@@ -2,10 +2,10 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpath_control::PublicationId;
 use splitpath_record::{NodeId, with_schema_version};
 use splitpath_report::range::QueryError;
 use splitpath_runtime::{Access, ClusterVersion, Lane, Rpc, SUPPORTED_CLUSTER_VERSIONS, define_rpc, get_limits};
+use splitpath_state::PublicationId;
 
 use crate::{ArchiveQuery, Verification, VerifyArchive};
 

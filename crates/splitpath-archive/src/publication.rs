@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_control::PublicationId;
 use splitpath_record::Digest;
 use splitpath_report::{ReportVersion, Section, VersionHeader, encode_versioned, take_legacy_header};
+use splitpath_state::PublicationId;
 
 use crate::document_manifest::{DocumentHeader, DocumentManifest};
 

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::{join, maybe_done, pending, select};
 use futures::{StreamExt, stream};
-use splitpath_control::state::restores::RestoreHistory;
-use splitpath_control::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::{HourContent, ReportVersion, SectionReader};
 use splitpath_runtime::{RetryPolicy, WorkClass};
+use splitpath_state::restores::RestoreHistory;
+use splitpath_state::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::{join, join_all};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::ReportedLoss;
-use splitpath_control::state::tap_changes::TapChangeKind;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_report::SectionReader;
 use splitpath_report::range::{
     Aggregator, QueryError, RangeContext, RangeParameters, RangeQuery, RegisteredTap, parse_utc_time,
 };
 use splitpath_runtime::WorkClass;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::ReportedLoss;
+use splitpath_state::tap_changes::TapChangeKind;
 
 use crate::Archive;
 use crate::catalog::{ArchivedVersion, check_publication_number};

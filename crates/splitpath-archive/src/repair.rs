@@ -5,8 +5,8 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
-use splitpath_control::{ClusterState, PublicationId};
 use splitpath_runtime::{RetryPolicy, WorkClass};
+use splitpath_state::{ClusterState, PublicationId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Archive;

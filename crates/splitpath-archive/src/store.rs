@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use splitpath_control::PublicationId;
 use splitpath_runtime::{Disk, OpenMode};
+use splitpath_state::PublicationId;
 
 use crate::publication::{PREFIX_LENGTH, parse_manifest_length, verify_publication};
 

@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use splitpath_control::{ControlClient, PublicationId};
+use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
+use splitpath_state::PublicationId;
 
 use crate::Archive;
 use crate::copies::{count_missing_archive_copies, is_archive_replicated};

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
-use splitpath_control::{ControlClient, PublicationId};
+use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, RetryPolicy, RpcError, get_limits};
+use splitpath_state::PublicationId;
 
 use crate::Archive;
 use crate::document_catalog::DocumentLocation;

@@ -7,10 +7,10 @@ use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::protocol::{Identification, Identify};
 use crate::recovery::read_voter_state;
 use crate::service::{ControlService, commit_command};
-use crate::{Command, Initialization};
 use anyhow::{Context, ensure};
 use openraft::BasicNode;
 use splitpath_runtime::{Request, RetryPolicy, Router};
+use splitpath_state::{Command, Initialization};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,7 +75,7 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
         }
         if is_complete {
             // Duplicate names are reported now, while the operator can still correct them and start again.
-            crate::MembershipState::from_nodes(seeds.iter().map(|seed| seed.node.clone()).collect())?;
+            splitpath_state::MembershipState::from_nodes(seeds.iter().map(|seed| seed.node.clone()).collect())?;
             seeds.sort_by_key(|seed| seed.node.id != service.node.id);
             let voters = seeds
                 .into_iter()

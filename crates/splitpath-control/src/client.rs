@@ -3,12 +3,13 @@
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
-use crate::state::StateScope;
 use crate::tap_proxy::ProxyNetwork;
-use crate::{ClusterState, Command, Control, ControlError, MembershipState};
+use crate::{Control, ControlError};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc, RpcError};
+use splitpath_state::StateScope;
+use splitpath_state::{ClusterState, Command, MembershipState};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OnceCell;

@@ -1,11 +1,12 @@
 //! The cluster's clock: the median of the nodes' wall clocks, which one wrong host cannot advance.
 
 use crate::protocol::ReadWallClock;
-use crate::{ControlClient, ControlError, MembershipState, Rejection};
+use crate::{ControlClient, ControlError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_runtime::Environment;
+use splitpath_state::{MembershipState, Rejection};
 use std::time::Duration;
 use tokio::time::Instant;
 

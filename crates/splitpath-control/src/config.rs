@@ -1,7 +1,7 @@
 //! The settings of a node's control service.
 
-use crate::BootstrapConfig;
-use crate::state::membership::NodeProfile;
+use splitpath_state::BootstrapConfig;
+use splitpath_state::membership::NodeProfile;
 use std::path::PathBuf;
 
 #[derive(Clone, Debug)]

@@ -16,16 +16,15 @@ use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::demotion::CommittedGroup;
 use crate::recovery::{self, gate::RecoveryGate};
 use crate::service::ControlService;
-use crate::state::membership::NodeProfile;
-use crate::state::processing::{ProcessingCommand, TrackChange};
-use crate::{
-    ClusterState, Command, Initialization, NodeDescriptor, bootstrap, follower, leader, standby_leader, upgrade,
-};
+use crate::{bootstrap, follower, leader, standby_leader, upgrade};
 use anyhow::{Context, anyhow, ensure};
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use splitpath_record::NodeId;
 use splitpath_runtime::{Environment, Lane, Router};
+use splitpath_state::membership::NodeProfile;
+use splitpath_state::processing::{ProcessingCommand, TrackChange};
+use splitpath_state::{ClusterState, Command, Initialization, NodeDescriptor};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Why a request to the leader failed.
 
-use crate::Rejection;
+use splitpath_state::Rejection;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ControlError {

@@ -3,6 +3,7 @@
 //! Every node does this, the leader too. A node that does not vote therefore needs no Raft log, and waits for no disk.
 //! The polls are heartbeats, so they run on the consensus thread, and do not wait until their commands are applied.
 
+use crate::ControlError;
 use crate::cluster_marker::claim_storage_directory;
 use crate::identity::Identity;
 use crate::locator::REQUEST_TIMEOUT;
@@ -11,10 +12,10 @@ use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Updat
 use crate::raft::EncodedCommand;
 use crate::recovery::restore;
 use crate::service::ControlService;
-use crate::{ClusterState, ControlError, MembershipState};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use splitpath_runtime::{Request, Router};
+use splitpath_state::{ClusterState, MembershipState};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,14 +1,14 @@
 //! Passes a client's requests on to the leader, if the client reaches only other nodes.
 
-use crate::Command;
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::leader::handlers::{audit_command, authorize_command, create_redirection};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState};
 use crate::service::ControlService;
-use crate::state::credentials::CredentialsCommand;
-use crate::state::processing::ProcessingCommand;
 use serde::{Deserialize, Serialize};
-use splitpath_runtime::{Access, Lane, Peer, Request, Router, Rpc};
+use splitpath_runtime::{Access, Authorize, Lane, Peer, Request, Router, Rpc};
+use splitpath_state::Command;
+use splitpath_state::credentials::CredentialsCommand;
+use splitpath_state::processing::ProcessingCommand;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -115,7 +115,7 @@ impl Identity {
     fn decode_file(file: &[u8]) -> Result<Self> {
         ensure!(file.starts_with(MAGIC), "unknown file format or version");
         let content = verify_content(file).context("checksum mismatch")?;
-        Ok(crate::state::encoding::decode_exactly(content)?)
+        Ok(splitpath_state::encoding::decode_exactly(content)?)
     }
 }
 

@@ -1,7 +1,6 @@
-//! The replicated control state and its Raft adapter.
+//! Replicates the control state with Raft, and serves it to nodes and clients.
 
 mod bootstrap;
-mod broadcast_tree;
 mod client;
 mod clock;
 mod cluster_marker;
@@ -13,7 +12,6 @@ mod forwarding;
 mod heartbeats;
 mod identity;
 mod leader;
-mod legacy;
 mod locator;
 mod paging;
 mod protocol;
@@ -25,7 +23,6 @@ mod requests;
 mod service;
 mod standby_client;
 mod standby_leader;
-pub mod state;
 mod tap_proxy;
 mod upgrade;
 
@@ -40,9 +37,4 @@ pub use leader::voters::choose_voters;
 pub use protocol::VoterList;
 pub use recovery::force::QuorumDiagnosis;
 pub use recovery::restore::RestoreMode;
-pub use state::archive::{ArchiveCommand, ArchiveState, PublicationId};
-pub use state::membership::{Member, MemberStatus, MembershipCommand, MembershipState, NodeDescriptor};
-pub use state::requests::{RequestId, RequestTopic};
-pub use state::settings::{BootstrapConfig, ClusterSettings, Initialization};
-pub use state::{ClusterState, Command, Conflict, Rejection};
 pub use upgrade::finish_upgrade;

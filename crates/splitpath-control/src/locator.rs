@@ -1,14 +1,15 @@
 //! Finds the leader, and sends requests to it.
 
+use crate::ControlError;
 use crate::forwarding::Forwarded;
 use crate::protocol::{Announcement, LeaderResult, NotLeader, ReadWallClock};
 use crate::standby_client::StandbyLeaderClient;
 use crate::tap_proxy::ProxyAddress;
-use crate::{ControlError, MembershipState, Rejection};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, RetryPolicy, Rpc, RpcError};
+use splitpath_state::{MembershipState, Rejection};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use tokio::sync::watch;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Digest;
-use splitpath_runtime::{Access, Environment, Request, Router, define_rpc, get_limits};
+use splitpath_runtime::{Access, Authorize, Environment, Request, Router, define_rpc, get_limits};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,12 +3,12 @@
 use crate::paging::PagedContent;
 use crate::raft::{ApplyOutcome, EncodedCommand};
 use crate::recovery::demotion::CommittedGroup;
-use crate::state::StateScope;
-use crate::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
 use splitpath_runtime::define_rpc;
+use splitpath_state::StateScope;
+use splitpath_state::{ClusterState, Command, MembershipState, NodeDescriptor, Rejection};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! Combines the registrations of nodes that arrive together. Each command makes every node reassign the partitions, so
 //! one per node would cost the cube of the cluster's size after an outage.
 
-use crate::NodeDescriptor;
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
+use splitpath_state::NodeDescriptor;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::sleep;

@@ -1,10 +1,10 @@
-//! Gives an operator's command one audit entry, however many of its [requests](crate::state::requests) are superseded.
+//! Gives an operator's command one audit entry, however many of its [requests](splitpath_state::requests) are superseded.
 
 use crate::Control;
-use crate::state::requests::{RequestId, RequestStatus};
 use parking_lot::Mutex;
 use splitpath_record::Digest;
 use splitpath_runtime::{Request, Router, Rpc};
+use splitpath_state::requests::{RequestId, RequestStatus};
 use std::collections::VecDeque;
 use std::sync::Arc;
 

@@ -1,10 +1,11 @@
-//! The client's and the serving node's side of a [changing request](crate::state::requests).
+//! The client's and the serving node's side of a [changing request](splitpath_state::requests).
 
-use crate::state::requests::{RequestCommand, RequestId, RequestStatus, RequestTopic};
-use crate::{Command, Control, ControlClient, ControlError};
+use crate::{Control, ControlClient, ControlError};
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use splitpath_state::Command;
+use splitpath_state::requests::{RequestCommand, RequestId, RequestStatus, RequestTopic};
 
 /// An attempt is repeated only after a request has ended, so this many concurrent requests all get their turn.
 const MAX_ATTEMPT_COUNT: usize = 200;

@@ -1,5 +1,6 @@
 //! What the control tasks and request handlers of one node share.
 
+use crate::ControlConfig;
 use crate::heartbeats::HeartbeatTable;
 use crate::identity::Identity;
 use crate::locator::Locator;
@@ -13,11 +14,11 @@ use crate::recovery::restore::RestoreMode;
 use crate::recovery::shutdown::ShutdownRecords;
 use crate::recovery::time_correction::RecoveryTime;
 use crate::registrations::RegistrationQueue;
-use crate::{ClusterState, Command, ControlConfig, NodeDescriptor, Rejection};
 use anyhow::Context;
 use parking_lot::Mutex;
 use splitpath_record::NodeId;
 use splitpath_runtime::{AuditSink, Environment, Request, Router, Rpc};
+use splitpath_state::{ClusterState, Command, NodeDescriptor, Rejection};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;

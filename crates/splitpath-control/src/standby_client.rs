@@ -1,9 +1,9 @@
 //! Sends a process's periodic requests to a standby leader, which forwards them. Only a large cluster has standbys.
 
-use crate::MembershipState;
 use crate::protocol::LeaderResult;
 use parking_lot::Mutex;
 use splitpath_runtime::{Environment, Rpc};
+use splitpath_state::MembershipState;
 use std::time::Duration;
 use tokio::time::Instant;
 

@@ -1,12 +1,12 @@
 //! A standby leader: a dedicated voter that answers the long polls of a group of nodes from its own Raft log, and
 //! forwards their heartbeats and commits. The leader's request rate then does not grow with the cluster.
 
-use crate::Command;
 use crate::protocol::{ForwardHeartbeats, ForwardProposals, GroupProposal, POLL_DURATION};
 use crate::raft::ApplyOutcome;
 use crate::service::ControlService;
 use anyhow::{Result, ensure};
 use splitpath_runtime::{Request, Router};
+use splitpath_state::Command;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};

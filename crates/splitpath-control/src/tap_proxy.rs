@@ -199,6 +199,7 @@ impl Network for ProxyNetwork {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use splitpath_runtime::Authorize;
 
     #[derive(Serialize, Deserialize)]
     struct TapRequest;

@@ -1,11 +1,12 @@
 //! Raises the cluster version once every node and running tap supports the next one.
 
+use crate::ControlClient;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::service::ControlService;
-use crate::{Command, ControlClient};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{ClusterVersion, Peer, Request, Router, SUPPORTED_CLUSTER_VERSIONS, define_rpc};
+use splitpath_state::Command;
 use std::collections::BTreeSet;
 
 /// Returns the newest version that the node supports, and the negotiated version of each of its incoming connections.

@@ -8,14 +8,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::{Breakdown, BreakdownOptions, BreakdownScope, KeySample, RecordSample, rank_servers};
-use splitpath_control::state::processing::{BlockSelection, BlockStatuses, get_rules_at};
-use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{
     QueryError, RangeParameters, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time,
 };
 use splitpath_runtime::{Request, Router, Rpc, WorkClass, define_rpc};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{BlockSelection, BlockStatuses, get_rules_at};
+use splitpath_state::streams::COPY_COUNT;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;

@@ -3,8 +3,8 @@
 use crate::protocol::HolderPage;
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::KeySample;
-use splitpath_control::state::processing::BlockSelection;
 use splitpath_runtime::define_rpc;
+use splitpath_state::processing::BlockSelection;
 use std::ops::Range;
 
 /// Returns a sample of the keys of `selection` whose priority exceeds `threshold`.

@@ -1,7 +1,7 @@
 //! The saved input that is not divided into steps yet, by slice.
 
 use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
-use splitpath_control::state::processing::{BlockSelection, InputCounters, LogPosition};
+use splitpath_state::processing::{BlockSelection, InputCounters, LogPosition};
 
 use splitpath_record::time::align_down;
 use splitpath_record::{SequenceSet, StreamId};

@@ -1,9 +1,9 @@
 //! The time from the last watermark of an hour to its report. Work that the report does not need waits meanwhile.
 
 use crate::services::Services;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::get_closed_until_ms;
 use splitpath_record::time::SLICE_MS;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::get_closed_until_ms;
 use std::time::Duration;
 
 /// Other work waits at most this long for a report, which may itself wait for a correction or a failover.

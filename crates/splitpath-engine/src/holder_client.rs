@@ -10,11 +10,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use splitpath_control::state::membership::MembershipState;
-use splitpath_control::state::processing::BlockSelection;
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Rpc, RpcError};
+use splitpath_state::membership::MembershipState;
+use splitpath_state::processing::BlockSelection;
+use splitpath_state::streams::COPY_COUNT;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -207,7 +207,7 @@ impl Services {
         preferred_holder: NodeId,
         create_request: impl Fn(SequenceSet, NodeId) -> R,
     ) -> Option<(R::Response, Bytes)> {
-        let get_skipped = |state: &splitpath_control::ClusterState| state.processing.get_skipped_sequences(stream);
+        let get_skipped = |state: &splitpath_state::ClusterState| state.processing.get_skipped_sequences(stream);
         let mut states = self.control.subscribe();
         loop {
             sequences = sequences.difference(&get_skipped(&self.control.get_state()));

@@ -1,8 +1,8 @@
 //! How much computing an owner's live work takes.
 
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::PlanStep;
 use splitpath_record::Digest;
+use splitpath_state::processing::PlanStep;
 use std::time::Duration;
 
 /// The classification rate reflects about this much of the latest computing.

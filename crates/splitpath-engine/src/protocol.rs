@@ -2,11 +2,11 @@
 
 use crate::load::OwnerLoad;
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
+use splitpath_state::processing::{BlockSelection, InputCounters, Revision};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -2,11 +2,11 @@
 
 use crate::services::Services;
 use anyhow::Result;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_record::time::HOUR_MS;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     PolicySchedule, RULE_PERIOD_KEY_PREFIX, RuleSchedule, format_rules_key, get_rules_at,
 };
-use splitpath_record::time::HOUR_MS;
 use std::collections::BTreeSet;
 
 impl Services {

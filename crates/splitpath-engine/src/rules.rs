@@ -4,13 +4,14 @@ use crate::services::Services;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_classify::RuleSet;
-use splitpath_control::state::processing::{
-    ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms, get_rules_at,
-};
-use splitpath_control::{Command, ControlError, RequestId};
+use splitpath_control::ControlError;
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_report::HourDiff;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass, define_rpc};
+use splitpath_state::processing::{
+    ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms, get_rules_at,
+};
+use splitpath_state::{Command, RequestId};
 use std::sync::Arc;
 
 /// Puts rules in force for the flows that start in `from_ms..until_ms`.

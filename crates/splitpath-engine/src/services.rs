@@ -9,14 +9,15 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_classify::RuleSet;
-use splitpath_control::state::processing::{
-    CorrectionChange, CorrectionKind, ProcessingCommand, Revision, TrackChange, find_hour_awaiting_withdrawal,
-    get_closed_until_ms,
-};
-use splitpath_control::{ClusterState, Command, Conflict, Control, ControlError, Rejection};
+use splitpath_control::{Control, ControlError};
 use splitpath_join::{ClockSamples, KeyFilter};
 use splitpath_record::{BlobRef, Digest, PartitionSet};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
+use splitpath_state::processing::{
+    CorrectionChange, CorrectionKind, ProcessingCommand, Revision, TrackChange, find_hour_awaiting_withdrawal,
+    get_closed_until_ms,
+};
+use splitpath_state::{ClusterState, Command, Conflict, Rejection};
 use splitpath_storage::Storage;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;

@@ -16,7 +16,7 @@ use futures::TryFutureExt;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt, Host};
 use splitpath_record::Digest;
-use splitpath_runtime::{Access, AuditSink, Peer};
+use splitpath_runtime::{Access, AuditSink, Authorize, Peer};
 use splitpath_transport::RevocationList;
 use std::net::IpAddr;
 use std::time::Duration;

@@ -5,10 +5,11 @@ use crate::zones::ZoneStatus;
 use anyhow::Result;
 use serde::Serialize;
 use splitpath_archive::{fetch_implausible_traffic, fetch_repair_alarms};
-use splitpath_control::{ClusterState, ControlClient, DiagnosticsReport, ProcessRole};
+use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
 use splitpath_engine::EngineStatus;
 use splitpath_record::time::format_time;
 use splitpath_record::{AlarmKind, AlarmSeverity};
+use splitpath_state::ClusterState;
 use splitpath_storage::ReplicationStatus;
 
 /// Longer than the 5 minutes between rotated files.
@@ -198,8 +199,8 @@ fn iter_input_alarms(report: &DiagnosticsReport) -> impl Iterator<Item = Alarm> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::streams::StreamKind;
     use splitpath_record::{ExporterActivity, TapDiagnostics};
+    use splitpath_state::streams::StreamKind;
 
     #[test]
     fn only_a_running_tap_has_quiet_exporters() {

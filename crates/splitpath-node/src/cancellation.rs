@@ -2,10 +2,11 @@
 
 use crate::withdrawal::PREVIEW_TIMEOUT;
 use anyhow::{Context, Result, ensure};
-use splitpath_control::state::processing::{CANCELLATION_TIMEOUT, CancellationStep, ProcessingCommand, Revision};
-use splitpath_control::state::streams::StreamKind;
-use splitpath_control::{ClusterState, Command, ControlClient, ControlError, Rejection};
+use splitpath_control::{ControlClient, ControlError};
 use splitpath_engine::PreviewWithdrawal;
+use splitpath_state::processing::{CANCELLATION_TIMEOUT, CancellationStep, ProcessingCommand, Revision};
+use splitpath_state::streams::StreamKind;
+use splitpath_state::{ClusterState, Command, Rejection};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 

@@ -2,9 +2,10 @@
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::time::DAY_MS;
 use splitpath_runtime::define_rpc;
+use splitpath_state::ClusterState;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,9 +1,10 @@
 //! Decides when draining nodes hold nothing that the cluster still needs.
 
 use anyhow::Result;
-use splitpath_control::{ClusterState, ControlClient, choose_voters};
+use splitpath_control::{ControlClient, choose_voters};
 use splitpath_record::NodeId;
 use splitpath_runtime::PermanentError;
+use splitpath_state::ClusterState;
 use std::collections::BTreeSet;
 
 /// Describes the first reason why `nodes` cannot be removed yet. `None`: they can.

@@ -5,12 +5,11 @@ use crate::certificates::fetch_certificate_expiries;
 use crate::zones::{ZoneStatus, get_zone_status};
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::{
-    ClusterState, ControlClient, ControlError, DiagnosticsReport, ProcessRole, QuorumDiagnosis, VoterList,
-};
+use splitpath_control::{ControlClient, ControlError, DiagnosticsReport, ProcessRole, QuorumDiagnosis, VoterList};
 use splitpath_engine::CorrectionStatus;
 use splitpath_record::time::format_time;
 use splitpath_record::{ExporterActivity, PartitionSet};
+use splitpath_state::ClusterState;
 use splitpath_storage::{ReplicationStatus, fetch_replication_status};
 
 /// Times are event times in RFC 3339, and `None` until there is one.

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::state::processing::WithdrawalRequest;
-use splitpath_control::{ControlClient, Rejection, RequestTopic};
+use splitpath_control::ControlClient;
 use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
 use splitpath_record::time::format_time;
+use splitpath_state::processing::WithdrawalRequest;
+use splitpath_state::{Rejection, RequestTopic};
 use std::ops::Range;
 use std::time::Duration;
 

@@ -1,8 +1,9 @@
 //! Decides whether the cluster would survive the loss of any one zone now.
 
 use serde::Serialize;
-use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_control::{ClusterState, Member, VoterList};
+use splitpath_control::VoterList;
+use splitpath_state::streams::COPY_COUNT;
+use splitpath_state::{ClusterState, Member};
 use splitpath_storage::ReplicationStatus;
 use std::collections::BTreeSet;
 use std::fmt;

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use splitpath_archive::{Archive, ArchiveQuery, fetch_result};
-use splitpath_control::{BootstrapConfig, Command, Control, ControlClient, ControlConfig};
+use splitpath_control::{Control, ControlClient, ControlConfig};
 use splitpath_planning::billing::{
     AnnotatedStatementQuery, BillOptions, BillQuery, BillingAction, BillingRequest, ContractChange,
 };
@@ -21,6 +21,7 @@ use splitpath_record::time::{DAY_MS, HOUR_MS};
 use splitpath_report::range::{RangeParameters, StatementQuery, TrafficQuery};
 use splitpath_report::testing::{START_MS, create_dense_hour, list_tap_names};
 use splitpath_runtime::{Environment, Router};
+use splitpath_state::{BootstrapConfig, Command};
 use splitpath_transport::testing::start_endpoint;
 
 /// The allocator of the `splitpath` binary.

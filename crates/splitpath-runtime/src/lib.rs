@@ -20,7 +20,10 @@ pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
-pub use rpc::{Access, ClusterVersion, Message, Network, Peer, RequestEncoder, Rpc, RpcError};
+pub use rpc::{Access, Authorize, Message, Network, RequestEncoder, Rpc, RpcError};
 pub use splitpath_limits::{Limits, get_limits, set_thread_limits};
-pub use version::{NEWEST_CLUSTER_VERSION, SUPPORTED_CLUSTER_VERSIONS, VersionGate, check_cluster_version};
+pub use splitpath_record::{
+    ClusterVersion, NEWEST_CLUSTER_VERSION, Peer, SUPPORTED_CLUSTER_VERSIONS, check_cluster_version,
+};
+pub use version::VersionGate;
 pub use worker::Worker;

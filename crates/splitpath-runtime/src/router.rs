@@ -1,7 +1,7 @@
 //! Dispatches incoming requests to their handlers.
 
 use crate::version::VersionGate;
-use crate::{Access, ClusterVersion, Lane, LaneRuntimes, Message, Peer, PermanentError, Rpc, RpcError};
+use crate::{Access, Authorize, ClusterVersion, Lane, LaneRuntimes, Message, Peer, PermanentError, Rpc, RpcError};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};

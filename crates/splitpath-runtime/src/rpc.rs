@@ -6,11 +6,7 @@ use futures::future::BoxFuture;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_limits::{Limits, get_limits};
-use splitpath_record::with_schema_version;
-use std::fmt;
-
-/// Fixes the wire protocol, the Raft commands and their effects.
-pub type ClusterVersion = u8;
+use splitpath_record::{ClusterVersion, Peer, with_schema_version};
 
 /// A request type. It may be delivered more than once, or after its caller has timed out.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -54,7 +50,7 @@ macro_rules! define_rpc {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     Node,
-    /// A tap or an administrator. The handler also calls [`Peer::authorize_tap`].
+    /// A tap or an administrator. The handler also calls [`Authorize::authorize_tap`].
     Tap,
     Admin,
     /// Any authenticated peer.
@@ -63,50 +59,17 @@ pub enum Access {
     Confidential,
 }
 
-/// The authenticated sender of a request, with the name in its credential.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Peer {
-    Node(String),
-    Tap(String),
-    Admin(String),
-    Reader(String),
-    /// A tap process that feeds several links, with their names separated by commas.
-    Taps(String),
+/// Checks what a credential grants.
+pub trait Authorize {
+    /// Fails unless this peer has `access`.
+    fn authorize_access(&self, access: Access) -> Result<(), RpcError>;
+
+    /// Fails unless this peer may act as the tap `tap_name`.
+    fn authorize_tap(&self, tap_name: &str) -> Result<(), RpcError>;
 }
 
-impl Peer {
-    pub fn from_role_and_name(role: &str, name: &str) -> anyhow::Result<Self> {
-        let constructors = [Self::Node, Self::Tap, Self::Admin, Self::Reader, Self::Taps];
-        let peers = constructors.map(|create_peer| create_peer(name.to_owned()));
-        let peer = peers.into_iter().find(|peer| peer.to_role_and_name().0 == role);
-        peer.ok_or_else(|| anyhow::anyhow!("unknown role {role:?}"))
-    }
-
-    /// Returns the identity of the tap `name`, which also feeds `extra_links`.
-    pub fn from_tap_links(name: &str, extra_links: &[String]) -> anyhow::Result<Self> {
-        if extra_links.is_empty() {
-            return Ok(Self::Tap(name.to_owned()));
-        }
-        let names = [&[name.to_owned()], extra_links].concat();
-        anyhow::ensure!(
-            names.iter().all(|name| !name.is_empty() && !name.contains(',')),
-            "the names of links that share a credential must not be empty or contain a comma, got {names:?}"
-        );
-        Ok(Self::Taps(names.join(",")))
-    }
-
-    pub fn to_role_and_name(&self) -> (&'static str, &str) {
-        match self {
-            Self::Node(name) => ("node", name),
-            Self::Tap(name) => ("tap", name),
-            Self::Admin(name) => ("admin", name),
-            Self::Reader(name) => ("reader", name),
-            Self::Taps(names) => ("taps", names),
-        }
-    }
-
-    /// Fails unless this peer has `access`.
-    pub fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
+impl Authorize for Peer {
+    fn authorize_access(&self, access: Access) -> Result<(), RpcError> {
         match (self, access) {
             (Self::Node(_), _) | (_, Access::Read) | (Self::Admin(_) | Self::Reader(_), Access::Confidential) => Ok(()),
             (Self::Admin(_), Access::Admin | Access::Tap) | (Self::Tap(_) | Self::Taps(_), Access::Tap) => Ok(()),
@@ -116,8 +79,7 @@ impl Peer {
         }
     }
 
-    /// Fails unless this peer may act as the tap `tap_name`.
-    pub fn authorize_tap(&self, tap_name: &str) -> Result<(), RpcError> {
+    fn authorize_tap(&self, tap_name: &str) -> Result<(), RpcError> {
         let is_covered = match self {
             Self::Tap(name) => name == tap_name,
             Self::Taps(names) => names.split(',').any(|name| name == tap_name),
@@ -125,13 +87,6 @@ impl Peer {
         };
         let create_error = || RpcError::Denied(format!("the credential of {self} is not valid for tap {tap_name:?}"));
         is_covered.then_some(()).ok_or_else(create_error)
-    }
-}
-
-impl fmt::Display for Peer {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let (role, name) = self.to_role_and_name();
-        write!(formatter, "{role} {name:?}")
     }
 }
 

@@ -13,10 +13,11 @@ use crate::programs::{create_tap_observer, run_node_process, run_reader_process,
 use crate::scenario::{Scenario, format_node_name};
 use crate::world::{SharedWorld, World};
 use anyhow::Result;
-use splitpath_control::{BootstrapConfig, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Environment, Peer, Router};
+use splitpath_state::BootstrapConfig;
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};

@@ -1,11 +1,11 @@
 //! Follows the control state, which drops what has left retention.
 
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlockSelection, CorrectionKind, CorrectionPhase, PolicySchedule, Revision, Withdrawals, list_stale_policies,
-};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{Digest, SequenceSet};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
+    BlockSelection, CorrectionKind, CorrectionPhase, PolicySchedule, Revision, Withdrawals, list_stale_policies,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;

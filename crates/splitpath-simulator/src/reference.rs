@@ -6,12 +6,12 @@ use crate::input::{OwnedRecord, decode_records};
 use crate::scenario::strip_variant;
 use crate::world::World;
 use splitpath_classify::RuleSet;
-use splitpath_control::state::processing::BlockSelection;
 use splitpath_history::{Event, find_row_excess, has_pending_records, name_version};
 use splitpath_join::reference_model::compute_scheduled_totals;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_record::{BlockInfo, Record, StreamId, TapId};
 use splitpath_report::{Counters, HourReport};
+use splitpath_state::processing::BlockSelection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

@@ -3,9 +3,9 @@
 use crate::Storage;
 use crate::budget::{DiskUsage, ORDINARY_PERCENT, REQUIRED_PERCENT, WritePriority, take_percent};
 use anyhow::{Context, Result, ensure};
-use splitpath_control::ClusterState;
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_runtime::WorkClass;
+use splitpath_state::ClusterState;
+use splitpath_state::streams::COPY_COUNT;
 use std::sync::atomic::Ordering;
 
 /// A blob leaves this multiple of its size free, so that totals still fit once the large parts of a checkpoint do not.

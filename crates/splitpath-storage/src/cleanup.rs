@@ -5,11 +5,11 @@
 
 use crate::Storage;
 use anyhow::Result;
-use splitpath_control::ClusterState;
-use splitpath_control::state::streams::StreamStatus;
 use splitpath_log::{BlockExpiry, Expiry};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{SequenceSet, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::streams::StreamStatus;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;

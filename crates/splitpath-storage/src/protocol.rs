@@ -8,10 +8,10 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-pub use splitpath_control::state::streams::SavedPrefix;
 pub use splitpath_log::DiskDurations;
 use splitpath_record::{Batch, BatchHeader, BlobRef, Digest, NodeId, PieceFilter, StreamId, TapId};
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
+pub use splitpath_state::streams::SavedPrefix;
 use std::ops::Range;
 use std::time::Duration;
 

@@ -7,10 +7,10 @@ use crate::protocol::ReadSavedPrefix;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use splitpath_control::state::streams::StreamsCommand;
-use splitpath_control::{ClusterState, Command};
 use splitpath_record::{BatchHeader, NodeId, SavedPrefix, StreamId};
 use splitpath_runtime::Environment;
+use splitpath_state::streams::StreamsCommand;
+use splitpath_state::{ClusterState, Command};
 use std::future::ready;
 use std::time::Duration;
 

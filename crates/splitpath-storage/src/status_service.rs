@@ -8,9 +8,10 @@ use crate::repair::lost_batches::find_uncounted_times_ms;
 use crate::status::ReplicationStatus;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::{SequenceSet, TapId};
 use splitpath_runtime::{Request, define_rpc};
+use splitpath_state::ClusterState;
 use std::sync::Arc;
 use std::time::Duration;
 

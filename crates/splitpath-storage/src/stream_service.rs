@@ -10,11 +10,11 @@ use crate::protocol::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use splitpath_control::state::streams::StreamStatus;
 use splitpath_log::{Append, DiskDurations};
 use splitpath_record::time::{DAY_MS, SLICE_MS};
 use splitpath_record::{Batch, NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
-use splitpath_runtime::{Peer, Request, Router};
+use splitpath_runtime::{Authorize, Peer, Request, Router};
+use splitpath_state::streams::StreamStatus;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::sync::{SetOnce, watch};

@@ -2,9 +2,10 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use splitpath_control::state::streams::StreamStatus;
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::{SavedPrefix, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::streams::StreamStatus;
 use splitpath_storage::protocol::{APPEND_WAIT_TIMEOUT, WaitForAppend};
 
 pub(crate) enum WriterStatus {

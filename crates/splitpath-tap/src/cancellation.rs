@@ -1,9 +1,10 @@
 //! Pauses a live tap while an operator's client cancels one of its withdrawals.
 
 use anyhow::{Result, ensure};
-use splitpath_control::state::streams::StreamKind;
-use splitpath_control::{ClusterState, ControlClient, ProcessRole};
+use splitpath_control::{ControlClient, ProcessRole};
 use splitpath_record::{SequenceSet, TapId};
+use splitpath_state::ClusterState;
+use splitpath_state::streams::StreamKind;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;

@@ -5,10 +5,11 @@
 use crate::retry::retry_operation;
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use splitpath_control::state::streams::StreamsCommand;
-use splitpath_control::{Command, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::StreamId;
 use splitpath_runtime::get_limits;
+use splitpath_state::Command;
+use splitpath_state::streams::StreamsCommand;
 use splitpath_storage::protocol::{ReadLedgerBlob, WriteDecoderBlob};
 use std::time::Duration;
 use tokio::time::timeout;

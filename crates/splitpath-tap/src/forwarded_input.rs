@@ -4,9 +4,10 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use splitpath_control::{ClusterState, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::{NodeId, StreamId};
 use splitpath_runtime::Rpc;
+use splitpath_state::ClusterState;
 use splitpath_storage::protocol::{ForwardInput, TakeForwardedInput};
 use std::time::Duration;
 

@@ -4,12 +4,13 @@
 
 use crate::retry::retry_operation;
 use crate::window::PendingBatch;
-use splitpath_control::state::announced_marks::MarkAnnouncement;
-use splitpath_control::state::restores::ForgottenBatches;
-use splitpath_control::state::streams::{LateAnnouncement, StreamKind, StreamsCommand};
-use splitpath_control::{Command, ControlClient, ControlError};
+use splitpath_control::{ControlClient, ControlError};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{BatchHeader, SavedPrefix, SequenceSet, Source, StreamId, StreamTotals};
+use splitpath_state::Command;
+use splitpath_state::announced_marks::MarkAnnouncement;
+use splitpath_state::restores::ForgottenBatches;
+use splitpath_state::streams::{LateAnnouncement, StreamKind, StreamsCommand};
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};

@@ -13,14 +13,15 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use splitpath_control::state::file_ledger::LedgerState;
-use splitpath_control::state::streams::{StreamKind, StreamStatus, StreamsCommand};
-use splitpath_control::{ClusterState, Command, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::{
     BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery, RunStart, SavedPieces,
     SavedPrefix, SequenceSet, StreamId, TapId, TimeReservation, WithdrawnBatches,
 };
 use splitpath_runtime::get_limits;
+use splitpath_state::file_ledger::LedgerState;
+use splitpath_state::streams::{StreamKind, StreamStatus, StreamsCommand};
+use splitpath_state::{ClusterState, Command};
 use splitpath_storage::protocol::{
     GetTotalsBudget, LEDGER_WAIT_TIMEOUT, ReadLedgerBlob, WaitForLedgerChange, WriteLedgerBlob,
 };

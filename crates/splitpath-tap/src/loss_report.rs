@@ -7,8 +7,8 @@ use crate::{TapConfig, run_tap};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
-use splitpath_control::state::streams::StreamKind;
 use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress};
+use splitpath_state::streams::StreamKind;
 use std::sync::Arc;
 
 /// Fails instead of fencing a running process, such as one that sends files under the same name.

@@ -1,9 +1,9 @@
 //! Chooses the nodes that store a tap's batches. See journal/zones.md.
 
 use crate::window::Destination;
-use splitpath_control::state::streams::{COPY_COUNT, EligibleZones};
-use splitpath_control::{Member, MembershipState};
 use splitpath_record::{NodeId, TapId};
+use splitpath_state::streams::{COPY_COUNT, EligibleZones};
+use splitpath_state::{Member, MembershipState};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of slow nodes that a save bypasses without a change of the eligible set.
@@ -130,7 +130,7 @@ pub(crate) fn collect_zones(destinations: &[Destination]) -> EligibleZones {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::MemberStatus;
+    use splitpath_state::MemberStatus;
 
     fn choose_nodes(membership: &MembershipState, placement: Placement) -> Vec<NodeId> {
         placement

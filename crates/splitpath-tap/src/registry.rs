@@ -4,10 +4,11 @@ use crate::activity::{WriterStatus, wait_for_writer};
 use crate::retry::retry_operation;
 use crate::seal::seal_previous_streams;
 use anyhow::{Context, Result, bail};
-use splitpath_control::state::streams::{StreamKind, StreamsCommand};
-use splitpath_control::state::tap_changes::{TapChange, TapChangeKind, repeat_scheduled_retirements};
-use splitpath_control::{ClusterState, Command, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::TapId;
+use splitpath_state::streams::{StreamKind, StreamsCommand};
+use splitpath_state::tap_changes::{TapChange, TapChangeKind, repeat_scheduled_retirements};
+use splitpath_state::{ClusterState, Command};
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -7,9 +7,9 @@ use crate::seal::find_conflicting_stream;
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
 use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
-use splitpath_control::state::streams::StreamKind;
 use splitpath_record::Source;
 use splitpath_runtime::Environment;
+use splitpath_state::streams::StreamKind;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

@@ -5,10 +5,11 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use splitpath_control::state::streams::{COPY_COUNT, Stream, StreamKind, StreamStatus, StreamsCommand};
-use splitpath_control::{ClusterState, Command, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_record::{NodeId, StreamId, TapId};
 use splitpath_runtime::RpcError;
+use splitpath_state::streams::{COPY_COUNT, Stream, StreamKind, StreamStatus, StreamsCommand};
+use splitpath_state::{ClusterState, Command};
 use splitpath_storage::fetch_saved_prefix;
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, SavedPrefix, StreamTail};
 use std::collections::{BTreeMap, BTreeSet};
@@ -346,7 +347,7 @@ mod tests {
     #[test]
     fn read_errors_beside_a_restarted_node_count_as_a_possible_loss() {
         let state = ClusterState {
-            membership: splitpath_control::MembershipState::from_zone_letters("aa"),
+            membership: splitpath_state::MembershipState::from_zone_letters("aa"),
             ..<_>::default()
         };
         let stream = Stream {

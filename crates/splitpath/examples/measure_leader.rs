@@ -3,15 +3,16 @@
 //! `cargo run --profile quick --example measure_leader` prints the median milliseconds of each.
 
 use anyhow::{Result, ensure};
-use splitpath_control::state::processing::{
-    OutputKind, OwnerOutput, Part, Plan, PlanStep, ProcessingCommand, StepBoundary, StreamPosition, StreamRead,
-    TrackChange, get_next_step_policy,
-};
-use splitpath_control::state::streams::{StreamKind, StreamsCommand};
-use splitpath_control::{ClusterState, Command, Initialization, MembershipCommand, NodeDescriptor, choose_voters};
+use splitpath_control::choose_voters;
 use splitpath_engine::plan_reads;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{BlobRef, Digest, NodeId, StreamId, TapId};
+use splitpath_state::processing::{
+    OutputKind, OwnerOutput, Part, Plan, PlanStep, ProcessingCommand, StepBoundary, StreamPosition, StreamRead,
+    TrackChange, get_next_step_policy,
+};
+use splitpath_state::streams::{StreamKind, StreamsCommand};
+use splitpath_state::{ClusterState, Command, Initialization, MembershipCommand, NodeDescriptor};
 use splitpath_storage::{Inventory, StreamInventory, prepare_repair_round};
 use std::collections::BTreeMap;
 use std::hint::black_box;

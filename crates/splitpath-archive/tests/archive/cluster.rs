@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use splitpath_archive::{Archive, HourQuery};
-use splitpath_control::{ArchiveCommand, BootstrapConfig, Command, Control, ControlClient, ControlConfig, Rejection};
+use splitpath_control::{Control, ControlClient, ControlConfig};
 use splitpath_record::LinkSettings;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::{HourContent, HourReport};
 use splitpath_runtime::{Environment, Router};
+use splitpath_state::{ArchiveCommand, BootstrapConfig, Command, Rejection};
 use splitpath_transport::testing::start_endpoint;
 use tempfile::TempDir;
 

@@ -1,11 +1,11 @@
 //! Version numbers, the compare-and-swap and the number of copies.
 
 use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
-use splitpath_control::Command;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::CheckError;
 use splitpath_report::testing::{START_MS, create_hour};
 use splitpath_runtime::{Limits, set_thread_limits};
+use splitpath_state::Command;
 
 use crate::cluster::{start_cluster, wait_until};
 

@@ -6,8 +6,8 @@ use super::handlers::create_lease_policy;
 use super::resignation::{list_acknowledging_voters, resign_if_unreachable};
 use crate::protocol::{Announcement, POLL_DURATION};
 use crate::service::{ControlService, commit_command};
-use crate::{Command, Member, MembershipCommand};
 use splitpath_record::NodeId;
+use splitpath_state::{Command, Member, MembershipCommand};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -3,12 +3,12 @@
 use super::handlers::create_redirection;
 use crate::protocol::LeaderResult;
 use crate::service::ControlService;
-use crate::state::streams::StreamKind;
 use anyhow::ensure;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::TapDiagnostics;
-use splitpath_runtime::{Request, Router, define_rpc};
+use splitpath_runtime::{Authorize, Request, Router, define_rpc};
+use splitpath_state::streams::StreamKind;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,8 +2,8 @@
 //!
 //! The state machine cannot refuse that while nodes of an earlier release apply the same commands.
 
-use crate::state::streams::StreamsCommand;
-use crate::{ClusterState, Command, Rejection};
+use splitpath_state::streams::StreamsCommand;
+use splitpath_state::{ClusterState, Command, Rejection};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;

@@ -8,13 +8,14 @@ pub mod reachability;
 mod resignation;
 pub mod voters;
 
+use crate::bootstrap;
 use crate::recovery::force::create_recovery_commands;
 use crate::recovery::read_voter_state;
 use crate::service::{ControlService, commit_command};
-use crate::{Command, bootstrap};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
 use splitpath_runtime::{RetryPolicy, WorkClass};
+use splitpath_state::Command;
 
 /// Runs the leader's tasks during each term in which this node leads. Returns when Raft has stopped.
 pub async fn run_leader_tasks(service: &ControlService) -> anyhow::Result<()> {

@@ -4,14 +4,14 @@
 //! While reports wait for data on unreachable members, it suffices to reach one of those: repair then copies that data.
 
 use super::resignation::resign_to;
-use crate::Member;
 use crate::protocol::{Identify, ReadWallClock};
 use crate::service::ControlService;
-use crate::state::streams::COPY_COUNT;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Request, Router, define_rpc};
+use splitpath_state::Member;
+use splitpath_state::streams::COPY_COUNT;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -1,12 +1,12 @@
 //! Chooses the Raft voters among the members, and replaces those that are gone.
 
 use crate::service::{ControlService, commit_command};
-pub use crate::state::membership::{MAX_VOTER_COUNT, choose_voters};
-use crate::{Command, Member, MembershipCommand, MembershipState};
 use anyhow::{Context, Result};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, EntryPayload, Membership, Precondition};
 use splitpath_record::NodeId;
+pub use splitpath_state::membership::{MAX_VOTER_COUNT, choose_voters};
+use splitpath_state::{Command, Member, MembershipCommand, MembershipState};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};

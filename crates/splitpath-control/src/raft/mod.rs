@@ -7,8 +7,6 @@ pub mod store;
 #[cfg(test)]
 mod tests;
 
-use crate::state::encoding::{decode_with_version, encode_with_version};
-use crate::{ClusterState, Command, Rejection};
 use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{Config, SnapshotPolicy};
@@ -16,6 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::ClusterVersion;
+use splitpath_state::encoding::{decode_with_version, encode_with_version};
+use splitpath_state::{ClusterState, Command, Rejection};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::{fmt, io};

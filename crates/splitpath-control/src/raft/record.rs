@@ -1,13 +1,13 @@
 //! The file format of the Raft store: a magic number, then records framed by length and CRC-32.
 
 use super::{LogId, RaftEntry, SnapshotMeta, Vote};
-use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
-use crate::state::encoding::{decode_exactly, decode_with_version};
-use crate::{ClusterState, Command};
 use bytes::Bytes;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use splitpath_record::framing;
+use splitpath_state::encoding::{decode_exactly, decode_with_version};
+use splitpath_state::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
+use splitpath_state::{ClusterState, Command};
 
 /// Starts the file. The last byte is the format version. Commands and snapshots start with their own cluster version.
 pub const MAGIC: &[u8; 8] = b"SPRAFT\0\x03";

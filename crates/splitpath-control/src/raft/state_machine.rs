@@ -3,14 +3,14 @@
 use super::record::StoreRecord;
 use super::store::RaftStore;
 use super::{ApplyOutcome, EncodedCommand, LogId, MAX_COMMAND_BYTES, Snapshot, SnapshotMeta, Types};
-use crate::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
-use crate::state::encoding::decode_exactly;
-use crate::{ClusterState, Rejection};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
+use splitpath_state::encoding::decode_exactly;
+use splitpath_state::legacy::{LEGACY_CLUSTER_VERSION, LegacyLog};
+use splitpath_state::{ClusterState, Rejection};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -227,8 +227,8 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::processing::testing::StateFixture;
-    use crate::{Command, MembershipCommand};
+    use splitpath_state::processing::testing::StateFixture;
+    use splitpath_state::{Command, MembershipCommand};
 
     #[test]
     fn batch_copies_the_state_once_and_undoes_only_a_rejected_command() {

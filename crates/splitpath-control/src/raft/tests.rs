@@ -3,11 +3,11 @@
 use super::state_machine::StateMachine;
 use super::store::RaftStore;
 use super::*;
-use crate::{Initialization, MembershipCommand, MembershipState, NodeDescriptor};
 use openraft::storage::RaftStateMachine;
 use openraft::testing::log::{ApplicationStoreBuilder, ApplicationSuite, StoreBuilder, Suite};
 use openraft::testing::log_id;
 use openraft::{EntryPayload, RaftLogReader, StorageError};
+use splitpath_state::{Initialization, MembershipCommand, MembershipState, NodeDescriptor};
 use splitpath_transport::testing::start_endpoint;
 use std::path::Path;
 use tempfile::TempDir;

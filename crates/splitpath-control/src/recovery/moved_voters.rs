@@ -5,9 +5,9 @@
 use super::read_voter_state;
 use super::voter_states::{ReadVoterState, VoterStates};
 use crate::service::{ControlService, commit_command};
-use crate::{Command, MembershipCommand};
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
+use splitpath_state::{Command, MembershipCommand};
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -2,10 +2,11 @@
 
 use super::read_voter_state;
 use super::voter_states::{QUERY_TIMEOUT, ReadVoterState, VoterState};
+use crate::ControlError;
 use crate::service::ControlService;
-use crate::{ClusterState, ControlError, Rejection};
 use anyhow::{Context, Result, bail};
 use splitpath_runtime::{Disk, Environment, WorkClass};
+use splitpath_state::{ClusterState, Rejection};
 use std::io;
 use std::path::Path;
 

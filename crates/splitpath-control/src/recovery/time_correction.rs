@@ -1,11 +1,12 @@
 //! Corrects the time of a restore or forced quorum, which one node has recorded before it could ask any other.
 
+use crate::ClusterClock;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::protocol::Propose;
 use crate::service::ControlService;
-use crate::{ClusterClock, Command};
 use anyhow::Result;
 use splitpath_record::time::{INTERVAL_MS, format_time};
+use splitpath_state::Command;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

@@ -2,13 +2,13 @@
 
 use super::demotion::CommittedGroup;
 use super::shutdown::ShutdownRecord;
-use crate::NodeDescriptor;
 use crate::raft::{LogId, Vote};
-use crate::state::recovery::RecoverySource;
 use openraft::{BasicNode, Membership};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::Environment;
+use splitpath_state::NodeDescriptor;
+use splitpath_state::recovery::RecoverySource;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -1,10 +1,11 @@
 //! Dedicated voters and standby leaders.
 
 use crate::support::*;
-use splitpath_control::state::processing::{OutputKind, OwnerOutput, ProcessingCommand, TrackChange};
-use splitpath_control::state::streams::StreamKind;
-use splitpath_control::{Command, Control, ControlError, DiagnosticsReport, ProcessRole};
+use splitpath_control::{Control, ControlError, DiagnosticsReport, ProcessRole};
 use splitpath_runtime::{Peer, get_limits};
+use splitpath_state::Command;
+use splitpath_state::processing::{OutputKind, OwnerOutput, ProcessingCommand, TrackChange};
+use splitpath_state::streams::StreamKind;
 use std::time::Duration;
 use tokio::time::sleep;
 

@@ -1,11 +1,12 @@
 //! Bootstrap, replication, joining and failure detection.
 
 use crate::support::{ControlCluster, create_empty_command, get_name};
-use splitpath_control::state::streams::StreamsCommand;
-use splitpath_control::{Command, ControlError};
+use splitpath_control::ControlError;
 use splitpath_record::StreamId;
 use splitpath_runtime::Peer;
 use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
+use splitpath_state::Command;
+use splitpath_state::streams::StreamsCommand;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

@@ -1,8 +1,9 @@
 //! The operator's membership commands, and flap damping.
 
 use crate::support::{ControlCluster, get_name};
-use splitpath_control::{Command, ControlError, MembershipCommand};
+use splitpath_control::ControlError;
 use splitpath_runtime::Peer;
+use splitpath_state::{Command, MembershipCommand};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

@@ -1,11 +1,11 @@
 //! A state that is larger than a message.
 
 use crate::support::ControlCluster;
-use splitpath_control::Command;
-use splitpath_control::state::credentials::CredentialsCommand;
-use splitpath_control::state::streams::{SavedPrefix, StreamKind, StreamsCommand};
 use splitpath_record::StreamId;
 use splitpath_runtime::{Limits, Peer, set_thread_limits};
+use splitpath_state::Command;
+use splitpath_state::credentials::CredentialsCommand;
+use splitpath_state::streams::{SavedPrefix, StreamKind, StreamsCommand};
 
 const POSITION_BYTES: usize = 40 << 10;
 

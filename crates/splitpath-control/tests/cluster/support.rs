@@ -2,15 +2,14 @@
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use splitpath_control::{
-    BootstrapConfig, ClusterState, Command, Control, ControlClient, ControlConfig, MembershipCommand,
-};
+use splitpath_control::{Control, ControlClient, ControlConfig};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::os::OsDisk;
 use splitpath_runtime::{
     Environment, Host, Lane, Message, NEWEST_CLUSTER_VERSION, Network, Peer, RequestEncoder, Router, RpcError,
     WorkClass,
 };
+use splitpath_state::{BootstrapConfig, ClusterState, Command, MembershipCommand};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;

@@ -4,9 +4,10 @@ use super::revocation::{REVOCATION_FILE_NAME, persist_revocations, read_revocati
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use splitpath_control::state::credentials::CredentialsCommand;
-use splitpath_control::{Command, Control};
+use splitpath_control::Control;
 use splitpath_record::Digest;
+use splitpath_state::Command;
+use splitpath_state::credentials::CredentialsCommand;
 use splitpath_transport::{ClusterRevocations, RevocationList};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};

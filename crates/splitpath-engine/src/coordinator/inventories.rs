@@ -3,10 +3,10 @@
 use super::capacity::CapacityHistory;
 use super::overload::BusyTimes;
 use crate::protocol::NodeReport;
-use splitpath_control::state::streams::{COPY_COUNT, StreamKind, StreamStatus};
-use splitpath_control::{ClusterState, Member};
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
+use splitpath_state::streams::{COPY_COUNT, StreamKind, StreamStatus};
+use splitpath_state::{ClusterState, Member};
 use splitpath_storage::DiskUsage;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,9 +1,9 @@
 //! Tells whether more late blocks of the same kind are likely to follow.
 
 use crate::EngineConfig;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::LateBlocks;
-use splitpath_control::state::streams::Stream;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::LateBlocks;
+use splitpath_state::streams::Stream;
 
 pub(super) fn has_sender_finished(state: &ClusterState, late: &LateBlocks) -> bool {
     state

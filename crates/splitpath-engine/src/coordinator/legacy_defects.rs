@@ -1,12 +1,12 @@
 //! The defects of release 0.1.0, which dated them only by their hour.
 
 use super::sums::HourSums;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::InputCounters;
 use splitpath_record::legacy::SourceQualityV1;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_record::{SourceQuality, TapId};
 use splitpath_report::{HourContent, Interval};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::InputCounters;
 use std::collections::BTreeMap;
 
 type DefectKey = (Interval, TapId);

@@ -4,11 +4,11 @@ use super::Coordinator;
 use super::sums::push_unique;
 use anyhow::Result;
 use splitpath_archive::Archive;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{InputCounters, ProcessingCommand};
 use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_report::{HourContent, Interval};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{InputCounters, ProcessingCommand};
 use std::collections::BTreeSet;
 
 /// What the reported losses add to one hour.

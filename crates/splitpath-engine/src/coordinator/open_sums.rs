@@ -4,10 +4,10 @@ use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::Services;
 use anyhow::Result;
 use futures::future::{try_join_all, try_join3};
-use splitpath_control::state::processing::{BlobPurpose, SpanSum, StoredSums, get_closed_until_ms};
 use splitpath_record::JoinSettings;
 use splitpath_report::{HourContent, Interval};
 use splitpath_runtime::get_limits;
+use splitpath_state::processing::{BlobPurpose, SpanSum, StoredSums, get_closed_until_ms};
 use std::collections::BTreeMap;
 
 /// Ended intervals are rewritten with the others until they have `target_page_bytes` divided by this.

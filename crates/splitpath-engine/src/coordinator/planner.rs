@@ -10,12 +10,12 @@ use crate::protocol::{BUCKET_MS, SliceExtent, SliceIndex};
 use crate::services::{Retry, log_durations};
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlockSelection, BlockStatus, BlockStatuses, Plan, PrefetchChange, Revision, TrackChange, get_closed_until_ms,
-};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
+    BlockSelection, BlockStatus, BlockStatuses, Plan, PrefetchChange, Revision, TrackChange, get_closed_until_ms,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,15 +11,15 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use futures::future::try_join;
 use splitpath_archive::Archive;
-use splitpath_control::ArchiveCommand;
+use splitpath_state::ArchiveCommand;
 
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_report::HourContent;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     BlobPurpose, LateBlocks, Revision, Span, Track, TrackChange, find_hour_awaiting_withdrawal, find_publishable_hours,
     get_closed_until_ms,
 };
-use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_report::HourContent;
 use std::ops::Range;
 use tokio::time::Instant;
 

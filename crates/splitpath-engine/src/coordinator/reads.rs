@@ -8,10 +8,10 @@ use crate::EngineConfig;
 use crate::catalog::{SliceCatalog, StreamInput};
 use crate::closing::is_closing_slice;
 use crate::copy_lists::divide_by_holder;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Prefetch, StreamRead};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{Prefetch, StreamRead};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tokio::time::Instant;
@@ -149,8 +149,8 @@ fn subtract_prefetch(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::MembershipState;
-    use splitpath_control::state::processing::PrefetchChange;
+    use splitpath_state::MembershipState;
+    use splitpath_state::processing::PrefetchChange;
     use std::ops::Range;
 
     const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };

@@ -4,10 +4,10 @@ use super::sums::HourSums;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, VersionListQuery, VersionSelection};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::EXPIRED_REASON;
 use splitpath_record::TapId;
 use splitpath_report::{HourContent, Interval, Totals};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::EXPIRED_REASON;
 use std::collections::BTreeSet;
 
 /// Keeps the published cells of each interval and tap that count records past retention, which a replay lacks.

@@ -5,8 +5,8 @@ use super::corrections::describe_correction;
 use super::planner::has_batches_beyond;
 use crate::status::{EngineStatus, GetStatus, STATUS_TIMEOUT, TapProgress};
 use anyhow::{Context, Result};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     TrackState, find_hour_awaiting_withdrawal, get_closed_until_ms, list_stale_policies,
 };
 

@@ -7,12 +7,12 @@ use crate::EngineConfig;
 use crate::catalog::{MAX_COUNTER_COUNT, SliceCatalog, StepContent};
 use crate::closing::{CLOSING_TIMEOUT, is_report_due};
 use crate::load::UNMEASURED_SPAN_BYTES;
-use splitpath_control::state::processing::{
-    BlockStatuses, InputCounters, PlanStep, StepBoundary, Track, TrackState, get_closed_until_ms, get_next_step_policy,
-};
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_record::time::{HOUR_MS, SLICE_MS, align_down};
 use splitpath_runtime::get_limits;
+use splitpath_state::processing::{
+    BlockStatuses, InputCounters, PlanStep, StepBoundary, Track, TrackState, get_closed_until_ms, get_next_step_policy,
+};
+use splitpath_state::streams::COPY_COUNT;
 use splitpath_storage::DiskUsage;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -424,8 +424,8 @@ fn has_capacity(track: &Track) -> bool {
 mod tests {
     use super::*;
     use crate::protocol::SliceExtent;
-    use splitpath_control::state::processing::testing::{STREAM, StateFixture, get_close_ms};
     use splitpath_record::time::INTERVAL_MS;
+    use splitpath_state::processing::testing::{STREAM, StateFixture, get_close_ms};
 
     /// Returns the next step, `elapsed_seconds` after the planner's start. Batches 0 and 1 have a block of each slice.
     fn create_step(fixture: &StateFixture, ready_until_ms: u64, elapsed_seconds: u64) -> Option<PlanStep> {

@@ -4,13 +4,13 @@ use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use splitpath_control::state::processing::{
-    BlobPurpose, InputCounters, PolicySchedule, StoredSums, Withdrawal, subtract_counters,
-};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, StreamId};
 use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_concatenated, encode_versioned};
 use splitpath_runtime::{WorkClass, get_limits};
+use splitpath_state::processing::{
+    BlobPurpose, InputCounters, PolicySchedule, StoredSums, Withdrawal, subtract_counters,
+};
 use std::collections::BTreeMap;
 use std::ops::Range;
 

@@ -1,9 +1,9 @@
 //! Estimates the CPU that taps take on their home nodes, so that those nodes get fewer partitions.
 
 use super::Coordinator;
-use splitpath_control::{ClusterState, Command, MembershipCommand, MembershipState};
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_state::{ClusterState, Command, MembershipCommand, MembershipState};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};

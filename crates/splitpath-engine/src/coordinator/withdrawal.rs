@@ -7,14 +7,15 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::VersionSelection;
-use splitpath_control::state::processing::{
-    BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
-};
-use splitpath_control::{ClusterState, Command, ControlError, Rejection, RequestId};
+use splitpath_control::ControlError;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{SequenceSet, StreamId, TapCounters, TapId};
 use splitpath_report::HourContent;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, define_rpc};
+use splitpath_state::processing::{
+    BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
+};
+use splitpath_state::{ClusterState, Command, Rejection, RequestId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;

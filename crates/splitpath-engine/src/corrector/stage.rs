@@ -7,7 +7,6 @@ use crate::services::spawn_task;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
-use splitpath_control::state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
 use splitpath_join::{
     ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinInput, Joiner, KeyHash, KeySet, SlicePolicy, encode_keys,
     filter_checkpoint,
@@ -15,6 +14,7 @@ use splitpath_join::{
 use splitpath_record::time::format_time;
 use splitpath_record::{BlobRef, PartitionSet};
 use splitpath_runtime::get_limits;
+use splitpath_state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;

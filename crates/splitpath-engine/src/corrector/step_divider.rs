@@ -4,11 +4,11 @@ use crate::catalog::SliceCatalog;
 use crate::services::Services;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_record::{NodeId, SequenceSet, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     BlockSelection, BlockStatuses, Correction, LabelPolicy, PolicySchedule, StreamPosition, StreamRead,
 };
-use splitpath_record::{NodeId, SequenceSet, StreamId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 

@@ -12,8 +12,8 @@
 use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_control::state::processing::{BlockSelection, Correction, Revision};
 use splitpath_record::{BlobRef, PartitionSet, StreamId};
+use splitpath_state::processing::{BlockSelection, Correction, Revision};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;

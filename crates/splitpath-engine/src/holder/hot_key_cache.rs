@@ -2,8 +2,8 @@
 
 use crate::protocol::HolderPage;
 use parking_lot::Mutex;
-use splitpath_control::state::processing::BlockSelection;
 use splitpath_join::HotKeyRecords;
+use splitpath_state::processing::BlockSelection;
 use std::collections::VecDeque;
 use std::sync::Arc;
 

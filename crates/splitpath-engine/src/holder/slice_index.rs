@@ -3,9 +3,9 @@
 use super::Holder;
 use crate::protocol::{BUCKET_MS, HolderPage, ReadSliceIndex, SliceExtent, SliceIndex, SliceIndexPage};
 use anyhow::Result;
-use splitpath_control::state::processing::BlockSelection;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{BlockInfo, DatedQuality, SourceQuality};
+use splitpath_state::processing::BlockSelection;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;

@@ -5,13 +5,11 @@ use crate::live_flows::FlowLoader;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_control::state::processing::{
-    BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange,
-};
-use splitpath_control::state::streams::COPY_COUNT;
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
+use splitpath_state::processing::{BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange};
+use splitpath_state::streams::COPY_COUNT;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};

@@ -3,10 +3,10 @@
 use crate::closing::is_closing_slice;
 use crate::services::{Services, log_durations};
 use anyhow::Result;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{PlanStep, Revision};
 use splitpath_join::{JoinInput, Joiner, PartialTotals, SlicePolicy, StepPreview};
 use splitpath_record::time::SLICE_MS;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{PlanStep, Revision};
 use std::time::Duration;
 use tokio::time::Instant;
 

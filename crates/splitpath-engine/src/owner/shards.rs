@@ -5,9 +5,9 @@
 
 use super::task::OwnerTask;
 use anyhow::Result;
-use splitpath_control::state::processing::OutputKind;
 use splitpath_join::Joiner;
 use splitpath_record::PartitionSet;
+use splitpath_state::processing::OutputKind;
 
 /// The live flows of some partitions at one event time, with their totals since the start of the current span.
 pub(super) struct Shard {

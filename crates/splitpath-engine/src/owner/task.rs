@@ -1,7 +1,7 @@
 //! Decides what an owner has to do next. No I/O and no clock.
 
-use splitpath_control::state::processing::{OutputKind, OwnerOutput, PartitionCommits, Track};
 use splitpath_record::{NodeId, PartitionSet};
+use splitpath_state::processing::{OutputKind, OwnerOutput, PartitionCommits, Track};
 use std::ops::Range;
 
 /// An output that is pending with this node.
@@ -79,9 +79,9 @@ pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&OwnerTask>)
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::StepBoundary;
-    use splitpath_control::state::processing::testing::StateFixture;
     use splitpath_record::time::SLICE_MS;
+    use splitpath_state::processing::StepBoundary;
+    use splitpath_state::processing::testing::StateFixture;
 
     #[test]
     fn totals_precede_live_flows_whose_upload_is_not_repeated() {

@@ -1,7 +1,7 @@
 //! Arranges the members in a square, in which any two are connected by one step along a row and one along a column.
 
-use splitpath_control::MembershipState;
 use splitpath_record::NodeId;
+use splitpath_state::MembershipState;
 
 /// The members, row by row. Those that are down keep their cell, so that a failure changes few routes.
 #[derive(Default)]

@@ -4,9 +4,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use splitpath_control::Rejection;
 use splitpath_node::withdrawal::{WithdrawalSummary, withdraw_records};
 use splitpath_report::range::parse_utc_time;
+use splitpath_state::Rejection;
 
 use super::parameters::JsonBody;
 use crate::HttpState;

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, QuerySize, StalledReadError};
-use splitpath_control::state::billing::BillingWrite;
-use splitpath_control::{ClusterState, Command, ControlClient, ControlError, Rejection, RequestId, RequestTopic};
+use splitpath_control::{ControlClient, ControlError};
 use splitpath_report::DateParameters;
 use splitpath_report::range::QueryError;
 use splitpath_runtime::{Access, Lane, Rpc};
+use splitpath_state::billing::BillingWrite;
+use splitpath_state::{ClusterState, Command, Rejection, RequestId, RequestTopic};
 use utoipa::IntoParams;
 
 use super::contract::ContractChange;

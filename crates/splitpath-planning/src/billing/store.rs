@@ -6,9 +6,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
-use splitpath_control::ClusterState;
-use splitpath_control::state::billing::BILLING_KEY_PREFIX;
 use splitpath_report::{DecodeError, Versioned, decode_body, decode_versioned, encode_versioned};
+use splitpath_state::ClusterState;
+use splitpath_state::billing::BILLING_KEY_PREFIX;
 
 use super::bill::IssuedBill;
 use super::contract::Contract;

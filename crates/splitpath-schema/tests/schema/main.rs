@@ -99,7 +99,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     ),
     ("trace", "source/src/trace.rs#TRACE_VERSION;", &[]),
 ];
-const CLUSTER_VERSION_CONSTANT: &str = "runtime/src/version.rs#NEWEST_CLUSTER_VERSION;";
+const CLUSTER_VERSION_CONSTANT: &str = "record/src/cluster_version.rs#NEWEST_CLUSTER_VERSION;";
 /// These types are only written as JSON or TOML, or belong to test tools.
 const TEXT_TYPES: &[&str] = &[
     "-classify/",

@@ -4,8 +4,8 @@ use super::deficits::{SavedData, find_deficits};
 use super::inventories::{NodeInventories, NodeInventory};
 use super::transfer::plan_transfers;
 use crate::Inventory;
-use splitpath_control::ClusterState;
 use splitpath_record::NodeId;
+use splitpath_state::ClusterState;
 use std::collections::BTreeMap;
 
 /// Returns a function that plans one round from the `logs` of the nodes, and returns the number of transfers.

@@ -3,9 +3,9 @@
 use super::blob_locations::list_additional_holders;
 use super::inventories::NodeInventories;
 use serde::{Deserialize, Serialize};
-use splitpath_control::state::streams::{COPY_COUNT, StreamStatus};
-use splitpath_control::{ClusterState, Member, MembershipState};
 use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
+use splitpath_state::streams::{COPY_COUNT, StreamStatus};
+use splitpath_state::{ClusterState, Member, MembershipState};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The data that had been saved before the inventories were requested. Nodes respond at different times, so newer data

@@ -6,10 +6,10 @@ use super::lost_batches::find_saved_totals;
 use crate::{Storage, fetch_saved_prefix};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{SavedPrefix, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
 
 /// A loss that blocks reports, and the release that the operator can confirm.
 #[derive(Clone, Debug, Serialize, Deserialize)]

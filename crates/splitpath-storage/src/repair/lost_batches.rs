@@ -5,12 +5,12 @@ use crate::Storage;
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{BlockSelection, ReportedLoss, StreamPosition};
-use splitpath_control::state::streams::StreamKind;
 use splitpath_record::time::format_time;
 use splitpath_record::{BatchHeader, SavedPrefix, SequenceSet, StreamId, StreamTotals};
 use splitpath_runtime::{Request, Router, define_rpc};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{BlockSelection, ReportedLoss, StreamPosition};
+use splitpath_state::streams::StreamKind;
 use std::ops::Range;
 
 /// Bounds the index rows in memory while their counters are summed.
@@ -456,10 +456,10 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::Command;
-    use splitpath_control::state::processing::LateBlocks;
-    use splitpath_control::state::processing::testing::{STREAM, StateFixture};
-    use splitpath_control::state::streams::StreamsCommand;
+    use splitpath_state::Command;
+    use splitpath_state::processing::LateBlocks;
+    use splitpath_state::processing::testing::{STREAM, StateFixture};
+    use splitpath_state::streams::StreamsCommand;
 
     #[test]
     fn lost_batches_are_divided_at_last_planned_prefix() {

@@ -2,8 +2,8 @@
 
 use super::deficits::StoredData;
 use super::inventories::{NodeInventories, NodeInventory};
-use splitpath_control::{ClusterState, Member, MembershipState};
 use splitpath_record::NodeId;
+use splitpath_state::{ClusterState, Member, MembershipState};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -57,8 +57,8 @@ impl SlowNodes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::MemberStatus;
     use splitpath_record::StreamId;
+    use splitpath_state::MemberStatus;
 
     #[tokio::test(start_paused = true)]
     async fn slow_node_delays_only_the_repair_of_its_own_data_until_the_timeout() {

@@ -2,9 +2,9 @@
 
 use crate::cluster::*;
 use bytes::Bytes;
-use splitpath_control::state::processing::BlobPurpose;
 use splitpath_record::BlobRef;
 use splitpath_runtime::memory::DiskFaults;
+use splitpath_state::processing::BlobPurpose;
 use splitpath_storage::StorageConfig;
 
 const PURPOSE: BlobPurpose = BlobPurpose {

@@ -1,12 +1,13 @@
 //! Nodes that run only control and storage, each with its storage on a [`MemoryDisk`].
 
 use futures::future::join_all;
-use splitpath_control::state::streams::StreamsCommand;
-use splitpath_control::{BootstrapConfig, Command, Control, ControlConfig};
+use splitpath_control::{Control, ControlConfig};
 use splitpath_record::time::MIN_TIME_MS;
 use splitpath_record::{Batch, BatchBuilder, NodeId, Record, SavedPrefix, SequenceSet, SourceProgress, StreamId};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Environment, Router, Rpc, RpcError};
+use splitpath_state::streams::StreamsCommand;
+use splitpath_state::{BootstrapConfig, Command};
 use splitpath_storage::protocol::{AppendBatches, AppendResponse};
 use splitpath_storage::{Storage, StorageConfig};
 use splitpath_transport::testing::start_endpoint;

@@ -1,9 +1,9 @@
 //! The requests of taps.
 
 use crate::cluster::*;
-use splitpath_control::state::streams::StreamsCommand;
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_runtime::{Message, NEWEST_CLUSTER_VERSION, Peer, Rpc, RpcError};
+use splitpath_state::streams::StreamsCommand;
 use splitpath_storage::StorageConfig;
 use splitpath_storage::protocol::{CopyBatches, ReadStreamTail, StreamTail};
 

@@ -1,10 +1,10 @@
 //! `splitpath corrections`: acts on a running correction.
 
 use anyhow::{Context, Result};
-use splitpath_control::Command;
-use splitpath_control::state::processing::{CorrectionKind, ProcessingCommand};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_node::cancellation::cancel_withdrawals;
+use splitpath_state::Command;
+use splitpath_state::processing::{CorrectionKind, ProcessingCommand};
 use std::io::{self, Write};
 
 #[derive(clap::Args)]

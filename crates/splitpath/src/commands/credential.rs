@@ -1,8 +1,6 @@
 //! `splitpath credential`: issues, lists and revokes certificates and HTTP tokens.
 
 use anyhow::{Context, Result, bail, ensure};
-use splitpath_control::Command;
-use splitpath_control::state::credentials::CredentialsCommand;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_deployment::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
 use splitpath_deployment::security::revocation::record_revocations;
@@ -10,6 +8,8 @@ use splitpath_record::Digest;
 use splitpath_record::time::format_time;
 use splitpath_report::output::Sheet;
 use splitpath_runtime::Peer;
+use splitpath_state::Command;
+use splitpath_state::credentials::CredentialsCommand;
 use splitpath_transport::DEFAULT_VALID_DAYS;
 use std::path::PathBuf;
 

@@ -1,10 +1,10 @@
 //! `splitpath links`: link capacities, named groups of links and declared outages.
 
 use anyhow::Result;
-use splitpath_control::Command;
 use splitpath_record::{LinkChange, LinkSettings};
 use splitpath_report::output::parse_rate;
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
+use splitpath_state::Command;
 
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 

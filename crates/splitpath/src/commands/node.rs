@@ -1,8 +1,7 @@
 //! `splitpath node`: one node process.
 
 use anyhow::{Context, Result, ensure};
-use splitpath_control::state::membership::NodeProfile;
-use splitpath_control::{BootstrapConfig, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_deployment::config::{NodeFile, read_config, read_rules, read_text, write_text};
 use splitpath_deployment::local::directory_lock::lock_directory;
 use splitpath_deployment::security::audit::create_audit_sink;
@@ -20,6 +19,8 @@ use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::Host;
 use splitpath_runtime::os::{OsHost, create_environment, start_event_loop, start_lane_threads};
 use splitpath_runtime::{Peer, Request, Router};
+use splitpath_state::BootstrapConfig;
+use splitpath_state::membership::NodeProfile;
 use splitpath_transport::{
     Credential, TcpNetwork, TlsAcceptor, bind_listener, check_expiry, create_https_acceptor, serve_requests,
 };

@@ -1,11 +1,12 @@
 //! `splitpath nodes`: changes the membership of a running cluster.
 
 use anyhow::{Context, Result, bail, ensure};
-use splitpath_control::{Command, ControlClient, MembershipCommand, QuorumDiagnosis, finish_upgrade};
+use splitpath_control::{ControlClient, QuorumDiagnosis, finish_upgrade};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::NodeId;
 use splitpath_record::time::parse_duration_ms;
+use splitpath_state::{Command, MembershipCommand};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 

@@ -1,9 +1,9 @@
 //! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
 
 use anyhow::{Result, ensure};
-use splitpath_control::Command;
-use splitpath_control::state::processing::ProcessingCommand;
 use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_state::Command;
+use splitpath_state::processing::ProcessingCommand;
 use splitpath_storage::{BlockingLoss, fetch_storage_status};
 use std::io::{self, Write};
 

@@ -2,8 +2,7 @@
 
 use anyhow::{Result, bail};
 use splitpath_classify::{DEFAULT_RULES, RuleSet};
-use splitpath_control::state::processing::{ProcessingCommand, RuleChangeMode};
-use splitpath_control::{Command, ControlClient, RequestTopic};
+use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::{CLUSTER_VARIABLE, ClusterArguments, OutputArguments};
 use splitpath_deployment::client::connect_client;
 use splitpath_deployment::config::read_rules;
@@ -14,6 +13,8 @@ use splitpath_record::Digest;
 use splitpath_record::time::format_time;
 use splitpath_report::HourDiff;
 use splitpath_source::parse_time;
+use splitpath_state::processing::{ProcessingCommand, RuleChangeMode};
+use splitpath_state::{Command, RequestTopic};
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;

@@ -10,6 +10,7 @@ use splitpath_deployment::arguments::SenderArguments;
 use splitpath_deployment::signals::{run_interruptible, wait_for_termination};
 use splitpath_netflow::{CoverageOptions, FieldMapping, InterfaceMapping, LinkOptions};
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_runtime::Authorize;
 use splitpath_runtime::WorkClass;
 use splitpath_source::{DecodeOptions, FileOptions, FileSource, SharedPositionSource, SourceKind};
 use splitpath_tap::{

@@ -1,12 +1,13 @@
 //! `splitpath taps`: changes which taps the reports wait for.
 
 use anyhow::Result;
-use splitpath_control::state::requests::RequestTopic;
-use splitpath_control::state::streams::{StreamKind, StreamsCommand};
-use splitpath_control::state::tap_changes::{TapChange, TapChangeKind};
-use splitpath_control::{Command, ControlClient};
+use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind, parse_time};
+use splitpath_state::Command;
+use splitpath_state::requests::RequestTopic;
+use splitpath_state::streams::{StreamKind, StreamsCommand};
+use splitpath_state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_tap::{TapConfig, change_tap, find_running_watermark, retire_tap_now, run_tap, seal_tap_streams};
 use std::path::Path;
 use std::sync::Arc;

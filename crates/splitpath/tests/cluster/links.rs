@@ -5,6 +5,7 @@ use crate::support::{TestCluster, TestTrace, build_command, expect_failure, expe
 use serde_json::{Value, json};
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::{Endpoint, Record};
+use splitpath_runtime::Authorize;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{IpAddr, TcpStream, UdpSocket};

@@ -3,12 +3,12 @@
 use crate::coordinator::Coordinator;
 use crate::protocol::{BUCKET_MS, SliceExtent};
 use futures::{StreamExt, stream};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlockSelection, BlockStatus, BlockStatuses, Correction, InputCounters, ReportedLoss,
-};
 use splitpath_record::time::{DAY_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{SequenceSet, StreamId, TapId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
+    BlockSelection, BlockStatus, BlockStatuses, Correction, InputCounters, ReportedLoss,
+};
 use std::collections::BTreeMap;
 
 const CONCURRENT_INDEX_READ_COUNT: usize = 128;

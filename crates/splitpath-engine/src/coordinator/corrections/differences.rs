@@ -5,7 +5,7 @@ use crate::coordinator::reduction::sum_totals;
 use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::Services;
 use anyhow::Result;
-use splitpath_control::state::processing::{Correction, InputCounters};
+use splitpath_state::processing::{Correction, InputCounters};
 use std::ops::Range;
 
 /// A change of some hours.

@@ -15,8 +15,8 @@ use crate::services::Retry;
 use anyhow::{Context, Result};
 use changed_input::ChangedInput;
 use shared_scan::EncodedFilter;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     CorrectionChange, CorrectionKind, CorrectionPhase, Revision, is_correction_publishable,
 };
 use std::sync::Arc;

@@ -3,9 +3,9 @@
 use super::stages::get_enclosing_bytes;
 use crate::coordinator::inventories::Inventories;
 use crate::status::CorrectionStatus;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Correction, CorrectionPhase};
 use splitpath_record::PARTITION_COUNT;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{Correction, CorrectionPhase};
 
 /// How long flows differ after the last change is not known in advance, so that work counts as the last percent.
 const MAX_JOINING_FRACTION: f64 = 0.99;
@@ -61,9 +61,9 @@ pub(super) fn get_completed_fraction(state: &ClusterState, correction: &Correcti
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::CorrectionScope;
-    use splitpath_control::state::processing::testing::{StateFixture, get_close_ms};
     use splitpath_record::time::HOUR_MS;
+    use splitpath_state::processing::CorrectionScope;
+    use splitpath_state::processing::testing::{StateFixture, get_close_ms};
 
     #[test]
     fn remaining_time_follows_from_the_joined_share_of_the_log() {

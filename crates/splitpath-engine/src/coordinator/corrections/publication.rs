@@ -12,14 +12,14 @@ use crate::rules::{DryRunResult, GetDryRun};
 use crate::services::Services;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, PublicationDraft, VersionListQuery, VersionSelection};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, EXPIRED_REASON, MARKS_REASON,
-    StoredSums, SumsLocation, Withdrawal, get_closed_until_ms,
-};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, SequenceSet};
 use splitpath_report::{HourContent, HourDiff};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
+    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, EXPIRED_REASON, MARKS_REASON,
+    StoredSums, SumsLocation, Withdrawal, get_closed_until_ms,
+};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;

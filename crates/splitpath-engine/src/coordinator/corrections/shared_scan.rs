@@ -11,14 +11,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
-    BlobPurpose, BlockSelection, Correction, SharedScan, StagePlan, StreamRead,
-};
 use splitpath_join::{KeyFilter, decode_keys};
 use splitpath_record::NodeId;
 use splitpath_record::time::format_time;
 use splitpath_runtime::get_limits;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{BlobPurpose, BlockSelection, Correction, SharedScan, StagePlan, StreamRead};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 
@@ -257,7 +255,7 @@ fn divide_read(read: StreamRead, inventories: &Inventories) -> Vec<StreamRead> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::testing::STREAM;
+    use splitpath_state::processing::testing::STREAM;
 
     #[test]
     fn steps_of_one_stream_alternate_between_its_copies_and_name_a_holder_of_every_batch() {

@@ -4,11 +4,11 @@ use crate::EngineConfig;
 use crate::coordinator::inventories::Inventories;
 use crate::coordinator::late_arrival::has_stopped_arriving;
 use crate::protocol::SliceExtent;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{Correction, CorrectionPhase, StagePlan, Track, find_replay_start_ms};
 use splitpath_join::ENCODED_KEY_BYTES;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{NodeId, StreamId};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{Correction, CorrectionPhase, StagePlan, Track, find_replay_start_ms};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -208,9 +208,9 @@ pub(super) fn choose_holders(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_control::state::processing::CorrectionScope;
-    use splitpath_control::state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
     use splitpath_record::time::HOUR_MS;
+    use splitpath_state::processing::CorrectionScope;
+    use splitpath_state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
 
     const MINUTE_MS: u64 = 60_000;
 

@@ -3,14 +3,14 @@
 use crate::EngineConfig;
 use crate::coordinator::late_arrival::{has_sender_finished, has_stopped_arriving};
 use crate::coordinator::throttle::Throttle;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{
+use splitpath_record::time::HOUR_MS;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{
     CANCELLATION_TIMEOUT, Cancellation, CancellationStep, Correction, CorrectionKind, CorrectionPhase, CorrectionScope,
     LateBlocks, ProcessingCommand, TrackChange, TrackState, find_hour_awaiting_withdrawal, get_closed_until_ms,
     list_stale_policies,
 };
-use splitpath_control::state::streams::COPY_COUNT;
-use splitpath_record::time::HOUR_MS;
+use splitpath_state::streams::COPY_COUNT;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;

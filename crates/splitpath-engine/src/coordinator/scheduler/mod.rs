@@ -9,9 +9,9 @@ use super::Coordinator;
 use crate::services::Retry;
 use decisions::{Conditions, Scheduler};
 use quorum_period::QuorumPeriod;
-use splitpath_control::ClusterState;
-use splitpath_control::state::processing::{ProcessingCommand, TrackChange};
 use splitpath_record::time::format_time;
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{ProcessingCommand, TrackChange};
 use std::time::Duration;
 use tokio::time::Instant;
 

@@ -1,8 +1,8 @@
 use super::*;
 use crate::EngineConfig;
-use splitpath_control::state::processing::CorrectionScope::{self, *};
-use splitpath_control::state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
+use splitpath_state::processing::CorrectionScope::{self, *};
+use splitpath_state::processing::testing::{STEP_BYTES, StateFixture, get_close_ms};
 
 /// A scheduler whose cluster has published three hours.
 struct SchedulerFixture {

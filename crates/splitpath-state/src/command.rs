@@ -1,0 +1,178 @@
+//! The commands of the state machine, and their dispatch.
+
+use super::{
+    ClusterState, Rejection, archive, billing, credentials, documents, initialization, links, membership, processing,
+    recovery, requests, settings, stream_changes, streams,
+};
+use serde::{Deserialize, Serialize};
+use splitpath_record::LinkSettings;
+use splitpath_record::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS};
+use std::collections::BTreeSet;
+
+/// Of the capacities and outages in the link settings together.
+const MAX_LINK_PERIOD_COUNT: usize = 1 << 18;
+
+/// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Initialize(settings::Initialization),
+    /// Initializes the cluster with the snapshot of a converted state.
+    InstallState(bytes::Bytes),
+    RaiseClusterVersion(ClusterVersion),
+    Membership(membership::MembershipCommand),
+    Streams(streams::StreamsCommand),
+    Processing(processing::ProcessingCommand),
+    Archive(archive::ArchiveCommand),
+    Credentials(credentials::CredentialsCommand),
+    /// Exists only at cluster version 2.
+    SetLinks(LinkSettings),
+    WriteBilling(billing::BillingWrite),
+    ChangeLinks(links::LinksChange),
+    ArchiveDocuments(documents::ArchivedDocuments),
+    Request(requests::RequestCommand),
+    /// The first command after a restore or a forced quorum.
+    RecordRecovery {
+        source: recovery::RecoverySource,
+        wall_time_ms: u64,
+    },
+    /// The last recovery took place at `wall_time_ms`. A slow clock has dated it at the earlier `recorded_ms`.
+    CorrectRecoveryTime {
+        recorded_ms: u64,
+        wall_time_ms: u64,
+    },
+}
+
+impl Command {
+    /// Returns the cluster version from which the command is accepted. A new or changed command names its own here.
+    pub fn get_required_version(&self) -> ClusterVersion {
+        match self {
+            Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
+            Self::Request(_) | Self::Streams(streams::StreamsCommand::AnnounceMarks { .. }) => 4,
+            Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
+            Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
+            Self::CorrectRecoveryTime { .. } => 4,
+            Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
+            Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
+            Self::Streams(
+                streams::StreamsCommand::ReserveTimes { .. } | streams::StreamsCommand::RequestLedgerRelease { .. },
+            ) => 4,
+            Self::Processing(
+                processing::ProcessingCommand::CancelCorrectionInSteps { .. }
+                | processing::ProcessingCommand::DiscardCorrection { .. },
+            ) => 4,
+            Self::Processing(command) if command.needs_version_3() => 3,
+            Self::ChangeLinks(_)
+            | Self::ArchiveDocuments(_)
+            | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
+            Self::Membership(
+                membership::MembershipCommand::SetDedicatedVoters(_)
+                | membership::MembershipCommand::SetTapLoads(_)
+                | membership::MembershipCommand::RegisterAll(_),
+            ) => 3,
+            _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
+        }
+    }
+}
+
+impl ClusterState {
+    /// Returns the command that replaces the `current` link settings by `next`, whose version must follow theirs.
+    pub fn create_links_command(&self, current: &LinkSettings, next: LinkSettings) -> Result<Command, Rejection> {
+        for name in next.groups.keys().filter(|name| !current.groups.contains_key(*name)) {
+            splitpath_record::check_path_segment(name).map_err(|error| Rejection::Invalid(error.to_string()))?;
+        }
+        if self.cluster_version < 3 {
+            return Ok(Command::SetLinks(next));
+        }
+        let tap_names: BTreeSet<&str> = self.streams.taps.values().map(|tap| tap.name.as_str()).collect();
+        next.check_names(MAX_LINK_PERIOD_COUNT, |name| tap_names.contains(name))
+            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        links::check_next_version(current.version, next.version)?;
+        Ok(Command::ChangeLinks(links::LinksChange {
+            expected_version: current.version,
+            difference: LinkSettings {
+                version: self.get_next_links_version(),
+                ..next.compute_difference(current)
+            },
+        }))
+    }
+
+    /// Applies `command`. Raft restores the earlier state after a rejection, so commands are atomic.
+    pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
+        match command {
+            Command::Initialize(initialization) => initialization::initialize_cluster(self, initialization),
+            Command::InstallState(_) if self.is_initialized() => {
+                Err(Rejection::Invalid("the state is already installed".into()))
+            }
+            Command::InstallState(snapshot) => Self::decode_snapshot(&snapshot)
+                .map(|state| *self = state)
+                .map_err(|error| Rejection::Invalid(error.to_string())),
+            _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
+            command => self.dispatch_command(command),
+        }?;
+        if self.cluster_version >= 3 {
+            self.move_content_to_documents();
+        }
+        self.version += 1;
+        Ok(())
+    }
+
+    /// Requires an initialized state, and leaves its `version` unchanged.
+    pub(super) fn dispatch_command(&mut self, command: Command) -> Result<(), Rejection> {
+        match command {
+            Command::Initialize(_) | Command::InstallState(_) => {
+                Err(Rejection::Invalid("a request cannot initialize the cluster".into()))
+            }
+            Command::Request(request) => self.apply_request(request),
+            Command::RaiseClusterVersion(version) => {
+                if self.cluster_version < 3 && version >= 3 {
+                    for (&tap, registration) in &mut self.streams.taps {
+                        registration
+                            .ledger
+                            .add_unrecorded_loss(self.cluster_version, self.processing.released.has_batches(tap));
+                    }
+                    self.compact_history();
+                }
+                if self.cluster_version < 4 && version >= 4 {
+                    // The state does not tell which withdrawals precede a raise to version 3.
+                    for registration in self.streams.taps.values_mut() {
+                        registration.ledger.presume_refilled_withdrawals();
+                    }
+                    processing::replay_legacy_log(self);
+                    self.report_legacy_losses();
+                }
+                self.cluster_version = self.cluster_version.max(version);
+                Ok(())
+            }
+            Command::Membership(command) if self.cluster_version >= 4 => self
+                .membership
+                .apply_keeping_displaced_members(command)
+                .map(|()| processing::reassign_pending(self)),
+            Command::Membership(command) => self
+                .membership
+                .apply_command(command)
+                .map(|()| processing::reassign_pending(self)),
+            Command::Streams(command) => stream_changes::apply_command(self, command),
+            Command::Processing(command) => processing::apply_command(self, command),
+            Command::RecordRecovery { source, wall_time_ms } => {
+                self.record_recovery(source, wall_time_ms);
+                Ok(())
+            }
+            Command::CorrectRecoveryTime {
+                recorded_ms,
+                wall_time_ms,
+            } => {
+                self.correct_recovery_time(recorded_ms, wall_time_ms);
+                Ok(())
+            }
+            Command::Archive(command) => self.archive.apply_command(command),
+            Command::Credentials(command) => self.credentials.apply_command(command),
+            Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),
+            Command::ArchiveDocuments(archived) => Ok(self.documents.remove_archived(archived)?),
+            Command::SetLinks(_) if self.cluster_version >= 3 => Err(Rejection::Invalid(
+                "the cluster was upgraded meanwhile; repeat the command".into(),
+            )),
+            Command::SetLinks(settings) => self.links.set_settings(settings, &self.streams),
+            Command::WriteBilling(write) => self.billing.apply_write(write, self.cluster_version),
+        }
+    }
+}
