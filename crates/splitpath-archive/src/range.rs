@@ -47,7 +47,7 @@ impl Archive {
     }
 
     /// Brings the sections that `aggregator` needs into the page cache. They are small and far apart, so reading them
-    /// one by one would cost the disk's latency for each (journal/report-archive.md).
+    /// one by one would cost the disk's latency for each (journal/design/report-archive.md).
     fn read_ahead<A: Aggregator>(
         &self,
         versions: &[Arc<ArchivedVersion>],

@@ -1,4 +1,4 @@
-//! Cache prefetch hints. The gain is measured in journal/join-speed.md.
+//! Cache prefetch hints. The gain is measured in journal/design/join-speed.md.
 
 pub(crate) use splitpath_record::prefetch_element;
 

@@ -1,6 +1,6 @@
 //! A hash map in which a look-up can be prefetched and reads one bucket, because it is far larger than the CPU cache.
 //!
-//! See journal/decoder-speed.md for the designs that it replaced.
+//! See journal/design/decoder-speed.md for the designs that it replaced.
 
 use hashbrown::DefaultHashBuilder;
 use splitpath_record::prefetch_element;

@@ -1,4 +1,4 @@
-//! Fits linear or exponential growth to weekly rates, and extends it (journal/capacity-trend.md).
+//! Fits linear or exponential growth to weekly rates, and extends it (journal/design/capacity-trend.md).
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

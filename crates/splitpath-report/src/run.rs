@@ -1,6 +1,6 @@
 //! Runs: the cells that differ only in their class. They stay encoded in memory, at about 8 bytes instead of 64.
 //!
-//! A cell is the postcard encoding of its class and counters. See journal/totals.md.
+//! A cell is the postcard encoding of its class and counters. See journal/design/totals.md.
 
 use std::borrow::Cow;
 

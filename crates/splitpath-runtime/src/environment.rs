@@ -48,7 +48,7 @@ pub trait Host: Send + Sync {
     fn spawn_blocking(&self, class: WorkClass, work: Box<dyn FnOnce() + Send>);
 
     /// Changes `delay`, a multiple of 500 ms, by up to 250 ms, so that all periodic timers of a thread expire together.
-    /// A wake-up with cold caches costs more than the work of most timers (journal/save-cost.md).
+    /// A wake-up with cold caches costs more than the work of most timers (journal/design/save-cost.md).
     fn align_delay(&self, delay: Duration) -> Duration {
         let phase_ms = (self.get_wall_time_ms() + TIMER_ALIGNMENT_MS / 2) % TIMER_ALIGNMENT_MS;
         (delay + Duration::from_millis(TIMER_ALIGNMENT_MS / 2)).saturating_sub(Duration::from_millis(phase_ms))

@@ -16,7 +16,7 @@ pub struct StorageConfig {
     pub reserve_bytes: u64,
     /// A log segment is sealed once it has this size.
     pub segment_bytes: u64,
-    /// Reads and writes of at least this size bypass the page cache. See `journal/segment-io.md`.
+    /// Reads and writes of at least this size bypass the page cache. See `journal/design/segment-io.md`.
     pub min_direct_io_bytes: u64,
     /// How long the repair of already processed data waits for a node that is down to return.
     pub repair_delay_ms: u64,

@@ -1,6 +1,6 @@
 //! Delays a live source's watermark by the steady lateness of its records, which then need no correction.
 //!
-//! A wrong estimate costs time or a correction, never exactness. See journal/extra-delay.md.
+//! A wrong estimate costs time or a correction, never exactness. See journal/design/extra-delay.md.
 
 use bytes::{Buf, BufMut, Bytes};
 use splitpath_record::BlockInfo;

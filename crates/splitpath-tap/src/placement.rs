@@ -1,4 +1,4 @@
-//! Chooses the nodes that store a tap's batches. See journal/zones.md.
+//! Chooses the nodes that store a tap's batches. See journal/design/zones.md.
 
 use crate::window::Destination;
 use splitpath_record::{NodeId, TapId};

@@ -32,7 +32,7 @@ const REFUSING_ZONE_TIMEOUT: Duration = Duration::from_secs(30);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
 /// A heartbeat is sent up to this much early together with a batch, which saves a wake-up.
 const HEARTBEAT_SLACK: Duration = Duration::from_millis(400);
-/// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/backlog.md).
+/// Lets the source of a backlog continue while the owners' fetches occupy the network (journal/measurements/backlog.md).
 const MAX_WINDOW_BYTES: usize = 48 << 20;
 /// The window grows from this size with the saved bytes, so that a short run does not pay for the page faults.
 const MIN_WINDOW_BYTES: usize = 4 << 20;

@@ -22,7 +22,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A sender on the same host is fast enough to fill this between two reads.
 const LOCAL_READ_BUFFER_BYTES: usize = 256 << 10;
-/// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/transport.md).
+/// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/design/transport.md).
 const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
 /// Bounds the bytes of a bulk connection that can wait in the network's queues ahead of a save. The kernel doubles it.
 const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;

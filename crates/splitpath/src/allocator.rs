@@ -1,7 +1,7 @@
 //! The global allocator: mimalloc for small blocks, and one best-fit heap of the C library for large ones.
 //!
 //! Nearly all of a node's memory is in large blocks that one thread allocates and another frees. mimalloc rounds those
-//! up, and keeps up to 6 MiB of pages for them on each thread (journal/node-memory.md).
+//! up, and keeps up to 6 MiB of pages for them on each thread (journal/design/node-memory.md).
 //!
 //! No thread waits for that heap, since its current user may have a low priority and be preempted. While it is busy,
 //! mimalloc serves large blocks too, and frees are left to its next user.

@@ -207,7 +207,7 @@ async fn update_voters(
         _ = states.wait_for(|applied| !learners.keys().all(|&node| applied.state.membership.is_up(node))) => return Ok(()),
     }
     // openraft would add or remove a single voter in one step, which a majority of the former voters need not store.
-    // A voter with an old disk relies on that majority to learn of the change (journal/voter-recovery.md).
+    // A voter with an old disk relies on that majority to learn of the change (journal/design/voter-recovery.md).
     if voters != *current {
         let group = addition
             .membership

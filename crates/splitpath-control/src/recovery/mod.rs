@@ -1,4 +1,4 @@
-//! Makes a restarted voter safe although its disk may be an old copy. See journal/voter-recovery.md.
+//! Makes a restarted voter safe although its disk may be an old copy. See journal/design/voter-recovery.md.
 //!
 //! Before it votes or accepts entries, the voter queries enough other voters to intersect every majority. It adopts
 //! their highest vote, and supports no candidate whose log is behind their most advanced one.

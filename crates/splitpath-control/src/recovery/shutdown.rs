@@ -1,4 +1,4 @@
-//! Lets a voter that was stopped cleanly prove that its disk is not an old copy. See journal/k32-clean-restart.md.
+//! Lets a voter that was stopped cleanly prove that its disk is not an old copy. See journal/bugs/recovery/k32-clean-restart.md.
 //!
 //! The voter leaves the end of its store in the memory of the other voters. They report it only to the first process
 //! of that voter that asks, because that process may promise more.

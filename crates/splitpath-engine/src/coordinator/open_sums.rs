@@ -1,4 +1,4 @@
-//! Stores the sums of the open hours without rewriting the intervals that have ended (journal/totals.md).
+//! Stores the sums of the open hours without rewriting the intervals that have ended (journal/design/totals.md).
 
 use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::Services;

@@ -1,4 +1,4 @@
-//! Spreads the prefetch of a slice over the time until its step (journal/prefetch.md).
+//! Spreads the prefetch of a slice over the time until its step (journal/design/prefetch.md).
 //!
 //! Taps delay their watermarks, so most of a slice is saved before its prefetch may start. Reading it at once would
 //! saturate the links for seconds, and delay saving.

@@ -2,7 +2,7 @@
 //!
 //! Each of N commits has cells of all taps, so together they grow with N squared. Large commits are therefore divided
 //! into up to sqrt(N) shards of taps. Each shard is summed in groups of sqrt(N) commits, every group on another node.
-//! No node then receives much more than the size of the sum (journal/totals.md).
+//! No node then receives much more than the size of the sum (journal/design/totals.md).
 
 use super::sums::SUM_WORK_CLASS;
 use crate::services::Services;

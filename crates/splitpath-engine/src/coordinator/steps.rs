@@ -30,7 +30,7 @@ const MIN_CHECKPOINTS_PER_LOG_ROOM: u64 = 2;
 /// Above this size per owner, the distance between checkpoints grows with their size, which bounds their cost per flow.
 const LARGE_CHECKPOINT_BYTES: u64 = 256 << 20;
 /// A checkpoint shortly before an hour's end leaves little to repeat if an owner fails as the hour closes. One this much
-/// earlier covers a failure before it is stored. See `journal/failover.md`.
+/// earlier covers a failure before it is stored. See `journal/design/failover.md`.
 const SAFETY_CHECKPOINT_LEAD_MS: u64 = 120_000;
 /// The last checkpoint may be stored during this much of the slice that closes the hour.
 const CLOSING_OVERLAP: Duration = Duration::from_secs(20);

@@ -2,7 +2,7 @@
 //!
 //! A caller combines its calls for one column of the [grid](grid::Grid), and sends them to the *relay* in its own row.
 //! The relay combines the calls of its row for each holder. Connections and messages per node then grow with the
-//! square root of the cluster, at the price of a second hop for each byte (journal/two-level-routing.md).
+//! square root of the cluster, at the price of a second hop for each byte (journal/design/two-level-routing.md).
 
 mod grid;
 

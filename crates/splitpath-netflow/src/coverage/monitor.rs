@@ -1,7 +1,7 @@
 //! Marks a link's intervals for silent exporters, unknown interfaces and renamed interfaces, and lifts those marks.
 //!
 //! It compares sets of intervals and has no clock, so a backlog, or files in any order, give the same marks as live
-//! input. See journal/silent-exporters.md for the thresholds.
+//! input. See journal/design/silent-exporters.md for the thresholds.
 
 use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, merge_last_intervals};
 use super::inherited_faults::{FaultCause, InheritedFaults};

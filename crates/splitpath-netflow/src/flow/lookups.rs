@@ -1,7 +1,7 @@
 //! Looks the halves of a chunk up in the interim table.
 //!
 //! A look-up waits for memory, and a prefetch of a page that is not in the TLB blocks the instructions after it.
-//! So each step is a short loop over the whole chunk, in which those waits overlap. See journal/decoder-speed.md.
+//! So each step is a short loop over the whole chunk, in which those waits overlap. See journal/design/decoder-speed.md.
 
 use super::columns::FlowColumns;
 use crate::continuation::{HalfLookup, InterimRules, may_be_interim, may_leave_open};

@@ -1,7 +1,7 @@
 //! Exporter semantics: converts the information elements of flow records into runs of valid records, one per half.
 //!
 //! Messages of every version, and the rows of other collectors, all pass through here. Each rule is one pass over the
-//! columns that it needs, so a template decides once per chunk which rules apply. See journal/columnar-decoder.md.
+//! columns that it needs, so a template decides once per chunk which rules apply. See journal/design/columnar-decoder.md.
 
 mod columns;
 mod converter;

@@ -1,4 +1,4 @@
-//! Estimates how a peer's samples derive from ours: orientation, time shift and framing (journal/disputes.md).
+//! Estimates how a peer's samples derive from ours: orientation, time shift and framing (journal/design/disputes.md).
 
 use std::ops::RangeInclusive;
 

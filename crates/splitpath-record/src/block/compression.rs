@@ -2,7 +2,7 @@
 //!
 //! It saves about 3.7 bytes per record for 14 ns, which a network between machines repays and loopback does not. So
 //! it is used for real-time batches, and for other blocks that would exceed the storage target. See
-//! journal/block-format.md and journal/decoder-speed.md.
+//! journal/design/block-format.md and journal/design/decoder-speed.md.
 
 use std::borrow::Cow;
 

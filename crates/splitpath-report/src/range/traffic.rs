@@ -308,7 +308,7 @@ impl TrafficGroups {
         let section = self.find_section(collector, version.get_header().hour_start_ms);
         let (tap_names, table): CellSection = decode_section(version, section)?;
         let is_selected = |key| self.is_selected(collector, key);
-        // For most of the links, it is faster to subtract the others from the rollup of all (journal/bills.md).
+        // For most of the links, it is faster to subtract the others from the rollup of all (journal/design/bills.md).
         if let SectionKind::Cells(dimensions) = section
             && options.link.is_some()
             && options.direction.is_none()

@@ -1,7 +1,7 @@
 //! A thread pool that always wakes its idle thread with the lowest index.
 //!
 //! The allocator keeps freed memory for each thread. Work that rotates over many threads therefore faults in new pages
-//! on each of them, whereas this pool uses only as many as run at once (journal/node-speed.md).
+//! on each of them, whereas this pool uses only as many as run at once (journal/design/node-speed.md).
 
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};

@@ -1,6 +1,6 @@
 //! Decides whether the new records that resemble saved ones are versions of them, or resemble them by chance. No I/O.
 //!
-//! A saved batch has the records of one delivery, so the evidence is kept by batch. See journal/repeated-input.md.
+//! A saved batch has the records of one delivery, so the evidence is kept by batch. See journal/design/repeated-input.md.
 
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};

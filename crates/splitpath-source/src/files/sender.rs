@@ -43,7 +43,7 @@ pub struct FileOptions {
     pub until_ms: Option<u64>,
     /// A record with a later start is counted, but never advances the watermark.
     pub max_plausible_start_ms: Option<u64>,
-    /// Skips the pass that finds the start times. That saves a fifth of a CSV tap's CPU (journal/tap-speed.md). It is off
+    /// Skips the pass that finds the start times. That saves a fifth of a CSV tap's CPU (journal/design/tap-speed.md). It is off
     /// because the watermark then advances only at the end. Turn it on for input that takes seconds to send.
     pub is_single_pass: bool,
     /// Sends a file that would be refused, without the records that are known to be saved.

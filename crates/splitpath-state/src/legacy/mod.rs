@@ -1,4 +1,4 @@
-//! Converts the control state of cluster version 1 (commit a523f5e). See journal/stored-formats.md.
+//! Converts the control state of cluster version 1 (commit a523f5e). See journal/design/stored-formats.md.
 //!
 //! A stopped voter cannot tell which of its entries are committed, so the entries stay in the log, and applying one
 //! only appends it to a [`LegacyLog`]. The first leader replays that with the frozen state machine in this module, and

@@ -1,4 +1,4 @@
-//! Weighted assignment of partitions with minimal movement. See journal/assignment.md.
+//! Weighted assignment of partitions with minimal movement. See journal/design/assignment.md.
 
 use splitpath_record::{NodeId, PARTITION_COUNT, PartitionSet};
 use std::cmp::Reverse;

@@ -21,7 +21,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// Nothing waits for a batch of a single pass, and larger ones cost less CPU (journal/tap-speed.md).
+/// Nothing waits for a batch of a single pass, and larger ones cost less CPU (journal/design/tap-speed.md).
 const SINGLE_PASS_BATCH_RECORD_COUNT: usize = 196_608;
 
 #[derive(clap::Args)]

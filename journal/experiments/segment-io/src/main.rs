@@ -1,6 +1,6 @@
 //! Times synced appends, the read back and the deletion for each way of writing a segment.
 //!
-//! Usage: `cargo run --release -- DIRECTORY`. See `journal/segment-io.md`.
+//! Usage: `cargo run --release -- DIRECTORY`. See `journal/design/segment-io.md`.
 
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use rustix::time::{ClockId, clock_gettime};

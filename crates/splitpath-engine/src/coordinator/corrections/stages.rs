@@ -18,7 +18,7 @@ const MAX_SHORTENED_STAGE_COUNT: usize = 64;
 const MAX_FINAL_STEP_COUNT: usize = 2;
 
 /// A replay costs less than a correction once the late blocks are this fraction of the replayed input. See
-/// `journal/late-records.md`.
+/// `journal/design/late-records.md`.
 const REPLAY_SHARE_DIVISOR: u64 = 20;
 
 /// Returns how many changed keys one owner joins in a filtered stage. The default is a million.
