@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 pub type ClusterVersion = u8;
 
 const OLDEST_CLUSTER_VERSION: ClusterVersion = 2;
-pub const NEWEST_CLUSTER_VERSION: ClusterVersion = 4;
+pub const NEWEST_CLUSTER_VERSION: ClusterVersion = 5;
 /// The versions at which this program can take part in a cluster. It also converts the stored data of all older ones.
 pub const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = OLDEST_CLUSTER_VERSION..=NEWEST_CLUSTER_VERSION;
 

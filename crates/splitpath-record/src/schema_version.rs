@@ -53,6 +53,7 @@ macro_rules! define_field_module {
 
 define_field_module!(since_v3, 3);
 define_field_module!(since_v4, 4);
+define_field_module!(since_v5, 5);
 
 #[cfg(test)]
 mod tests {

@@ -150,7 +150,7 @@ fn store_previous_data(cluster: &TestCluster) {
 }
 
 fn assert_previous_release_is_refused(cluster: &TestCluster, previous_version: &Value) {
-    let refusal = &format!("cluster version 4, but this program supports at most {previous_version}");
+    let refusal = &format!("cluster version 5, but this program supports at most {previous_version}");
     expect_failure(
         &mut use_previous_release(&cluster.build_command("links set-capacity 1G link01")),
         &[refusal],
