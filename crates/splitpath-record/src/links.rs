@@ -1,7 +1,7 @@
-//! Link capacities, named groups of links and outages, each with its effective dates.
+//! Link capacities, named groups of links, outages and exporters, each with its effective dates.
 
 use crate::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
-use crate::{ALL_TIME_MS, Timeline};
+use crate::{ALL_TIME_MS, ExporterProfiles, LinkExporters, Timeline};
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,8 @@ const MAX_GROUP_COUNT: usize = 1024;
 const MAX_GROUP_NAME_BYTES: usize = 255;
 /// Summed over all groups and their periods.
 const MAX_MEMBER_COUNT: usize = 16_384;
+/// Summed over all links and their periods.
+const MAX_DECLARATION_COUNT: usize = 32_768;
 /// 1 Pbit/s, which JavaScript still represents exactly.
 const MAX_CAPACITY: u64 = 1_000_000_000_000_000;
 
@@ -29,6 +31,9 @@ pub struct LinkSettings {
     pub outages: BTreeMap<String, Timeline<bool>>,
     /// When each tap was not yet added, or retired. This copy of the tap registry lets `version` reproduce a statement.
     pub inactive_periods: BTreeMap<String, Timeline<bool>>,
+    /// What the operator has declared about the input of each link.
+    #[serde(with = "crate::since_v5")]
+    pub exporters: BTreeMap<String, LinkExporters>,
 }
 
 /// One operator action on the [`LinkSettings`].
@@ -168,24 +173,42 @@ impl LinkSettings {
             .collect()
     }
 
+    /// Replaces the exporter profiles of `link`, and returns the export times at which `profiles` apply.
+    pub fn set_profiles(
+        &mut self,
+        link: &str,
+        profiles: ExporterProfiles,
+        dates: EffectiveDates,
+    ) -> Result<Range<u64>> {
+        let has_profiles = (self.exporters.get(link)).is_some_and(|exporters| !exporters.profiles.is_empty());
+        let time_ms = dates.resolve_period(has_profiles)?;
+        let exporters = self.exporters.entry(link.to_owned()).or_default();
+        exporters.profiles.set_value(time_ms.clone(), profiles);
+        self.exporters
+            .retain(|_, exporters| *exporters != LinkExporters::default());
+        Ok(time_ms)
+    }
+
     /// Returns this version with only the timelines that differ from those of `previous`. A removed one is empty.
     pub fn compute_difference(&self, previous: &Self) -> Self {
         Self {
             version: self.version,
-            capacities: select_changed_timelines(&previous.capacities, &self.capacities),
-            groups: select_changed_timelines(&previous.groups, &self.groups),
-            outages: select_changed_timelines(&previous.outages, &self.outages),
-            inactive_periods: select_changed_timelines(&previous.inactive_periods, &self.inactive_periods),
+            capacities: select_changed_values(&previous.capacities, &self.capacities),
+            groups: select_changed_values(&previous.groups, &self.groups),
+            outages: select_changed_values(&previous.outages, &self.outages),
+            inactive_periods: select_changed_values(&previous.inactive_periods, &self.inactive_periods),
+            exporters: select_changed_values(&previous.exporters, &self.exporters),
         }
     }
 
     /// Inverse of [`compute_difference`](Self::compute_difference).
     pub fn apply_difference(&mut self, difference: &Self) {
         self.version = difference.version;
-        replace_timelines(&mut self.capacities, &difference.capacities);
-        replace_timelines(&mut self.groups, &difference.groups);
-        replace_timelines(&mut self.outages, &difference.outages);
-        replace_timelines(&mut self.inactive_periods, &difference.inactive_periods);
+        replace_values(&mut self.capacities, &difference.capacities);
+        replace_values(&mut self.groups, &difference.groups);
+        replace_values(&mut self.outages, &difference.outages);
+        replace_values(&mut self.inactive_periods, &difference.inactive_periods);
+        replace_values(&mut self.exporters, &difference.exporters);
     }
 
     /// Checks the size limits, and that `is_tap` holds for every link name and for no group name.
@@ -202,7 +225,8 @@ impl LinkSettings {
             self.groups.len(),
             members.len()
         );
-        for link in self.capacities.keys().chain(self.outages.keys()).chain(members) {
+        let links = self.capacities.keys().chain(self.outages.keys());
+        for link in links.chain(self.exporters.keys()).chain(members) {
             ensure!(is_tap(link), "link {link:?} is not a registered tap");
         }
         let mut period_count = self
@@ -222,6 +246,11 @@ impl LinkSettings {
         ensure!(
             period_count <= max_period_count,
             "{period_count} capacities and outages exceed the limit of {max_period_count}"
+        );
+        let declaration_count: usize = self.exporters.values().map(LinkExporters::count_declarations).sum();
+        ensure!(
+            declaration_count <= MAX_DECLARATION_COUNT,
+            "{declaration_count} exporter profiles, addresses, domains and retirements exceed the limit of {MAX_DECLARATION_COUNT}"
         );
         for name in self.groups.keys() {
             ensure!(
@@ -244,12 +273,10 @@ pub fn check_path_segment(name: &str) -> Result<()> {
     Ok(())
 }
 
-type Timelines<T> = BTreeMap<String, Timeline<T>>;
-
-fn select_changed_timelines<T: Clone + Default + PartialEq>(
-    previous: &Timelines<T>,
-    next: &Timelines<T>,
-) -> Timelines<T> {
+fn select_changed_values<T: Clone + Default + PartialEq>(
+    previous: &BTreeMap<String, T>,
+    next: &BTreeMap<String, T>,
+) -> BTreeMap<String, T> {
     let names = previous.keys().chain(next.keys());
     names
         .filter(|name| previous.get(*name) != next.get(*name))
@@ -257,12 +284,12 @@ fn select_changed_timelines<T: Clone + Default + PartialEq>(
         .collect()
 }
 
-fn replace_timelines<T: Clone + Default + PartialEq>(timelines: &mut Timelines<T>, changed: &Timelines<T>) {
-    for (name, timeline) in changed {
-        if timeline.is_empty() {
-            timelines.remove(name);
+fn replace_values<T: Clone + Default + PartialEq>(values: &mut BTreeMap<String, T>, changed: &BTreeMap<String, T>) {
+    for (name, value) in changed {
+        if *value == T::default() {
+            values.remove(name);
         } else {
-            timelines.insert(name.clone(), timeline.clone());
+            values.insert(name.clone(), value.clone());
         }
     }
 }

@@ -61,8 +61,8 @@ impl Command {
                 | processing::ProcessingCommand::DiscardCorrection { .. },
             ) => 4,
             Self::Processing(command) if command.needs_version_3() => 3,
-            Self::ChangeLinks(_)
-            | Self::ArchiveDocuments(_)
+            Self::ChangeLinks(change) => links::get_document_version(&change.difference),
+            Self::ArchiveDocuments(_)
             | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
             Self::Membership(
                 membership::MembershipCommand::SetDedicatedVoters(_)
@@ -79,6 +79,11 @@ impl ClusterState {
     pub fn create_links_command(&self, current: &LinkSettings, next: LinkSettings) -> Result<Command, Rejection> {
         for name in next.groups.keys().filter(|name| !current.groups.contains_key(*name)) {
             splitpath_record::check_path_segment(name).map_err(|error| Rejection::Invalid(error.to_string()))?;
+        }
+        if self.cluster_version < 5 && !next.exporters.is_empty() {
+            return Err(Rejection::Invalid(
+                "exporter profiles need cluster version 5; run `splitpath nodes finish-upgrade` first".into(),
+            ));
         }
         if self.cluster_version < 3 {
             return Ok(Command::SetLinks(next));

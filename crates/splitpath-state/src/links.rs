@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use super::documents::DocumentsState;
 use super::encoding::encode_with_version;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::Digest;
-use splitpath_record::LinkSettings;
+use splitpath_record::{ClusterVersion, Digest, LinkSettings};
 
 use super::Rejection;
 use super::streams::{StreamsState, Tap};
@@ -38,6 +38,15 @@ pub struct LinksChange {
     pub difference: LinkSettings,
 }
 
+/// Returns the first cluster version whose documents have all fields of `difference`.
+pub(crate) fn get_document_version(difference: &LinkSettings) -> ClusterVersion {
+    if difference.exporters.is_empty() { 3 } else { 5 }
+}
+
+fn encode_difference(difference: &LinkSettings) -> Bytes {
+    encode_with_version(get_document_version(difference), difference)
+}
+
 impl LinksState {
     pub fn get_version(&self) -> u32 {
         self.history
@@ -64,7 +73,7 @@ impl LinksState {
     }
 
     fn write_difference(&mut self, difference: &LinkSettings, documents: &mut DocumentsState) {
-        let content = encode_with_version(3, difference);
+        let content = encode_difference(difference);
         self.latest_document = (difference.version, Digest::from_content(&content));
         documents.insert(format_links_key(difference.version), content);
     }
@@ -87,7 +96,7 @@ impl LinksState {
         let version = self.get_version();
         if change.expected_version == version && change.difference.version > version {
             self.write_difference(&change.difference, documents);
-        } else if self.latest_document.1 != Digest::from_content(&encode_with_version(3, &change.difference)) {
+        } else if self.latest_document.1 != Digest::from_content(&encode_difference(&change.difference)) {
             return Err(Rejection::Invalid(format!(
                 "the link settings were changed concurrently, and have version {version}; repeat the command"
             )));

@@ -114,7 +114,7 @@ impl BillingStore<'_> {
             published_until_ms: bases[0].published_until_ms,
             selections: bases
                 .iter()
-                .map(|basis| (basis.link.clone(), basis.links.clone()))
+                .map(|basis| (basis.link.clone(), basis.links.clone().into()))
                 .collect(),
         };
         let sample_sets = self.archive.aggregate_range(query).await?;

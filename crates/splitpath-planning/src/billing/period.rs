@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::DAY_MS;
-use splitpath_record::{ALL_TIME_MS, LinkSettings, Timeline};
+use splitpath_record::{ALL_TIME_MS, GroupMembers, LinkSettings, Timeline};
 use splitpath_report::range::{QueryError, RangeContext, RangeParameters};
 
 use super::contract::{Contract, ContractTerms};
@@ -107,13 +107,36 @@ pub(super) struct BillingBasis {
     /// Only the part within the period.
     pub contract: Contract,
     /// Only the selected links within the period.
-    pub links: LinkSettings,
+    pub links: BilledLinks,
     pub as_of: u64,
     pub published_until_ms: u64,
     /// Replace `period_ms` for the prices if the bill has several periods. An issued bill stores its amounts instead,
     /// and its samples do not depend on these.
     #[serde(skip)]
     subperiods: Vec<ScheduledPeriod>,
+}
+
+/// The fields of [`LinkSettings`] that a bill stores. The others affect its samples only through published versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct BilledLinks {
+    pub version: u32,
+    pub capacities: BTreeMap<String, Timeline<u64>>,
+    pub groups: BTreeMap<String, GroupMembers>,
+    pub outages: BTreeMap<String, Timeline<bool>>,
+    pub inactive_periods: BTreeMap<String, Timeline<bool>>,
+}
+
+impl From<BilledLinks> for LinkSettings {
+    fn from(links: BilledLinks) -> Self {
+        Self {
+            version: links.version,
+            capacities: links.capacities,
+            groups: links.groups,
+            outages: links.outages,
+            inactive_periods: links.inactive_periods,
+            ..Self::default()
+        }
+    }
 }
 
 /// A part of a bill with one set of priced terms, in one period.
@@ -134,7 +157,7 @@ impl BillingBasis {
             .flat_map(|(_, links)| links)
             .map(String::as_str)
             .collect();
-        let links = LinkSettings {
+        let links = BilledLinks {
             version: settings.version,
             capacities: clip_timelines(&settings.capacities, &members, time_ms),
             groups: clip_timelines(&settings.groups, &[link].into(), time_ms),
@@ -172,7 +195,7 @@ impl BillingBasis {
 
     /// Whether both give the same charges if their links have the same samples. Capacities have no price.
     pub fn has_same_settings(&self, other: &Self) -> bool {
-        let links = LinkSettings {
+        let links = BilledLinks {
             version: self.links.version,
             capacities: self.links.capacities.clone(),
             ..other.links.clone()

@@ -1,0 +1,272 @@
+//! What an operator declares about a link's exporters, because their messages allow several readings.
+
+use crate::{ALL_TIME_MS, Timeline};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use strum::{Display, EnumString, VariantArray};
+
+/// What the sequence numbers of an exporter count.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Numbering {
+    /// What the protocol specifies.
+    Standard,
+    /// An IPFIX number includes the records of its own message.
+    OwnRecords,
+    /// An IPFIX number counts messages.
+    Messages,
+    /// Each file or run begins a new numbering.
+    PerFile,
+    /// The numbers prove nothing, and the operator answers for completeness.
+    None,
+}
+
+/// Which records count, if a router meters packets both where they enter and where they leave.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Meter {
+    Ingress,
+    Egress,
+    /// The meters see different packets, so all records count.
+    Both,
+    /// Each meter sees all packets of an interface pair, so one of them counts.
+    Either,
+}
+
+impl Meter {
+    /// Returns its bit in [`Assumption::Meter`].
+    pub const fn to_bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+/// The meaning of the elements 1 and 2.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum CounterKind {
+    Deltas,
+    /// Running totals since the start of the flow.
+    Totals,
+}
+
+/// Whether all destinations of an export get the same template under one id.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumString, VariantArray,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum TemplateIds {
+    Shared,
+    PerDestination,
+}
+
+/// The declarations for one exporter. `None` means undeclared.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExporterProfile {
+    /// Canonical. Empty for any address.
+    pub addresses: BTreeSet<IpAddr>,
+    /// The observation domains, each of which must be proven. Empty for any domain.
+    pub domains: BTreeSet<u32>,
+    pub numbering: Option<Numbering>,
+    pub active_timeout_ms: Option<u64>,
+    /// The longest time from the end of a record to its export.
+    pub export_delay_ms: Option<u64>,
+    pub sampling_interval: Option<u32>,
+    pub counters: Option<CounterKind>,
+    /// Indexed by `is_outbound`, then by `is_ipv6`.
+    pub meters: [[Option<Meter>; 2]; 2],
+    pub template_ids: Option<TemplateIds>,
+    /// The time that each file of a series covers.
+    pub file_period_ms: Option<u64>,
+    /// Each piped run of rows repeats the last row of the previous one.
+    pub is_continuous: Option<bool>,
+    /// Rows of nfdump whose starts differ by less than a second are one flow.
+    pub has_start_jitter: Option<bool>,
+    /// The records have no reverse counters or events, so nfdump's CSV omits nothing.
+    pub is_one_way: Option<bool>,
+}
+
+impl ExporterProfile {
+    pub fn get_meter(&self, is_outbound: bool, is_ipv6: bool) -> Option<Meter> {
+        self.meters[usize::from(is_outbound)][usize::from(is_ipv6)]
+    }
+
+    fn may_describe(&self, address: Option<IpAddr>, domain: Option<u32>) -> bool {
+        address.is_none_or(|address| self.addresses.is_empty() || self.addresses.contains(&address))
+            && domain.is_none_or(|domain| self.domains.is_empty() || self.domains.contains(&domain))
+    }
+}
+
+/// A reading of ambiguous input that a decoder has chosen. Its records are partial until a profile confirms it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Assumption {
+    /// `compatible` has the [`Meter::to_bit`] of each value under which the same records would have counted.
+    Meter {
+        is_outbound: bool,
+        is_ipv6: bool,
+        compatible: u8,
+    },
+    SamplingInterval(u32),
+    Counters(CounterKind),
+    /// The active timeout is at least this long.
+    MinActiveTimeout {
+        seconds: u32,
+    },
+    /// A record needed a message that its decoder had not read. No profile confirms this.
+    Cold,
+    StartJitter,
+    OneWay,
+}
+
+impl Assumption {
+    pub fn is_confirmed_by(self, profile: &ExporterProfile) -> bool {
+        match self {
+            Self::Meter {
+                is_outbound,
+                is_ipv6,
+                compatible,
+            } => (profile.get_meter(is_outbound, is_ipv6)).is_some_and(|meter| compatible & meter.to_bit() != 0),
+            Self::SamplingInterval(interval) => profile.sampling_interval == Some(interval),
+            Self::Counters(kind) => profile.counters == Some(kind),
+            Self::MinActiveTimeout { seconds } => profile.active_timeout_ms >= Some(u64::from(seconds) * 1000),
+            Self::Cold => false,
+            Self::StartJitter => profile.has_start_jitter == Some(true),
+            Self::OneWay => profile.is_one_way == Some(true),
+        }
+    }
+}
+
+/// The profiles of one link at one time, by the exporter's name.
+pub type ExporterProfiles = BTreeMap<String, ExporterProfile>;
+
+/// States that the streams of an exporter carry nothing of the link from `time_ms` on, unless they return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retirement {
+    pub time_ms: u64,
+    /// `None` for any address.
+    pub address: Option<IpAddr>,
+    /// `None` for any domain.
+    pub domain: Option<u32>,
+}
+
+/// All declarations about the input of one link. Times are export times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkExporters {
+    pub profiles: Timeline<ExporterProfiles>,
+    pub retirements: BTreeSet<Retirement>,
+}
+
+impl LinkExporters {
+    /// Returns the profile of a stream at `time_ms`. `address` and `domain` are `None` if the input does not state them.
+    pub fn find_profile(&self, address: Option<IpAddr>, domain: Option<u32>, time_ms: u64) -> Option<&ExporterProfile> {
+        select_profile(self.profiles.get_value(time_ms)?, address, domain).map(|(_, profile)| profile)
+    }
+
+    pub(crate) fn count_declarations(&self) -> usize {
+        let profiles = (self.profiles.iter_periods(ALL_TIME_MS)).flat_map(|(_, profiles)| profiles.values());
+        let counts = profiles.map(|profile| 1 + profile.addresses.len() + profile.domains.len());
+        counts.sum::<usize>() + self.retirements.len()
+    }
+
+    /// Whether the profiles confirm `assumption` for a stream at every time of `time_ms`.
+    pub fn confirms_assumption(
+        &self,
+        address: Option<IpAddr>,
+        domain: Option<u32>,
+        time_ms: RangeInclusive<u64>,
+        assumption: Assumption,
+    ) -> bool {
+        let (start_ms, end_ms) = (*time_ms.start(), time_ms.end().saturating_add(1));
+        let confirmed = self.profiles.iter_periods(start_ms..end_ms).filter(|(_, profiles)| {
+            select_profile(profiles, address, domain).is_some_and(|(_, profile)| assumption.is_confirmed_by(profile))
+        });
+        confirmed
+            .map(|(period_ms, _)| period_ms.end - period_ms.start)
+            .sum::<u64>()
+            == end_ms.saturating_sub(start_ms)
+    }
+}
+
+/// Returns the most specific of `profiles` that can describe a stream, unless several are equally specific.
+///
+/// A profile that names addresses precedes one that does not if the stream has an address, and follows it otherwise.
+pub fn select_profile(
+    profiles: &ExporterProfiles,
+    address: Option<IpAddr>,
+    domain: Option<u32>,
+) -> Option<(&String, &ExporterProfile)> {
+    let rank_profile = |profile: &ExporterProfile| {
+        (
+            address.is_some() && !profile.addresses.is_empty(),
+            domain.is_some() != profile.domains.is_empty(),
+            profile.addresses.is_empty(),
+        )
+    };
+    let candidates = || (profiles.iter()).filter(|(_, profile)| profile.may_describe(address, domain));
+    let best_rank = candidates().map(|(_, profile)| rank_profile(profile)).max()?;
+    let mut best = candidates().filter(|(_, profile)| rank_profile(profile) == best_rank);
+    best.next().filter(|_| best.next().is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_address(index: u8) -> IpAddr {
+        [192, 0, 2, index].into()
+    }
+
+    fn create_profile(addresses: &[u8], domains: &[u32]) -> ExporterProfile {
+        ExporterProfile {
+            addresses: addresses.iter().copied().map(create_address).collect(),
+            domains: domains.iter().copied().collect(),
+            ..ExporterProfile::default()
+        }
+    }
+
+    #[test]
+    fn most_specific_profile_is_selected_unless_it_is_ambiguous() {
+        let profiles = ExporterProfiles::from([
+            ("any".into(), create_profile(&[], &[])),
+            ("first".into(), create_profile(&[1], &[7, 8])),
+            ("second".into(), create_profile(&[2], &[7])),
+        ]);
+        for (address, domain, expected) in [
+            (Some(1), Some(7), Some("first")),
+            (Some(1), Some(9), Some("any")),
+            (Some(2), None, Some("second")),
+            (Some(3), Some(7), Some("any")),
+            (None, Some(8), Some("first")),
+            (None, Some(7), None),
+            (None, None, Some("any")),
+        ] {
+            let selected = select_profile(&profiles, address.map(create_address), domain);
+            assert_eq!(selected.map(|(name, _)| &**name), expected, "{address:?}, {domain:?}");
+        }
+    }
+
+    #[test]
+    fn assumption_needs_its_value_at_all_its_times() {
+        let mut exporters = LinkExporters::default();
+        for (time_ms, interval) in [(100..200, 10), (200..300, 20)] {
+            let profile = ExporterProfile {
+                sampling_interval: Some(interval),
+                ..ExporterProfile::default()
+            };
+            exporters.profiles.set_value(time_ms, [("a".into(), profile)].into());
+        }
+        let is_confirmed =
+            |time_ms| exporters.confirms_assumption(None, Some(1), time_ms, Assumption::SamplingInterval(10));
+        assert_eq!(
+            [100..=199, 99..=150, 150..=200, 250..=250].map(is_confirmed),
+            [true, false, false, false]
+        );
+    }
+}
