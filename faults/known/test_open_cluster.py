@@ -47,7 +47,7 @@ def start_unfinished_upgrade(cluster, *tap_names):
 
 def test_reclassification_is_exact_after_indirect_upgrade(cluster):
     """0.1.0 joins two connections that share a key, and 0.3.0 converts its cluster."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY")
+    start_release(cluster, "SPLITPATH_0_1_BINARY")
     records = build_connection(START, REQUEST, "video.example", 1000)
     records += build_connection(START + 100, REQUEST, "meeting.example", 20_000)
     records += build_connection(START, Key(dst_port=8443), "meeting.example", 500_000)
@@ -82,7 +82,7 @@ def test_third_hour_of_unjoined_flow_is_joined_or_has_note(cluster):
 def test_new_spooled_record_counts_after_restore_of_first_release(cluster, assert_result):
     """A late record of an hour in a 0.1.0 backup is spooled while all nodes are down."""
     current_binary = cluster.binary
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY")
+    start_release(cluster, "SPLITPATH_0_1_BINARY")
     tap = cluster.start_listener(max_delay=int(time.time()) - START - 2 * HOUR)
     sender, exporter = cluster.open_sender(), Exporter()
     send_datagrams(sender, exporter.encode_stream(120), tap)

@@ -11,7 +11,7 @@ from test_upgraded_history import send_hour_with_late_row, start_release, upgrad
 @pytest.mark.parametrize("has_floor", [False, True], ids=["control", "floor-within-hour"])
 def test_pending_withdrawal_finishes_after_indirect_upgrade(cluster, has_floor):
     """With a floor, the late row of 1 byte arrives past retention."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a")
     send_hour_with_late_row(cluster, 1, has_floor)
     cluster.publish_hours(START + HOUR)
     cluster.stop_nodes()

@@ -30,7 +30,7 @@ def test_late_reply_joins_connection_that_first_release_had_merged(cluster, unjo
 
     Past retention, 0.1.0 receives `unjoined_bytes` before the hour is published, and 0.3.0 `expired_bytes` after it.
     """
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a")
     set_node_settings(cluster, "engine", retention_ms=1000, checkpoint_interval_ms=1)
     cluster.send_file("first.csv", encode_csv(build_connection(START, build_key(1), "video.example", 2)))
     cluster.publish_hours(FLOOR_HOUR)

@@ -91,7 +91,7 @@ def send_hour_with_late_row(cluster, late_bytes, has_floor):
 @pytest.mark.parametrize("has_floor", [False, True], ids=["control", "floor-within-hour"])
 def test_replay_keeps_partial_marks(cluster, has_floor):
     """0.1.0 rejects a row of minute 10 that arrives at minute 40, and marks the hour. The floor is at minute 30."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a")
     send_hour_with_late_row(cluster, "invalid", has_floor)
     cluster.publish_hours()
     upgrade_nodes(cluster)
@@ -101,7 +101,7 @@ def test_replay_keeps_partial_marks(cluster, has_floor):
 
 
 @pytest.mark.parametrize(
-    "variable_name", ["SPLITPATH_0_3_BINARY", "SPLITPATH_PREVIOUS_BINARY"], ids=["control", "from-0.1.0"]
+    "variable_name", ["SPLITPATH_0_3_BINARY", "SPLITPATH_0_1_BINARY"], ids=["control", "from-0.1.0"]
 )
 def test_withdrawal_removes_marks_published_before_upgrade(cluster, variable_name):
     """COV-14. The published hour has one rejected row. It is withdrawn within retention, and sent again."""
@@ -119,7 +119,7 @@ def test_withdrawal_removes_marks_published_before_upgrade(cluster, variable_nam
 
 def test_withdrawal_of_first_interval_lifts_only_its_mark(cluster):
     """0.1.0 has marked the whole hour for one rejected row."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a")
     records = [*build_records(range(120), 1000), build_record(START + 600, "invalid")]
     cluster.run_tap("--stdin", "--until", format_time(START + 1800), stdin=encode_csv(records).decode())
     cluster.publish_hours()
@@ -137,7 +137,7 @@ def test_withdrawal_of_first_interval_lifts_only_its_mark(cluster):
 @pytest.mark.parametrize("has_loss", [False, True], ids=["control", "loss-after-floor"])
 def test_replay_marks_unpublished_intervals_before_floor(cluster, has_loss):
     """0.1.0 rejects a row of minute 10 that arrives at minute 40. The floor is at minute 30 of the open hour."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a")
     send_hour_with_late_row(cluster, "invalid" if has_loss else 1, has_floor=True)
     upgrade_nodes(cluster)
     cluster.publish_hours()
@@ -147,7 +147,7 @@ def test_replay_marks_unpublished_intervals_before_floor(cluster, has_loss):
 @pytest.mark.slow
 def test_replay_after_indirect_upgrade_keeps_records_past_retention(cluster):
     """0.3.0 converts the cluster, and counts a record of the floor's hour that the log no longer has."""
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY", "a", "b")
+    start_release(cluster, "SPLITPATH_0_1_BINARY", "a", "b")
     cluster.run_tap("--until", format_time(START + HOUR), name="b")
     send_hour_with_late_row(cluster, 1, has_floor=True)
     cluster.publish_hours(START + HOUR)

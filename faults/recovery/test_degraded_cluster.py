@@ -82,7 +82,7 @@ def test_orderly_stop_logs_no_raft_error(cluster):
 def test_upgrade_from_first_release_resumes(cluster, indexes):
     """K32. The voters `indexes` are upgraded, and any other keeps running 0.1.0."""
     current_binary = cluster.binary
-    start_release(cluster, "SPLITPATH_PREVIOUS_BINARY")
+    start_release(cluster, "SPLITPATH_0_1_BINARY")
     cluster.binary = current_binary
     for index in indexes:
         cluster.stop_node(index)

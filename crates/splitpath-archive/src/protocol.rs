@@ -1,5 +1,6 @@
 //! The archive's requests.
 
+use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{NodeId, with_schema_version};
@@ -52,10 +53,8 @@ pub struct RunQuery<Q>(pub Q, pub BodyVersion);
 /// to its peer.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BodyVersion {
-    /// `None` from a peer of cluster version 2.
-    #[serde(with = "splitpath_record::since_v3")]
+    /// Never `None`.
     version: Option<ClusterVersion>,
-    #[serde(with = "splitpath_record::since_v4")]
     is_compressed: bool,
 }
 
@@ -71,8 +70,10 @@ impl BodyVersion {
     /// each version of a publication, and a page of the feed must hold them all.
     pub fn encode_body(self, output: &impl Serialize) -> anyhow::Result<(Self, Vec<u8>)> {
         let version = self.version.min(Self::NEWEST.version);
-        let mut body = with_schema_version(version.unwrap_or(2), || postcard::to_vec(output))?;
-        let is_compressed = version >= Some(4) && body.len() > get_limits().max_body_bytes;
+        let mut body = with_schema_version(version.context("the peer names no version")?, || {
+            postcard::to_vec(output)
+        })?;
+        let is_compressed = body.len() > get_limits().max_body_bytes;
         if is_compressed {
             body = zstd::encode_all(&body[..], zstd::DEFAULT_COMPRESSION_LEVEL)?;
         }
@@ -81,9 +82,10 @@ impl BodyVersion {
 
     pub fn decode_body<T: DeserializeOwned>(self, body: &[u8]) -> anyhow::Result<T> {
         let decompressed = self.is_compressed.then(|| zstd::decode_all(body)).transpose()?;
-        Ok(with_schema_version(self.version.unwrap_or(2), || {
-            postcard::from_bytes_exact(decompressed.as_deref().unwrap_or(body))
-        })?)
+        Ok(with_schema_version(
+            self.version.context("the peer names no version")?,
+            || postcard::from_bytes_exact(decompressed.as_deref().unwrap_or(body)),
+        )?)
     }
 }
 

@@ -114,18 +114,15 @@ impl Manifest {
 pub fn encode_publication(
     previous: Option<PublicationId>,
     versions: Vec<ReportVersion>,
-    unpublished_from_ms: Option<u64>,
+    unpublished_from_ms: u64,
 ) -> (PublicationId, Vec<u8>) {
     let (headers, bodies): (_, Vec<_>) = versions
         .into_iter()
         .map(|version| (Bytes::from(encode_versioned(&version.header)), version.body))
         .unzip();
     let stored = StoredManifest { previous, headers };
-    let manifest = match unpublished_from_ms {
-        Some(_) => postcard::to_vec(&(FORMAT_VERSION, stored, unpublished_from_ms)),
-        None => postcard::to_vec(&(PREVIOUS_FORMAT_VERSION, stored)),
-    }
-    .expect("a manifest is serializable");
+    let manifest =
+        postcard::to_vec(&(FORMAT_VERSION, stored, Some(unpublished_from_ms))).expect("a manifest is serializable");
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
     encode_file(sequence, &manifest, &bodies)
 }
@@ -217,7 +214,7 @@ mod tests {
 
     #[test]
     fn detects_every_flipped_bit_and_truncation() {
-        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into(), Some(0));
+        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into(), 0);
         verify_publication(id, &content).unwrap();
         for index in 0..content.len() {
             assert!(

@@ -111,11 +111,9 @@ impl PublicationDraft<'_> {
             published_until_ms,
             ..expected.clone()
         };
-        let unpublished_from_ms =
-            (archive.control.get_state().cluster_version >= 4).then_some(expected.published_until_ms);
+        let unpublished_from_ms = expected.published_until_ms;
         // Hours that close without records get a number too, so that `as_of` determines which hours were published.
-        let closes_hours =
-            expected.latest_id.is_some() && unpublished_from_ms.is_some_and(|from_ms| from_ms < published_until_ms);
+        let closes_hours = expected.latest_id.is_some() && unpublished_from_ms < published_until_ms;
         // The loss of that file would break the chain, so it is not written to a single zone.
         if !versions.is_empty() || closes_hours && archive.control.get_state().membership.can_store_durably() {
             let encode_file = move || encode_publication(expected.latest_id, versions, unpublished_from_ms);

@@ -22,11 +22,7 @@ impl Archive {
     pub(crate) async fn request_temporary_copies(&self, id: PublicationId, holders: &[NodeId], timeout: Duration) {
         let state = self.control.get_state();
         let membership = &state.membership;
-        // Nodes of earlier releases neither read nor remove such a copy.
-        if state.cluster_version < 4
-            || membership.spans_zones(holders.iter().copied())
-            || membership.list_storage_zones().len() < 2
-        {
+        if membership.spans_zones(holders.iter().copied()) || membership.list_storage_zones().len() < 2 {
             return;
         }
         let request = CopyPublication {

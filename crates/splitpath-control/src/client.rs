@@ -4,6 +4,7 @@ use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
 use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
 use crate::tap_proxy::ProxyNetwork;
+use crate::upgrade::check_state_version;
 use crate::{Control, ControlError};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -94,6 +95,7 @@ impl ControlClient {
         let Some((next_request, state)) = self.call_leader(&request).await? else {
             return Ok(cached);
         };
+        check_state_version(&state)?;
         self.locator.update_addresses(&state.membership);
         let state = Arc::new(state);
         *self.cached_state.lock() = (next_request, state.clone());

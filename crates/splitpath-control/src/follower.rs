@@ -12,6 +12,7 @@ use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Updat
 use crate::raft::EncodedCommand;
 use crate::recovery::restore;
 use crate::service::ControlService;
+use crate::upgrade::check_state_version;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use splitpath_runtime::{Request, Router};
@@ -128,6 +129,7 @@ async fn poll_leader(service: &ControlService, request: &Follow) -> Result<Follo
             .map_err(|error| ControlError::Unavailable(format!("cannot download the control state: {error:#}")))?,
     };
     if let StateChange::State(state) = &update {
+        check_state_version(state)?;
         restore::check_local_log(service, state).await?;
     }
     Ok(FollowResponse {

@@ -68,8 +68,7 @@ pub struct Follow {
     /// The previous request was answered, which proves that both directions work. Otherwise the leader answers at
     /// once, with a linearizable read, and does not count a heartbeat.
     pub is_connected: bool,
-    /// The node can read [`Update::Snapshot`].
-    #[serde(with = "splitpath_record::since_v3")]
+    /// Always true. A leader of 0.4.0 would otherwise answer with [`Update::State`].
     pub accepts_pages: bool,
     /// Returned in the response, so that the heartbeat fails on a path that drops only large packets.
     #[serde(with = "splitpath_record::since_v4")]

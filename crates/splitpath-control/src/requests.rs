@@ -31,14 +31,14 @@ impl ControlClient {
         loop {
             attempt_count += 1;
             let id = state.create_request_id(topic, nonce);
-            let (error, id) = match (send_request(id).await, id) {
-                (Err(error), Some(id)) => (error, id),
+            let error = match send_request(Some(id)).await {
+                Err(error) => error,
                 // An action that had nothing to store has left its index to a delayed copy.
-                (Ok(response), Some(id)) if topic == RequestTopic::Billing => {
+                Ok(response) if topic == RequestTopic::Billing => {
                     (self.close_request(id).await).map_err(|error| create_unknown_outcome_error(&error.into()))?;
                     return Ok(response);
                 }
-                (result, _) => return result,
+                result => return result,
             };
             // A node that has not answered may still hold a copy. The abort has no effect if the request has ended.
             if let Err(ControlError::Unavailable(_)) = self.propose(RequestCommand::create_abort(id)).await {

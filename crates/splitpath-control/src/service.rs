@@ -55,7 +55,7 @@ pub struct ControlService {
     pub registrations: RegistrationQueue,
     pub audit_sink: AuditSink,
     /// Held from the audit of an operator's request until it is applied.
-    pub request_lock: tokio::sync::Mutex<crate::leader::group_names::RecentGroupNames>,
+    pub request_lock: tokio::sync::Mutex<()>,
     pub locator: Locator,
     /// The copy of the state that this node received from the leader.
     pub state: watch::Sender<Arc<ClusterState>>,

@@ -1,12 +1,13 @@
 //! Raises the cluster version once every node and running tap supports the next one.
 
-use crate::ControlClient;
 use crate::locator::REQUEST_TIMEOUT;
 use crate::service::ControlService;
+use crate::{ControlClient, ControlError};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpath_record::OLDEST_PEER_VERSION;
 use splitpath_runtime::{ClusterVersion, Peer, Request, Router, SUPPORTED_CLUSTER_VERSIONS, define_rpc};
-use splitpath_state::Command;
+use splitpath_state::{ClusterState, Command};
 use std::collections::BTreeSet;
 
 /// Returns the newest version that the node supports, and the negotiated version of each of its incoming connections.
@@ -23,6 +24,17 @@ pub fn register_handlers(router: &Router) {
     router.register_handler(move |_: Request<ListPeerVersions>| {
         std::future::ready(Ok((*SUPPORTED_CLUSTER_VERSIONS.end(), gate.list_peers())))
     });
+}
+
+/// Fails for a `state` from a leader of 0.4.0 whose own upgrade is unfinished. A leader of this release converts it.
+pub(crate) fn check_state_version(state: &ClusterState) -> Result<(), ControlError> {
+    state.is_usable().then_some(()).ok_or_else(|| {
+        ControlError::Unavailable(format!(
+            "the cluster is at cluster version {}, but this program needs {OLDEST_PEER_VERSION}; run `splitpath nodes \
+             finish-upgrade` with release 0.4.0, or restart all nodes with this release",
+            state.cluster_version
+        ))
+    })
 }
 
 /// Keeps the version gate of `router` at the cluster version of this node's state.

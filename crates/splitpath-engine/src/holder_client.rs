@@ -91,7 +91,6 @@ impl Services {
         let unreachable = &self.holder_history.unreachable_holders;
         let leader = *self.control.subscribe_leader().borrow();
         if unreachable.is_penalized(node)
-            && self.control.get_state().cluster_version >= 3
             && let Some(leader) = leader.filter(|&leader| leader != node && leader != self.control.node_id())
             && let Some(result) = self.relay.call_through_relay(leader, node, request).await
         {
@@ -366,11 +365,6 @@ impl Services {
     }
 
     async fn fetch_copies(&self, stream: StreamId) -> Option<CopyList> {
-        if self.control.get_state().cluster_version < 3 {
-            // The coordinator may not know `ListCopies`, so any member may have any batch.
-            let members = &self.control.get_state().membership.members;
-            return Some(members.keys().map(|&node| (node, (0..u64::MAX).into())).collect());
-        }
         let leader = *self.control.subscribe_leader().borrow();
         let (copies, _) = self
             .call_node(leader?, &ListCopies(stream), COPY_LIST_TIMEOUT)

@@ -23,7 +23,7 @@ impl Services {
         let documents = self.archive.read_documents(state, RULE_PERIOD_KEY_PREFIX).await?;
         let mut schedule = state.processing.rules.extend_schedule(&documents)?;
         let known_from_ms = state.processing.get_rules_known_from_ms();
-        if state.cluster_version < 4 || known_from_ms == 0 {
+        if known_from_ms == 0 {
             return Ok(schedule);
         }
         let named_rules = self.archive.list_hour_rules(0..known_from_ms).await?;

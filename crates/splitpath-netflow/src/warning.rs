@@ -17,7 +17,6 @@ pub(crate) enum Warning {
     UnsupportedSampling,
     WrongClock,
     SharedTransport,
-    /// 0.3.0 lacks this variant.
     UnknownBootTime,
 }
 

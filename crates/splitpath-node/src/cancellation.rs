@@ -5,7 +5,6 @@ use anyhow::{Context, Result, ensure};
 use splitpath_control::{ControlClient, ControlError};
 use splitpath_engine::PreviewWithdrawal;
 use splitpath_state::processing::{CANCELLATION_TIMEOUT, CancellationStep, ProcessingCommand, Revision};
-use splitpath_state::streams::StreamKind;
 use splitpath_state::{ClusterState, Command, Rejection};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -15,19 +14,6 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Cancels the correction `correction_id` and its withdrawals, unless a tap has received records in their ranges since.
 pub async fn cancel_withdrawals(client: &ControlClient, correction_id: Revision) -> Result<()> {
-    let state = client.fetch_state().await?;
-    if state.cluster_version < 4 {
-        let has_live_tap = (state.list_applied_withdrawals(correction_id))
-            .flat_map(|withdrawal| state.streams.list_unsealed_streams(withdrawal.tap))
-            .any(|(_, stream)| stream.kind == StreamKind::Live);
-        ensure!(
-            !has_live_tap,
-            "a live tap cannot pause for a cancellation yet: stop it, or run `splitpath nodes finish-upgrade`"
-        );
-        check_no_replacements(client, &state, correction_id).await?;
-        let command = ProcessingCommand::CancelCorrection { id: correction_id };
-        return client.propose_once(Command::Processing(command)).await;
-    }
     let create_command = |step| Command::Processing(ProcessingCommand::CancelCorrectionInSteps { correction_id, step });
     let prepare_cancellation = || client.propose(create_command(CancellationStep::Prepare));
     let mut prepared_id = None;

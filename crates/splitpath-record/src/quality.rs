@@ -214,7 +214,6 @@ pub(crate) struct BatchQuality {
     /// By the start and end of the time range, and whether they are retractable. The others of a range share one mark.
     dated: BTreeMap<(u64, u64, bool), SourceQuality>,
     pub retractions: Vec<DatedQuality>,
-    pub defers_retractions: bool,
     /// Waits for a batch with a watermark or a record, which gives it a time.
     undated: SourceQuality,
     /// The slices of the latest batch that has records, until the watermark passes them.
@@ -349,12 +348,7 @@ impl BatchQuality {
             quality,
         };
         let entries = std::mem::take(&mut self.dated).into_iter().map(create_entry);
-        let retraction_count = if self.defers_retractions {
-            0
-        } else {
-            self.retractions.len()
-        };
-        entries.chain(self.retractions.drain(..retraction_count)).collect()
+        entries.chain(self.retractions.drain(..)).collect()
     }
 }
 

@@ -21,7 +21,7 @@ pub enum SourceKind {
     Directory,
     /// Accompanies `Spool`, and has the times of all its records.
     LiveSample,
-    /// What files have left for the next run of `Spool`. It requires cluster version 4.
+    /// What files have left for the next run of `Spool`.
     FileState,
     /// Relates the sequence numbers of `Spool` to those of files.
     Transitions,
@@ -41,10 +41,8 @@ fn find_tag(position: &[u8]) -> Option<&'static [u8]> {
         .find(|tag| position.starts_with(tag))
 }
 
-/// Writes version 2 if it can, which the taps of earlier releases read.
 pub(crate) fn encode_shared_position(positions: &BTreeMap<SourceKind, Bytes>) -> Bytes {
-    let has_transitions = positions.keys().any(|&kind| kind >= SourceKind::Transitions);
-    encode_position(if has_transitions { POSITION_TAG } else { VERSION_2_TAG }, positions)
+    encode_position(POSITION_TAG, positions)
 }
 
 pub(crate) fn decode_shared_position(position: &[u8]) -> Result<BTreeMap<SourceKind, Bytes>> {

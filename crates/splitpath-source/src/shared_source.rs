@@ -4,7 +4,7 @@ use crate::files::{AbandonedCheck, LiveCheck, add_live_marks, cancel_live_retrac
 use crate::live::spool_position::apply_file_state;
 use crate::live::{mark_unsent_input, take_open_losses};
 use crate::shared_position::{SourceKind, decode_shared_position, encode_shared_position};
-use crate::transitions::{MIN_TRANSITIONS_VERSION, update_transitions};
+use crate::transitions::update_transitions;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{
@@ -65,14 +65,10 @@ impl SharedPositionSource {
         Self { unread_spool, ..self }
     }
 
-    fn can_store_transitions(&self) -> bool {
-        (self.store.as_ref()).is_some_and(|store| store.get_cluster_version() >= MIN_TRANSITIONS_VERSION)
-    }
-
     /// Records where the files end, and marks a sequence gap between them and the first live input.
     fn follow_transitions(&mut self, builder: &mut BatchBuilder, has_records: bool) -> Result<()> {
         if let Some(encoded) = self.source.take_file_ends()
-            && self.can_store_transitions()
+            && self.store.is_some()
         {
             let ends = postcard::from_bytes(&encoded)?;
             update_transitions(&mut self.positions, |transitions, live| {
@@ -235,7 +231,7 @@ impl Source for SharedPositionSource {
             self.positions
                 .insert(SourceKind::LiveSample, check.encode_position(builder));
         }
-        if let Some(file_state) = self.source.take_file_state().filter(|_| self.can_store_transitions()) {
+        if let Some(file_state) = self.source.take_file_state().filter(|_| self.store.is_some()) {
             self.positions.insert(SourceKind::FileState, file_state);
         }
         self.positions.insert(self.kind, progress.position);

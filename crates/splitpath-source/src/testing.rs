@@ -1,5 +1,7 @@
 //! A ledger and a log without a cluster, for tests and measurements.
 
+pub use crate::live::spool_position::convert_position_to_version_2;
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;

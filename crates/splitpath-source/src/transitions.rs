@@ -9,8 +9,6 @@ use splitpath_netflow::{ExportProgress, InputTransitions};
 use std::collections::BTreeMap;
 
 const POSITION_TAG: &[u8] = b"T\x01";
-/// Earlier taps cannot decode a position with this part, and do not store which gaps files have filled.
-pub(crate) const MIN_TRANSITIONS_VERSION: u8 = 4;
 
 /// Also returns the progress of the live input.
 pub(crate) fn decode_transitions(

@@ -90,9 +90,6 @@ impl ClusterState {
     }
 
     fn describe_largest_part(&self) -> String {
-        if self.cluster_version < 3 {
-            return "run `splitpath nodes finish-upgrade`, which moves its history into the archive".to_owned();
-        }
         let parts = [
             (
                 measure_encoding(&self.documents),

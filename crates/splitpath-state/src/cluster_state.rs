@@ -37,12 +37,11 @@ pub struct ClusterState {
 
 impl ClusterState {
     /// Returns the unsealed live streams that have lost an eligible node, but no pair of them. After the loss of another,
-    /// a seal could not rule out that their last batches are lost. Taps of earlier releases do not resume after a seal.
+    /// a seal could not rule out that their last batches are lost.
     pub fn list_degraded_streams(&self) -> Vec<StreamId> {
         let is_removed = |node: &NodeId| !self.membership.members.contains_key(node);
         let degraded = self.streams.streams.iter().filter(|(_, stream)| {
-            self.cluster_version >= 4
-                && stream.kind == StreamKind::Live
+            stream.kind == StreamKind::Live
                 && !stream.has_known_end()
                 && stream.eligible.iter().any(is_removed)
                 && !stream.list_copy_pairs().any(|pair| pair.iter().all(is_removed))
@@ -103,6 +102,11 @@ impl ClusterState {
             .list_ledger_purposes()
             .filter_map(|(purpose, is_locked)| is_locked.then_some(purpose));
         locked.chain(self.processing.list_open_purposes()).collect()
+    }
+
+    /// Whether nodes and clients can use this state. Otherwise only the leader reads it, to initialize or convert it.
+    pub fn is_usable(&self) -> bool {
+        self.is_initialized() && self.cluster_version >= splitpath_record::OLDEST_PEER_VERSION
     }
 
     pub fn encode_snapshot(&self) -> bytes::Bytes {

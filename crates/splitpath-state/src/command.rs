@@ -6,7 +6,7 @@ use super::{
 };
 use serde::{Deserialize, Serialize};
 use splitpath_record::LinkSettings;
-use splitpath_record::{ClusterVersion, SUPPORTED_CLUSTER_VERSIONS};
+use splitpath_record::{ClusterVersion, NEWEST_CLUSTER_VERSION, OLDEST_STORED_VERSION};
 use std::collections::BTreeSet;
 
 /// Of the capacities and outages in the link settings together.
@@ -46,7 +46,7 @@ impl Command {
     /// Returns the cluster version from which the command is accepted. A new or changed command names its own here.
     pub fn get_required_version(&self) -> ClusterVersion {
         match self {
-            Self::Initialize(_) => *SUPPORTED_CLUSTER_VERSIONS.end(),
+            Self::Initialize(_) => NEWEST_CLUSTER_VERSION,
             Self::Request(_) | Self::Streams(streams::StreamsCommand::AnnounceMarks { .. }) => 4,
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
@@ -69,7 +69,7 @@ impl Command {
                 | membership::MembershipCommand::SetTapLoads(_)
                 | membership::MembershipCommand::RegisterAll(_),
             ) => 3,
-            _ => *SUPPORTED_CLUSTER_VERSIONS.start(),
+            _ => OLDEST_STORED_VERSION,
         }
     }
 }
@@ -84,9 +84,6 @@ impl ClusterState {
             return Err(Rejection::Invalid(
                 "exporter profiles need cluster version 5; run `splitpath nodes finish-upgrade` first".into(),
             ));
-        }
-        if self.cluster_version < 3 {
-            return Ok(Command::SetLinks(next));
         }
         let tap_names: BTreeSet<&str> = self.streams.taps.values().map(|tap| tap.name.as_str()).collect();
         next.check_names(MAX_LINK_PERIOD_COUNT, |name| tap_names.contains(name))
@@ -133,7 +130,7 @@ impl ClusterState {
                     for (&tap, registration) in &mut self.streams.taps {
                         registration
                             .ledger
-                            .add_unrecorded_loss(self.cluster_version, self.processing.released.has_batches(tap));
+                            .add_unrecorded_loss(self.processing.released.has_batches(tap));
                     }
                     self.compact_history();
                 }

@@ -8,7 +8,6 @@ use super::Rejection;
 use super::processing::{BlobPurpose, Revision};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::ClusterVersion;
 use splitpath_record::{Digest, Ledger, LedgerContent, RestoredInput, SavedPrefix, SequenceSet, StreamId, TapId};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -129,8 +128,8 @@ impl LedgerState {
     }
 
     /// Before cluster version 3, a release of lost batches left no trace in the ledger.
-    pub fn add_unrecorded_loss(&mut self, cluster_version: ClusterVersion, has_released_batches: bool) {
-        if cluster_version < 3 && has_released_batches {
+    pub fn add_unrecorded_loss(&mut self, has_released_batches: bool) {
+        if has_released_batches {
             Arc::make_mut(&mut self.value).add_loss((0..u64::MAX).into());
         }
     }

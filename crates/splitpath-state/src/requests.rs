@@ -172,9 +172,9 @@ impl RequestLog {
 
 impl ClusterState {
     /// Returns the id for a request that starts at this state, or `None` before cluster version 4. `nonce` is random.
-    pub fn create_request_id(&self, topic: RequestTopic, nonce: u64) -> Option<RequestId> {
+    pub fn create_request_id(&self, topic: RequestTopic, nonce: u64) -> RequestId {
         let index = self.requests.get_next_index(topic);
-        (self.cluster_version >= 4).then_some(RequestId { topic, index, nonce })
+        RequestId { topic, index, nonce }
     }
 
     /// Returns the command that applies `command` as the request `id`, and keeps `response` for its other copies.
@@ -226,7 +226,7 @@ mod tests {
     }
 
     fn create_id(state: &ClusterState, nonce: u64) -> RequestId {
-        state.create_request_id(RequestTopic::Billing, nonce).unwrap()
+        state.create_request_id(RequestTopic::Billing, nonce)
     }
 
     /// Plans a write from the current state, as a node does for each copy of a request. `text` is also the response.
@@ -261,7 +261,7 @@ mod tests {
     fn aborted_and_superseded_requests_have_no_effect() {
         let mut state = create_state();
         let ids = [1, 2].map(|nonce| create_id(&state, nonce));
-        let other_topic_id = state.create_request_id(RequestTopic::Rules, 3).unwrap();
+        let other_topic_id = state.create_request_id(RequestTopic::Rules, 3);
         state.apply_command(RequestCommand::create_abort(ids[0])).unwrap();
         let statuses = ids.map(|id| state.requests.get_status(id));
         assert_eq!(statuses, [RequestStatus::Aborted, RequestStatus::Superseded]);

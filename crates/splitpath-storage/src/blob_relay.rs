@@ -84,7 +84,7 @@ impl Storage {
 
     fn find_relay_node(&self) -> Option<NodeId> {
         let leader = *self.control.subscribe_leader().borrow();
-        leader.filter(|&leader| leader != self.control.node_id() && self.control.get_state().cluster_version >= 4)
+        leader.filter(|&leader| leader != self.control.node_id())
     }
 
     async fn run_blob_offers(self) {

@@ -154,8 +154,7 @@ fn find_expired_blocks(state: &ClusterState, stream: StreamId, future_from_ms: u
             withdrawn.push((entry.get_batch_count(stream), time_ms));
         }
     }
-    // An earlier release takes an empty block for a damaged one.
-    (state.cluster_version >= 4 && !(sequences.is_empty() && withdrawn.is_empty())).then(|| BlockExpiry {
+    (!(sequences.is_empty() && withdrawn.is_empty())).then(|| BlockExpiry {
         resumable_sequence: saved_count.saturating_sub(1).min(sequences.get_bounds().end),
         sequences,
         floor_ms,

@@ -1,7 +1,6 @@
 //! Lets a tap read and write the blobs of its own ledger, and read the digests of its own records.
 
 use crate::Storage;
-use crate::budget::WritePriority;
 use crate::protocol::{
     GetTotalsBudget, LEDGER_WAIT_TIMEOUT, PieceDigestPage, ReadLedgerBlob, ReadPieceDigests, WaitForLedgerChange,
     WriteDecoderBlob, WriteLedgerBlob,
@@ -16,7 +15,6 @@ use splitpath_state::decoder_checkpoint::get_checkpoint_purpose;
 use splitpath_state::file_ledger::LedgerState;
 use splitpath_state::processing::BlobPurpose;
 use splitpath_state::streams::COPY_COUNT;
-use splitpath_state::{ClusterState, Member};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
@@ -163,9 +161,6 @@ impl Storage {
         let mut needed = SequenceSet::from(sequences).difference(&state.processing.get_expired_sequences(stream));
         let mut blocks = Vec::new();
         let slices_ms = filter.get_slices_ms();
-        if state.cluster_version < 3 && !needed.is_empty() {
-            self.copy_first_batch(&state, stream, &needed).await;
-        }
         if !needed.is_empty() {
             let missing = needed.difference(&self.log.find_held(stream, &needed));
             let held = needed.take_before(missing.iter().next().unwrap_or(u64::MAX));
@@ -221,22 +216,6 @@ impl Storage {
                 .map(|piece| piece.packet_checksum.0),
         );
         Ok((page, vec![body.into()]))
-    }
-
-    /// Tries to hold the first of `sequences`, since its holders may run a release that cannot serve digests.
-    async fn copy_first_batch(&self, state: &ClusterState, stream: StreamId, sequences: &SequenceSet) {
-        for source in Vec::from_iter(state.membership.select_nodes(Member::serves_data)) {
-            if self
-                .log
-                .find_held(stream, sequences)
-                .contains(sequences.get_bounds().start)
-            {
-                return;
-            }
-            _ = self
-                .copy_next_batches(source, stream, sequences, WritePriority::Ordinary)
-                .await;
-        }
     }
 
     async fn select_pieces(

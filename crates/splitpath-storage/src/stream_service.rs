@@ -248,10 +248,8 @@ impl StreamService {
             if unread.is_empty() {
                 let is_authoritative = is_confirmed && !log.is_tail_damaged(stream);
                 let is_complete = is_authoritative || (was_readable && !log.has_unreadable_segments());
-                // An older tap would not see `has_read_errors`.
-                let can_report_errors = self.storage.control.get_state().cluster_version >= 4;
                 ensure!(
-                    is_complete || can_report_errors && !log.has_recent_read_errors(TAIL_RESCAN_COUNT),
+                    is_complete || !log.has_recent_read_errors(TAIL_RESCAN_COUNT),
                     "part of the log has read errors, and may hold batches of stream {stream}"
                 );
                 return Ok(StreamTail {

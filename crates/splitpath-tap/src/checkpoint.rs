@@ -16,7 +16,6 @@ use tokio::time::timeout;
 
 const BLOB_TIMEOUT: Duration = Duration::from_secs(4);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_CLUSTER_VERSION: u8 = 4;
 
 pub(crate) struct CheckpointStore<'a> {
     client: &'a ControlClient,
@@ -87,9 +86,6 @@ impl<'a> CheckpointStore<'a> {
         let registration = &state.streams.taps[&stream.tap];
         if content.is_empty() && registration.decoder_checkpoint.blobs.is_empty() {
             return Ok(true);
-        }
-        if state.cluster_version < MIN_CLUSTER_VERSION {
-            return Ok(false);
         }
         let version = registration.get_checkpoint_version();
         let request = WriteDecoderBlob {

@@ -12,7 +12,6 @@ use splitpath_storage::protocol::{ForwardInput, TakeForwardedInput};
 use std::time::Duration;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_CLUSTER_VERSION: u8 = 4;
 
 pub(crate) async fn forward_input(client: &ControlClient, state: &ClusterState, stream: StreamId, input: Bytes) {
     call_eligible_nodes(client, state, stream, |node| ForwardInput { node, stream }, vec![input]).await;
@@ -37,8 +36,7 @@ async fn call_eligible_nodes<R: Rpc>(
     create_request: impl Fn(NodeId) -> R,
     body: Vec<Bytes>,
 ) -> Vec<Bytes> {
-    let Some(entry) = (state.streams.streams.get(&stream)).filter(|_| state.cluster_version >= MIN_CLUSTER_VERSION)
-    else {
+    let Some(entry) = state.streams.streams.get(&stream) else {
         return Vec::new();
     };
     let mut calls = Vec::new();

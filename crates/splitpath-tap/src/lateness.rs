@@ -154,20 +154,14 @@ async fn commit_announcements(
     announcements: &watch::Sender<Announcements>,
 ) -> Infallible {
     let mut changes = announcements.subscribe();
-    let mut cluster_version = 0;
     loop {
         _ = changes.wait_for(|pending| *pending != Announcements::default()).await;
         let sent = changes.borrow().clone();
         let late = (sent.late).map(|announcement| StreamsCommand::AnnounceLateRecords { stream, announcement });
         let marks = (sent.marks.clone()).map(|announcement| StreamsCommand::AnnounceMarks { stream, announcement });
         let propose_commands = async {
-            if cluster_version < 4 {
-                cluster_version = client.fetch_state().await?.cluster_version;
-            }
-            if cluster_version >= 4 {
-                for command in late.into_iter().chain(marks) {
-                    client.propose(Command::Streams(command)).await?;
-                }
+            for command in late.into_iter().chain(marks) {
+                client.propose(Command::Streams(command)).await?;
             }
             Ok(())
         };

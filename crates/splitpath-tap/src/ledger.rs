@@ -337,8 +337,7 @@ impl LedgerStore for ClusterLedgerStore {
         self.submit_request(async move {
             let state = retry_operation("lock the ledger", None, || acquire_lock(&client, stream)).await?;
             anyhow::ensure!(is_open(&state, stream), FencedError(stream));
-            let mut ledger = state.streams.taps[&stream.tap].ledger.clone();
-            ledger.add_unrecorded_loss(state.cluster_version, state.processing.released.has_batches(stream.tap));
+            let ledger = &state.streams.taps[&stream.tap].ledger;
             *locked.lock() = ledger.clone();
             *cluster_version.lock() = state.cluster_version;
             Ok((ledger.version, ledger.value.clone()))

@@ -60,7 +60,6 @@ struct BatchLimits {
 impl SourceState {
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.source.set_cluster_version(cluster_version);
-        self.builder.set_cluster_version(cluster_version);
     }
 
     /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
@@ -182,7 +181,7 @@ impl SourceReader {
         }
     }
 
-    /// Tells the source and the builder `cluster_version`, and returns a future that updates it until it is the newest.
+    /// Tells the source `cluster_version`, and returns a future that updates it until it is the newest.
     pub fn follow_cluster_version<'a>(
         &self,
         client: &'a ControlClient,

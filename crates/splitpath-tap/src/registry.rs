@@ -3,11 +3,11 @@
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::retry::retry_operation;
 use crate::seal::seal_previous_streams;
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use splitpath_control::ControlClient;
 use splitpath_record::TapId;
 use splitpath_state::streams::{StreamKind, StreamsCommand};
-use splitpath_state::tap_changes::{TapChange, TapChangeKind, repeat_scheduled_retirements};
+use splitpath_state::tap_changes::{TapChange, TapChangeKind};
 use splitpath_state::{ClusterState, Command};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,24 +18,8 @@ const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
     let state = client.fetch_state().await?;
     let tap = state.streams.find_tap(name).map(|tap_id| &state.streams.taps[&tap_id]);
-    let mut changes = tap.map(|tap| tap.changes.clone()).unwrap_or_default();
-    propose_change(client, name, &changes, change).await?;
-    // Before cluster version 4, the state machine does not repeat the scheduled retirements itself.
-    if state.cluster_version < 4 && changes.last() != Some(&change) {
-        changes.push(change);
-        let stored_count = changes.len();
-        repeat_scheduled_retirements(&mut changes);
-        for index in stored_count..changes.len() {
-            let (stored, remaining) = changes.split_at(index);
-            propose_change(client, name, stored, remaining[0])
-                .await
-                .with_context(|| {
-                    let schedule = Vec::from_iter(remaining.iter().map(TapChange::to_string)).join(", ");
-                    format!("tap {name} is {change}, but these changes must be scheduled again: {schedule}")
-                })?;
-        }
-    }
-    Ok(())
+    let changes = tap.map(|tap| tap.changes.clone()).unwrap_or_default();
+    propose_change(client, name, &changes, change).await
 }
 
 /// Seals all streams of the tap `name`. Returns a state that shows this, and the tap's id.

@@ -45,7 +45,7 @@ struct OpenedStream {
     cluster_version: u8,
     eligible_version: u64,
     /// `None` if the cluster version does not allow the stream to be paused.
-    writer_id: Option<u64>,
+    writer_id: u64,
 }
 
 /// Saves the records of `source` that no earlier run of the tap has saved, and returns once all are saved.
@@ -184,13 +184,10 @@ pub async fn run_tap(
     let (read_result, summary) = result?;
 
     let saved_prefix = sender.window.lock().saved_prefix().clone();
-    let command = match writer_id {
-        Some(writer_id) => StreamsCommand::Pause {
-            stream,
-            writer_id,
-            saved_prefix,
-        },
-        None => StreamsCommand::Seal { stream, saved_prefix },
+    let command = StreamsCommand::Pause {
+        stream,
+        writer_id,
+        saved_prefix,
     };
     retry_operation("end the stream", None, || {
         client.propose(Command::Streams(command.clone()))
@@ -367,6 +364,6 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         destinations,
         cluster_version: state.cluster_version,
         eligible_version: paused.map_or(0, |(_, paused)| paused.get_next_writer_version()),
-        writer_id: (state.cluster_version >= 3).then_some(writer_id),
+        writer_id,
     }))
 }

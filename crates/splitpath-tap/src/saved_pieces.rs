@@ -104,7 +104,6 @@ pub(crate) async fn check_saved_batches(
         let has_all_batches = status.unavailable_batch_count == 0
             || !status.under_replicated_taps.contains(&state.streams.taps[&tap].name);
         if !has_all_batches {
-            // Nodes of earlier releases do not know this request.
             let unavailable_ms = splitpath_storage::fetch_unavailable_times(client, tap).await;
             ensure!(
                 unavailable_ms.is_ok_and(|unavailable_ms| unavailable_ms.is_disjoint(time_ms)),

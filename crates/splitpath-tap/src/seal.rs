@@ -86,7 +86,7 @@ pub(crate) async fn fence_and_seal(
         // The eligible set is read after the fence, because the writer can change it until then.
         let command = if stream.status == StreamStatus::Open {
             // A live writer that resumes could not save between a fence and a seal that waits for a node.
-            if is_temporary && stream.kind == StreamKind::Live && state.cluster_version >= 4 {
+            if is_temporary && stream.kind == StreamKind::Live {
                 read_tails(client, &state, stream_id, stream).await?;
             }
             StreamsCommand::Fence {

@@ -1,6 +1,5 @@
 //! Serves proposals, reads and the nodes' long polls.
 
-use super::group_names::changes_link_names;
 use crate::protocol::{
     Follow, FollowResponse, ForwardHeartbeats, ForwardProposals, LeaderResult, ListVoters, NotLeader, POLL_DURATION,
     Propose, ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
@@ -61,23 +60,12 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
             }));
         }
         // One request at a time, so that only the attempt which can take effect is audited.
-        let mut request_guard = match matches!(command, Command::Request(_)) || changes_link_names(&command) {
-            true => Some(service.request_lock.lock().await),
-            false => None,
+        let _request_guard = match command {
+            Command::Request(_) => Some(service.request_lock.lock().await),
+            _ => None,
         };
-        if let Some(result @ Err(_)) = request_guard
-            .as_ref()
-            .map(|names| names.check_command(&state, &command))
-        {
-            let version = state.version;
-            return Ok(Ok(ApplyOutcome { version, result }));
-        }
         audit_command(&service, &service.get_applied_state(), &request.peer, &command);
-        let outcome = write_command(&service, &command).await;
-        if let (Some(names), Ok(ApplyOutcome { result: Ok(()), .. })) = (&mut request_guard, &outcome) {
-            names.record_command(&command);
-        }
-        Ok(outcome)
+        Ok(write_command(&service, &command).await)
     });
     service.register_handler(router, async |service, _: Request<ListVoters>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|_| {
@@ -191,7 +179,7 @@ pub(crate) fn create_redirection(service: &ControlService) -> NotLeader {
     }
 }
 
-/// Confirms the leadership according to `policy`, and returns the initialized state.
+/// Confirms the leadership according to `policy`, and returns the state once it is usable.
 async fn read_state(service: &ControlService, policy: LinearizerOption) -> LeaderResult<Arc<ClusterState>> {
     service
         .raft
@@ -200,7 +188,7 @@ async fn read_state(service: &ControlService, policy: LinearizerOption) -> Leade
         .map_err(|_| create_redirection(service))?;
     wait_for_version_after(service, 0).await;
     Some(service.get_applied_state())
-        .filter(|state| state.is_initialized())
+        .filter(|state| state.is_usable())
         .ok_or_else(|| create_redirection(service))
 }
 
@@ -292,7 +280,6 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
         node,
         version,
         is_connected,
-        accepts_pages,
         padding,
         ..
     } = request;
@@ -312,8 +299,7 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
     let applied = service.applied.borrow();
     let update = match applied.list_commands_after(version) {
         Some(commands) if version > 0 => Update::Commands(commands),
-        _ if accepts_pages => offer_snapshot(service, &applied),
-        _ => Update::State(applied.state.clone()),
+        _ => offer_snapshot(service, &applied),
     };
     Ok(Ok(FollowResponse {
         leader: service.node.id,
@@ -325,14 +311,11 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
 
 async fn register_node(service: &ControlService, node: NodeDescriptor) -> LeaderResult<()> {
     let member_count = service.get_applied_state().membership.members.len();
-    let command = if service.get_applied_state().cluster_version < 3 {
-        MembershipCommand::Register(node)
-    } else if let Some(nodes) = service.registrations.collect_batch(node, member_count).await {
-        MembershipCommand::RegisterAll(nodes)
-    } else {
+    let Some(nodes) = service.registrations.collect_batch(node, member_count).await else {
         return Ok(());
     };
-    write_command(service, &Command::Membership(command)).await.map(drop)
+    let command = Command::Membership(MembershipCommand::RegisterAll(nodes));
+    write_command(service, &command).await.map(drop)
 }
 
 fn offer_snapshot(service: &ControlService, applied: &AppliedState) -> Update {

@@ -2,7 +2,6 @@
 
 pub mod detector;
 pub mod diagnostics;
-pub mod group_names;
 pub mod handlers;
 pub mod reachability;
 mod resignation;
@@ -14,6 +13,7 @@ use crate::recovery::read_voter_state;
 use crate::service::{ControlService, commit_command};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
+use splitpath_record::OLDEST_PEER_VERSION;
 use splitpath_runtime::{RetryPolicy, WorkClass};
 use splitpath_state::Command;
 
@@ -39,7 +39,7 @@ async fn lead_term(service: &ControlService, term: u64) {
         backoff.wait_after_failure().await;
     }
     tracing::info!(term, "this node is the leader");
-    while !service.get_applied_state().is_initialized() {
+    while !service.get_applied_state().is_usable() {
         if let Err(error) = initialize_state(service).await {
             tracing::warn!("cannot initialize the cluster: {error:#}");
             backoff.wait_after_failure().await;
@@ -54,8 +54,16 @@ async fn lead_term(service: &ControlService, term: u64) {
     );
 }
 
-/// Commits the converted state of cluster version 1, or else the first state of a new cluster.
+/// Commits the next step of the conversion of an earlier release's state, or else the first state of a new cluster.
 async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
+    let state = service.get_applied_state();
+    if state.is_initialized() {
+        tracing::info!(
+            "converting the control state of cluster version {}",
+            state.cluster_version
+        );
+        return commit_command(service, Command::RaiseClusterVersion(OLDEST_PEER_VERSION)).await;
+    }
     let legacy_log = service.applied.borrow().legacy_log.clone();
     if !legacy_log.is_empty() {
         let mut state = service

@@ -106,9 +106,6 @@ async fn select_candidates(
 /// Returns the voters that reach more of the members with data than this node does.
 async fn list_successors(service: &ControlService) -> Vec<NodeId> {
     let state = service.get_applied_state();
-    if state.cluster_version < 4 {
-        return Vec::new();
-    }
     let membership = &state.membership;
     let members = Vec::from_iter(membership.select_nodes(|member| !member.profile.is_vote_only));
     // Most members of a large cluster keep no connection to the leader, so it only tests its own to them.

@@ -113,7 +113,7 @@ pub async fn transfer_leadership(
 async fn dedicate_voters(service: &ControlService, voters: &BTreeSet<NodeId>) -> Result<()> {
     let state = service.get_applied_state();
     let dedicated_voters = state.membership.choose_dedicated_voters(voters);
-    if state.cluster_version < 3 || dedicated_voters == state.membership.dedicated_voters {
+    if dedicated_voters == state.membership.dedicated_voters {
         return Ok(());
     }
     commit_command(

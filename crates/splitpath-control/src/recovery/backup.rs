@@ -15,7 +15,7 @@ pub type ControlFiles = Vec<(String, Bytes)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct BackUpControlState {
-    #[serde(with = "splitpath_record::since_v3")]
+    /// Always true. A node of 0.4.0 would otherwise put the Raft file into its response.
     accepts_pages: bool,
 }
 
@@ -45,10 +45,7 @@ impl ControlClient {
     }
 }
 
-pub(super) async fn encode_control_files(
-    service: &ControlService,
-    request: BackUpControlState,
-) -> Result<ControlBackup> {
+pub(super) async fn encode_control_files(service: &ControlService) -> Result<ControlBackup> {
     service
         .raft
         .ensure_linearizable(ReadPolicy::ReadIndex)
@@ -70,12 +67,9 @@ pub(super) async fn encode_control_files(
     };
     let name = identity.format_raft_file_name();
     let content = service.store.encode_prefix(end_index).into();
-    if request.accepts_pages {
-        backup
-            .paged_files
-            .push((name, service.pages.offer_content(&service.node.address, content)));
-    } else {
-        backup.files.push((name, content));
-    }
+
+    backup
+        .paged_files
+        .push((name, service.pages.offer_content(&service.node.address, content)));
     Ok(backup)
 }

@@ -13,9 +13,8 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
-use splitpath_runtime::SUPPORTED_CLUSTER_VERSIONS;
+use splitpath_record::{NEWEST_CLUSTER_VERSION, OLDEST_PEER_VERSION, OLDEST_STORED_VERSION};
 use splitpath_state::Command;
-use splitpath_state::processing::ProcessingCommand;
 use splitpath_state::recovery::RecoverySource;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -34,7 +33,7 @@ pub struct ForceVoters {
     /// Every majority includes a remaining voter whose disk is known to be current, so no command is lost.
     #[serde(with = "splitpath_record::since_v4")]
     has_all_commands: bool,
-    /// Every node that answers runs this release or a later one.
+    /// Always true. A node of 0.4.0 would otherwise expect older ones beside it.
     #[serde(with = "splitpath_record::since_v4")]
     is_upgraded: bool,
 }
@@ -77,7 +76,7 @@ impl ForceVoters {
         voters.insert(source.node.id, source.node.address.clone());
         let is_current = |id| states.0.get(&id).is_some_and(|state| !state.is_recovering);
         let request = Self {
-            is_upgraded: states.0.values().all(|state| state.records_recovery),
+            is_upgraded: true,
             has_all_commands: source.intersects_every_majority(is_current),
             voters: voters
                 .into_iter()
@@ -96,7 +95,7 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         term,
         last_log_id,
         has_all_commands,
-        is_upgraded,
+        ..
     } = request;
     check_source_with_members(service, &voters).await?;
     let local = read_voter_state(service).await?;
@@ -124,10 +123,6 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     } else {
         Some(RecoverySource::Minority)
     };
-    // The state of cluster version 2 cannot record skipped numbers.
-    let raise = (is_upgraded && source == Some(RecoverySource::Minority))
-        .then(|| EncodedCommand::from_command(&Command::RaiseClusterVersion(3), *SUPPORTED_CLUSTER_VERSIONS.start()))
-        .transpose()?;
     let wall_time_ms = service.environment.host.get_wall_time_ms();
     let recovery_time = source.is_some().then(|| RecoveryTime {
         wall_time_ms,
@@ -139,9 +134,7 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         .transpose()?
         .into_iter()
         .flatten();
-    let payloads = raise
-        .into_iter()
-        .chain(commands)
+    let payloads = commands
         .map(EntryPayload::Normal)
         .chain([EntryPayload::Membership(voters.into())]);
     let create_entry = |(payload, index)| RaftEntry {
@@ -191,24 +184,18 @@ async fn check_source_with_members(service: &ControlService, voters: &BTreeMap<N
 
 /// Returns the commands that must precede a forced quorum.
 pub(crate) fn create_recovery_commands(source: RecoverySource, wall_time_ms: u64) -> Result<Vec<EncodedCommand>> {
-    let preparation = match source {
-        // No node of the backup's release is left, and only the newest cluster version avoids reusing numbers.
-        RecoverySource::Backup { .. } => Some(Command::RaiseClusterVersion(*SUPPORTED_CLUSTER_VERSIONS.end())),
-        // An unfinished upgrade rejects `RecordRecovery`, and nodes of the previous release may be left.
-        RecoverySource::Minority => Some(Command::Processing(ProcessingCommand::RecordRestore { wall_time_ms })),
-        RecoverySource::IntersectingVoters => None,
+    // The stored state may predate `RecordRecovery`. No node of a backup's release is left.
+    let version = match source {
+        RecoverySource::Backup { .. } => NEWEST_CLUSTER_VERSION,
+        _ => OLDEST_PEER_VERSION,
     };
-    let commands = preparation
-        .into_iter()
-        .chain([Command::RecordRecovery { source, wall_time_ms }]);
-    commands
-        .map(|command| {
-            Ok(EncodedCommand::from_command(
-                &command,
-                *SUPPORTED_CLUSTER_VERSIONS.start(),
-            )?)
-        })
-        .collect()
+    [
+        Command::RaiseClusterVersion(version),
+        Command::RecordRecovery { source, wall_time_ms },
+    ]
+    .iter()
+    .map(|command| Ok(EncodedCommand::from_command(command, OLDEST_STORED_VERSION)?))
+    .collect()
 }
 
 /// Forces the quorum for `splitpath restore`, and removes the restore marker once this node has a leader.
@@ -285,13 +272,6 @@ impl QuorumDiagnosis {
     /// Makes the voters that answered the only voters. Commands that only the others had stored are lost.
     pub async fn force_voters(&self, client: &ControlClient) -> Result<()> {
         let (address, request) = ForceVoters::from_states(&self.0)?;
-        let source = self.0.find_most_advanced().expect("the request has a source");
-        ensure!(
-            source.records_recovery || source.intersects_every_majority(|id| request.voters.contains_key(&id)),
-            "node {:?} runs an earlier release, which would not mark the lost records and would use stream names \
-             again; restart it with this release, and repeat the command. Nothing was changed",
-            source.node.name
-        );
         Ok(client.environment().call(address, &request, REQUEST_TIMEOUT).await?)
     }
 }

@@ -82,8 +82,8 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<force::ForceVoters>| {
         force::append_configuration(&service, request.header).await
     });
-    service.register_handler(router, async |service, request: Request<backup::BackUpControlState>| {
-        backup::encode_control_files(&service, request.header).await
+    service.register_handler(router, async |service, _: Request<backup::BackUpControlState>| {
+        backup::encode_control_files(&service).await
     });
 }
 

@@ -7,7 +7,6 @@ use super::voter_states::{RecoveringVoter, VoterState, VoterStates};
 use crate::raft::LogId;
 use crate::raft::store::StoreEnd;
 use crate::service::ControlService;
-use anyhow::ensure;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -103,11 +102,6 @@ pub(super) async fn read_configuration_id(service: &ControlService) -> anyhow::R
 
 pub(super) fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<PrepareShutdown>| {
-        // A process of an earlier release would recover without claiming the record.
-        ensure!(
-            service.state.borrow().cluster_version >= 4,
-            "the upgrade is not finished"
-        );
         let configuration_id = read_configuration_id(&service).await?;
         (service.shutdown_records).prepare_record(request.header.voter, request.header.id, configuration_id);
         Ok(())
@@ -123,7 +117,7 @@ pub async fn report_shutdown(service: &ControlService, end: StoreEnd) {
     let state = service.get_applied_state();
     let voter = service.node.id;
     let mut voters = BTreeSet::from_iter(service.raft.voter_ids());
-    if state.cluster_version < 4 || !voters.remove(&voter) || !service.gate.allows_candidate(end.last_log_id) {
+    if !voters.remove(&voter) || !service.gate.allows_candidate(end.last_log_id) {
         return;
     }
     let id = service.environment.host.generate_random();

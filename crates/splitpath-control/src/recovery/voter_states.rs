@@ -45,7 +45,7 @@ pub struct VoterState {
     /// The node's log comes from a backup, and has had no leader yet.
     #[serde(with = "splitpath_record::since_v4")]
     pub is_restored: bool,
-    /// The node's release records the possible loss when it forces a quorum.
+    /// Always true. A client of 0.4.0 would otherwise take this node for an older one.
     #[serde(with = "splitpath_record::since_v4")]
     pub records_recovery: bool,
     /// What the recovering voter of the request has left at its last shutdown.

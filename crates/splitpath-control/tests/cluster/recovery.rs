@@ -167,8 +167,8 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     }
     diagnosis.force_voters(&client).await.unwrap();
     cluster.wait_until_healthy().await;
-    // One more command skips the numbers that an old disk may have forgotten.
-    assert_eq!(cluster.get_state().version, version + 2);
+    // Two more commands convert an older state, and skip the numbers that an old disk may have forgotten.
+    assert_eq!(cluster.get_state().version, version + 3);
     assert!(cluster.get_state().restores.raise_number(0_u64) > 0);
     assert!(cluster.get_state().processing.losses.entries.is_empty());
 }

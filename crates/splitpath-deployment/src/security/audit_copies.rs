@@ -109,10 +109,6 @@ impl AuditReplication {
         loop {
             tokio::time::sleep(self.environment.host.align_delay(COPY_INTERVAL)).await;
             let state = self.control.get_state();
-            // Nodes of earlier releases do not know the requests.
-            if state.cluster_version < 4 {
-                continue;
-            }
             is_restored = is_restored || self.restore_log(&state).await.is_ok();
             for holder in choose_holders(&state, self.control.node_id()) {
                 let known = progress.entry(holder).or_default();

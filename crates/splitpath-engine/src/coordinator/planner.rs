@@ -351,9 +351,8 @@ impl Planner {
         if needs_space {
             self.catalog.shrink_remaining_batches();
         }
-        let narrows_floor = needs_space
-            && state.cluster_version >= 4
-            && (state.processing.find_narrower_floor(self.catalog.get_position())).is_some();
+        let narrows_floor =
+            needs_space && (state.processing.find_narrower_floor(self.catalog.get_position())).is_some();
         let has_work = step.is_some() || prefetch.is_some() || adds_checkpoint || narrows_floor;
         (has_work || has_late_input || is_position_behind || is_watermark_needed).then(|| Plan {
             plan_index: self.plan_count,

@@ -211,8 +211,7 @@ impl StepBuilder {
     /// Whether only the open span prevents an idle checkpoint.
     pub fn needs_span_end(&self, context: &PlanContext) -> bool {
         let processing = &context.state.processing;
-        context.state.cluster_version >= 3
-            && !processing.live.spans.is_empty()
+        !processing.live.spans.is_empty()
             && processing.corrections.is_empty()
             && processing.get_track_state() == TrackState::Advancing
             && self.needs_idle_checkpoint(context)
@@ -330,9 +329,9 @@ impl PlanContext<'_> {
     /// Returns the input of all owners that ends a span. With costly rules it is small, so that later input can be
     /// shed.
     fn get_span_bytes(&self) -> u64 {
-        let rules = Some(get_next_step_policy(self.state).0.rules).filter(|_| self.state.cluster_version >= 4);
+        let rules = Some(get_next_step_policy(self.state).0.rules);
         let loads = self.inventories.reports.values().map(|report| report.load);
-        let loads = loads.filter(|load| rules.is_none() || load.rules == rules);
+        let loads = loads.filter(|load| load.rules == rules);
         let is_shed = self.state.processing.live.steps.back().is_some_and(|step| step.is_shed);
         let mut max_bytes = self.config.get_commit_bytes();
         if rules.is_some() && !is_shed && loads.clone().next().is_none() {

@@ -35,7 +35,6 @@ impl Coordinator {
             });
             let loads = list_changed_loads(&control.get_state().membership, rates);
             if !loads.is_empty()
-                && control.get_state().cluster_version >= 3
                 && let Err(error) = control
                     .propose(Command::Membership(MembershipCommand::SetTapLoads(loads)))
                     .await

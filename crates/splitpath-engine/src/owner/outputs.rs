@@ -28,11 +28,10 @@ pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
 
 /// Whether the disk is small enough for a checkpoint of `size_bytes` to be worth the CPU time of its compression.
 pub(super) fn needs_compression(services: &Services, size_bytes: usize) -> bool {
-    let is_compressed = services.control.get_state().cluster_version >= 3
-        && services
-            .storage
-            .get_disk_usage()
-            .is_small_for_checkpoint((size_bytes * COPY_COUNT) as u64);
+    let is_compressed = services
+        .storage
+        .get_disk_usage()
+        .is_small_for_checkpoint((size_bytes * COPY_COUNT) as u64);
     tracing::debug!(size_bytes, is_compressed, "storing a checkpoint");
     is_compressed
 }

@@ -81,7 +81,7 @@ impl Relay {
     /// Returns whether the cluster is large enough for relays, and all its nodes know them.
     pub fn is_enabled(&self) -> bool {
         let state = self.control.get_state();
-        state.membership.members.len() >= get_limits().relayed_cluster_member_count && state.cluster_version >= 3
+        state.membership.members.len() >= get_limits().relayed_cluster_member_count
     }
 
     /// Returns the node through which this node calls `target`, or `None` if it calls directly.

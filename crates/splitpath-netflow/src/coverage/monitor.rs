@@ -13,7 +13,7 @@ use super::withdrawn_silences::WithdrawnSilences;
 use crate::{Collector, ExportDomain};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{AlarmKind, DatedQuality, SequenceSet, SourceQuality, get_schema_version};
+use splitpath_record::{AlarmKind, DatedQuality, SequenceSet, SourceQuality};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
@@ -197,10 +197,7 @@ impl CoverageMonitor {
 
     /// Takes over the open faults of `other`, the monitor of the link's other kind of input, if that has later records.
     pub fn inherit_faults(&mut self, other: &Self) {
-        // Marks that are not stored could not be lifted.
-        if get_schema_version() >= 4 {
-            self.inherited_faults.add_change(&self.domains, &other.domains);
-        }
+        self.inherited_faults.add_change(&self.domains, &other.domains);
     }
 
     /// Removes the traffic and the marks of `withdrawn_ms`, so that those marks are not retracted, and can be made again.
@@ -224,15 +221,12 @@ impl CoverageMonitor {
         if !self.inherit_silences(live, &withdrawn) {
             self.inherit_faults(live);
         }
-        // Marks that are not stored could not be lifted.
-        if get_schema_version() >= 4 {
-            let live_marks = live
-                .domains
-                .iter()
-                .map(|(key, domain)| (*key, &domain.silence_marks.intervals));
-            self.withdrawn_silences
-                .add_withdrawal(&withdrawn, &Vec::from_iter(live_marks));
-        }
+        let live_marks = live
+            .domains
+            .iter()
+            .map(|(key, domain)| (*key, &domain.silence_marks.intervals));
+        self.withdrawn_silences
+            .add_withdrawal(&withdrawn, &Vec::from_iter(live_marks));
     }
 
     /// If a silence of `live` has marked one of the `withdrawn` intervals, takes over the history that led to it. The files
@@ -434,10 +428,6 @@ impl Collector {
     /// Tells the monitor which routers with equal domain ids the sequence numbers of the files show.
     pub fn apply_file_sequences(&mut self) {
         self.coverage_monitor.inherited_faults.apply_sequences(&self.file_gaps);
-        // The state of an earlier release has no process index.
-        if self.interim_table.omits_stated_exporters {
-            return;
-        }
         // Files name no router, so a second process stands for the time in which both have sent files.
         let domains = &mut self.coverage_monitor.domains;
         for key in Vec::from_iter(

@@ -96,18 +96,13 @@ impl HalfLookups {
             encode_directed_key(&get_record_without_evidence(records, row), key);
         }
         let exporter_hash = rules.hash_exporter();
-        let omits_stated_exporters = table.omits_stated_exporters;
-        let hash_stated_exporter = |values| match omits_stated_exporters {
-            true => exporter_hash,
-            false => rules.hash_stated_exporter(values, exporter_hash),
-        };
         for ((row, key), lookup) in rows.iter().zip(&self.directed_keys).zip(&mut self.lookups) {
             let index = row.index() % CHUNK_ROW_COUNT;
             lookup.stated_start = columns.has_starts.then_some(columns.stated_starts[index]);
             lookup.end_reason = end_reasons[index];
             lookup.counter_kind = columns.counter_kinds[index];
             let values = chunk.get_row(index);
-            rules.compute_keys(lookup, values, key, hash_stated_exporter(values));
+            rules.compute_keys(lookup, values, key, rules.hash_stated_exporter(values, exporter_hash));
         }
         let lookups = &self.lookups[..rows.len()];
         lookups.iter().for_each(|lookup| lookup.prefetch_bucket(table));
@@ -123,7 +118,7 @@ impl HalfLookups {
                     rules.compute_keys(&mut other, values, key, exporter_hash);
                     other
                 };
-                let stated_hash = hash_stated_exporter(values);
+                let stated_hash = rules.hash_stated_exporter(values, exporter_hash);
                 if stated_hash != exporter_hash {
                     // The keys of 0.3.0 and earlier lack the stated exporter.
                     create_lookup(lookup.stated_start, exporter_hash).move_total(lookup, table);

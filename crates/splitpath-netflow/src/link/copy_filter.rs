@@ -14,8 +14,8 @@ use super::meter_schedule::MeterSchedule;
 use super::pair_state::{PairState, PairSummary};
 use crate::{MeteringPoint, Observation};
 use indexmap::IndexMap;
-use serde::{Deserialize, Serialize, Serializer};
-use splitpath_record::{Address, Record, get_schema_version};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Address, Record};
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -58,7 +58,6 @@ fn pack_address(address: IpAddr) -> Option<u128> {
 /// The counted point of the pairs that have copies. A tap that chose the other one would count some packets twice.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CountedPoints {
-    #[serde(serialize_with = "serialize_points")]
     listed: Vec<(PairKey, MeterSchedule)>,
     /// The latest end of a counted record whose pair is not listed although it may have copies, or 0.
     #[serde(with = "splitpath_record::since_v4")]
@@ -125,34 +124,6 @@ impl CountedPoints {
     }
 }
 
-/// For 0.3.0 and earlier, a pair has one key without flags. It gets the value for IPv4 on the link, if there is one.
-fn convert_to_legacy_keys<T>(entries: impl Iterator<Item = (PairKey, T)> + Clone) -> IndexMap<PairKey, T> {
-    let mut legacy_entries = IndexMap::new();
-    for flags in TRAFFIC_CLASSES.into_iter().rev() {
-        let selected = entries.clone().filter(|(key, _)| key.0 & CLASS_MASK == flags);
-        legacy_entries.extend(selected.map(|(key, value)| ((key.0 & !CLASS_MASK, key.1, key.2), value)));
-    }
-    legacy_entries
-}
-
-fn serialize_points<S: Serializer>(points: &[(PairKey, MeterSchedule)], serializer: S) -> Result<S::Ok, S::Error> {
-    match get_schema_version() {
-        4.. => points.serialize(serializer),
-        _ => Vec::from_iter(convert_to_legacy_keys(points.iter().cloned())).serialize(serializer),
-    }
-}
-
-/// An older version gets both kinds of key, because this release reads it too.
-fn serialize_pairs<S: Serializer>(pairs: &IndexMap<PairKey, PairState>, serializer: S) -> Result<S::Ok, S::Error> {
-    if get_schema_version() >= 4 {
-        return pairs.serialize(serializer);
-    }
-    let entries = pairs.iter().map(|(key, state)| (*key, state));
-    let mut all_entries = IndexMap::<_, _>::from_iter(entries.clone());
-    all_entries.extend(convert_to_legacy_keys(entries));
-    all_entries.serialize(serializer)
-}
-
 impl CountedPoints {
     /// Returns the pairs of `file_points` for which any exporter has the other choice, with that choice, if there are any.
     pub fn select_differing(&self, file_points: &Self) -> Option<Self> {
@@ -210,7 +181,6 @@ pub(super) struct Meter {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct CopyFilter {
-    #[serde(serialize_with = "serialize_pairs")]
     pairs: IndexMap<PairKey, PairState>,
     /// The latest end of a counted record whose pair's choice is forgotten, or 0.
     #[serde(with = "splitpath_record::since_v4")]

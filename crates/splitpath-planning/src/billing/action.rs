@@ -21,8 +21,6 @@ use super::store::BillingStore;
 const ACTION_TIMEOUT: Duration = Duration::from_secs(120);
 /// If a read waits this long for the disk before the action is proposed, another node runs the action.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// For this long, an action without an id is repeated if another one was committed while it was prepared.
-const CONFLICT_RETRY_DURATION: Duration = Duration::from_secs(60);
 
 /// A change of the contracts or bills.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,21 +98,9 @@ impl From<BillingAction> for BillingRequest {
     }
 }
 
-/// Nodes of cluster version 2 cannot read the documents of this release.
-fn check_cluster_version(state: &ClusterState) -> Result<()> {
-    ensure!(
-        state.cluster_version >= 3,
-        QueryError(
-            "contracts and bills cannot change during an upgrade: run `splitpath nodes finish-upgrade`".to_owned()
-        )
-    );
-    Ok(())
-}
-
 impl BillingRequest {
     /// Makes any node run this request.
     pub async fn send_to(&self, client: &ControlClient) -> Result<BillingOutcome> {
-        check_cluster_version(&*client.fetch_state().await?)?;
         splitpath_archive::find_responsive_node(client).await?;
         self.run_once(client, |request| async move {
             Ok(client.call_any(&request, ACTION_TIMEOUT).await??)
@@ -170,24 +156,11 @@ impl BillingRequest {
 
     /// Plans and stores this request, unless another copy of it is stored.
     ///
-    /// After a conflict, the client repeats a request that has an id. This repeats one that has none.
+    /// After a conflict, the client repeats the request.
     async fn serve_copy(&self, archive: &Archive) -> Result<BillingOutcome> {
         let acquire_permit = archive.query_budget.acquire_permit(QuerySize::Large);
         let _permit = archive.run_with_read_timeout(READ_TIMEOUT, acquire_permit).await?;
-        let mut state = archive.synchronize_catalog().await?;
-        check_cluster_version(&state)?;
-        let started_at = tokio::time::Instant::now();
-        while self.request_id.is_none() && started_at.elapsed() < CONFLICT_RETRY_DURATION {
-            let result = self.store_action(archive, &state).await;
-            if !(result.as_ref()).is_err_and(|error| matches!(error.downcast_ref(), Some(ControlError::Rejected(_)))) {
-                return result;
-            }
-            let planned_version = state.billing.version;
-            state = archive.synchronize_catalog().await?;
-            if state.billing.version == planned_version {
-                return result;
-            }
-        }
+        let state = archive.synchronize_catalog().await?;
         self.store_action(archive, &state).await
     }
 

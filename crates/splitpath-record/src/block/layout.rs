@@ -4,7 +4,7 @@ use super::column::{COLUMN_CAPACITY, ColumnBuffer, Encoding};
 use serde::{Deserialize, Serialize};
 
 pub(super) const FORMAT_VERSION: u8 = 4;
-/// Has no record tags. It is written before cluster version 3.
+/// Has no record tags.
 pub(super) const UNTAGGED_VERSION: u8 = 3;
 /// The largest number of entries in a row group. Its columns then fit in the L1 cache.
 pub const ROW_GROUP_ENTRY_COUNT: usize = COLUMN_CAPACITY / 2;

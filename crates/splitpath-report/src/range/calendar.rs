@@ -46,22 +46,8 @@ pub struct RangeParameters {
     pub links_version: Option<u32>,
     /// Treat this hour, in RFC 3339, and all later ones as unpublished, which reproduces an incomplete result
     #[arg(long, value_name = "HOUR")]
-    #[serde(
-        default,
-        serialize_with = "serialize_unpublished_from",
-        deserialize_with = "splitpath_record::since_v4::deserialize"
-    )]
+    #[serde(default, with = "splitpath_record::since_v4")]
     pub unpublished_from: Option<String>,
-}
-
-/// Fails for a node before cluster version 4, which would answer as if `hour` were not given.
-fn serialize_unpublished_from<S: serde::Serializer>(hour: &Option<String>, serializer: S) -> Result<S::Ok, S::Error> {
-    if hour.is_some() && splitpath_record::get_schema_version() < 4 {
-        return Err(serde::ser::Error::custom(
-            "unpublished_from needs a node of release 0.4.0 or later",
-        ));
-    }
-    splitpath_record::since_v4::serialize(hour, serializer)
 }
 
 impl RangeParameters {

@@ -10,7 +10,7 @@ use crate::live::spool_position::decode_link_state;
 use crate::position_encoding::{decode_position, encode_position};
 use crate::shared_position::{SourceKind, decode_shared_position, split_position};
 use crate::tally::get_digest_limit;
-use crate::transitions::{MIN_TRANSITIONS_VERSION, decode_transitions};
+use crate::transitions::decode_transitions;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -194,7 +194,7 @@ impl LedgerRound {
             live_sampled_domains: Vec::new(),
             read_file_count: 0,
             has_marks: false,
-            needs_reservation: start.is_supplement && store.get_cluster_version() >= 4,
+            needs_reservation: start.is_supplement,
             exporter_states: ExporterStates::default(),
             ledger,
             store,
@@ -286,25 +286,23 @@ impl LedgerRound {
     fn apply_ledger(&mut self) -> Result<()> {
         let start = self.store.get_run_start();
         let mut positions = decode_shared_position(&start.position).unwrap_or_default();
-        if self.store.get_cluster_version() >= MIN_TRANSITIONS_VERSION {
-            let (transitions, progress) = decode_transitions(&positions)?;
-            let live_from_ms =
-                (self.live_history.entries.first()).map_or(0, |entry| entry.summary.time_ms.get_bounds().start);
-            let withdrawn_ms = self
-                .ledger
-                .get_all_withdrawn_ms()
-                .union(&self.ledger.get_doubtful_ms(0));
-            (self.exporter_states.current).follow_live_input(
-                &progress,
-                &transitions,
-                &withdrawn_ms,
-                live_from_ms,
-                start.is_supplement,
-            );
-            // A running tap reports the growth of its loss totals itself.
-            if !start.is_supplement {
-                self.exporter_states.current.inherited_options = progress.list_final_options();
-            }
+        let (transitions, progress) = decode_transitions(&positions)?;
+        let live_from_ms =
+            (self.live_history.entries.first()).map_or(0, |entry| entry.summary.time_ms.get_bounds().start);
+        let withdrawn_ms = self
+            .ledger
+            .get_all_withdrawn_ms()
+            .union(&self.ledger.get_doubtful_ms(0));
+        (self.exporter_states.current).follow_live_input(
+            &progress,
+            &transitions,
+            &withdrawn_ms,
+            live_from_ms,
+            start.is_supplement,
+        );
+        // A running tap reports the growth of its loss totals itself.
+        if !start.is_supplement {
+            self.exporter_states.current.inherited_options = progress.list_final_options();
         }
         let live_position = positions.remove(&SourceKind::Spool);
         let live_monitor;
@@ -412,23 +410,14 @@ impl LedgerRound {
 
     /// All records of the added entries must be saved.
     pub async fn commit_entries(mut self: Box<Self>) -> Result<()> {
-        // An earlier state cannot store that its totals have overflowed.
-        if self.read_file_count > 0
-            && self.exporter_states.count_totals_bytes() > 0
-            && self.store.get_cluster_version() >= 4
-        {
+        if self.read_file_count > 0 && self.exporter_states.count_totals_bytes() > 0 {
             let max_bytes = self.store.fetch_totals_budget().await?;
             self.exporter_states.limit_totals(max_bytes as usize);
         }
         let exporter_state = match self.read_file_count {
             0 if self.find_legacy_end().is_none() => self.ledger.content.exporter_state.clone(),
             _ => {
-                let mut encoded = with_store_version(&*self.store, || self.exporter_states.encode());
-                if self.store.get_cluster_version() < 3 {
-                    // 0.2.0 reads its own form, and ignores what follows.
-                    let old_form = splitpath_record::with_schema_version(2, || self.exporter_states.encode());
-                    encoded = [old_form, encoded].concat().into();
-                }
+                let encoded = with_store_version(&*self.store, || self.exporter_states.encode());
                 Some(self.store.write_value(encoded).await?.0)
             }
         };
@@ -437,9 +426,9 @@ impl LedgerRound {
     }
 }
 
-/// Runs `work` under the schema version of the stored exporter state. Taps of 0.3.0 read it until the upgrade is finished.
+/// Runs `work` under the schema version of the stored exporter state. Taps of the previous release read it until the upgrade is finished.
 fn with_store_version<T>(store: &dyn LedgerStore, work: impl FnOnce() -> T) -> T {
-    splitpath_record::with_schema_version(store.get_cluster_version().max(3), work)
+    splitpath_record::with_schema_version(store.get_cluster_version(), work)
 }
 
 /// Returns entries for the saved files that no intact page lists.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 /// Each entry is followed by its list of records. An entry that has one is stored without digests.
 const PAGE_TAG: &[u8] = b"P\x02";
-/// Written until the cluster has version 4.
+/// Has only the entries.
 const VERSION_1_TAG: &[u8] = b"P\x01";
 /// These bound the ledger's share of the control state.
 const MAX_PAGE_COUNT: usize = 12;
@@ -39,10 +39,7 @@ fn count_page_bytes(pages: &[LedgerPage]) -> u64 {
     blobs.map(|blob| blob.length).sum()
 }
 
-fn encode_page(entries: &[Arc<FileEntry>], cluster_version: u8) -> Bytes {
-    if cluster_version < 4 {
-        return encode_position(VERSION_1_TAG, &Vec::from_iter(entries.iter().map(Arc::as_ref)));
-    }
+fn encode_page(entries: &[Arc<FileEntry>]) -> Bytes {
     let split_entry = |entry: &Arc<FileEntry>| match entry.records.is_empty() {
         true => (FileEntry::clone(entry), Bytes::new()),
         false => (entry.summary.clone().into(), entry.records.encoded.clone().into()),
@@ -87,7 +84,7 @@ impl PageStore {
     }
 
     async fn write_page(&mut self, entries: &[Arc<FileEntry>]) -> Result<LedgerPage> {
-        let encoded = encode_page(entries, self.store.get_cluster_version());
+        let encoded = encode_page(entries);
         let (blobs, budget_bytes) = self.store.write_value(encoded).await?;
         self.budget_bytes = budget_bytes.min(MAX_LEDGER_BYTES);
         // The nodes serve a page only once it is committed.

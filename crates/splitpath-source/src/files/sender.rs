@@ -688,31 +688,28 @@ impl FileSender {
         changes
             .dated_quality
             .extend(self.options.decode.link.apply_coverage(monitor, <_>::default()));
-        // Marks that are not stored could not be lifted.
-        if round.store.get_cluster_version() >= 4 {
-            let name = version.path.file_name().unwrap_or_default().as_encoded_bytes();
-            let live_ranges_ms = round
-                .live_history
-                .entries
-                .iter()
-                .flat_map(|entry| entry.summary.time_ms.ranges());
-            let earlier_ms = round.get_entry_times_ms();
-            let row_files = &mut round.exporter_states.current.row_files;
-            row_files.set_earlier_times(earlier_ms);
-            for dated in row_files.add_file(
-                name,
-                rows,
-                &file.tally.get_time_ms(),
-                &live_ranges_ms.cloned().collect(),
-            ) {
-                if !dated.quality.is_retraction() {
-                    let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
-                    tracing::warn!(
-                        "a file of nfdump is missing, so the intervals from {from} to {to} are partial until it is sent"
-                    );
-                }
-                changes.dated_quality.push(dated);
+        let name = version.path.file_name().unwrap_or_default().as_encoded_bytes();
+        let live_ranges_ms = round
+            .live_history
+            .entries
+            .iter()
+            .flat_map(|entry| entry.summary.time_ms.ranges());
+        let earlier_ms = round.get_entry_times_ms();
+        let row_files = &mut round.exporter_states.current.row_files;
+        row_files.set_earlier_times(earlier_ms);
+        for dated in row_files.add_file(
+            name,
+            rows,
+            &file.tally.get_time_ms(),
+            &live_ranges_ms.cloned().collect(),
+        ) {
+            if !dated.quality.is_retraction() {
+                let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
+                tracing::warn!(
+                    "a file of nfdump is missing, so the intervals from {from} to {to} are partial until it is sent"
+                );
             }
+            changes.dated_quality.push(dated);
         }
         for dated in changes.dated_quality {
             file.has_marks = true;

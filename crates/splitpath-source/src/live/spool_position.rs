@@ -93,6 +93,12 @@ pub(super) struct SpoolPosition {
     pub skipped_run_ids: BTreeSet<u64>,
 }
 
+/// For tests: returns the position `encoded` as release 0.2.0 stored it.
+pub fn convert_position_to_version_2(encoded: &[u8]) -> Bytes {
+    let position = SpoolPosition::decode(encoded).expect("the position is valid");
+    with_schema_version(2, || encode_position(VERSION_2_TAG, &position))
+}
+
 impl SpoolPosition {
     pub fn decode(encoded: &[u8]) -> Result<Self> {
         let decompress = |content| lz4_flex::block::decompress_size_prepended(content).context(INVALID_POSITION);
@@ -130,13 +136,10 @@ impl SpoolPosition {
 
     /// Every tap of a cluster with `cluster_version` can decode the result.
     pub fn encode(&self, cluster_version: u8) -> Bytes {
-        let old_form = (cluster_version < 3).then(|| with_schema_version(2, || encode_position(VERSION_2_TAG, self)));
-        let (tag, version_3_content) = match cluster_version {
-            ..4 => (VERSION_3_TAG, with_schema_version(3, || encode_position(&[], self))),
-            _ => (POSITION_TAG, Bytes::new()),
-        };
-        let content = lz4_flex::block::compress_prepend_size(&encode_position(&version_3_content, self));
-        [&old_form.unwrap_or_default()[..], tag, &content].concat().into()
+        let content = with_schema_version(cluster_version, || encode_position(&[], self));
+        [POSITION_TAG, &lz4_flex::block::compress_prepend_size(&content)]
+            .concat()
+            .into()
     }
 
     pub fn get_last_offset(&self) -> Option<SpoolOffset> {

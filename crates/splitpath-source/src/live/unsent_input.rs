@@ -98,9 +98,7 @@ pub(crate) fn mark_unsent_input(path: &Path, encoded: &mut Bytes) -> Result<Sequ
         }
     }
     let times_ms = times_ms.limit_range_count(MAX_RANGE_COUNT);
-    // A tag ends with the cluster version for which it is written. The taps of version 1 read no later format.
-    let cluster_version = encoded[1];
-    if !times_ms.is_empty() && cluster_version > 1 {
+    if !times_ms.is_empty() {
         let marks = &mut position.unsent_marks;
         match marks
             .iter_mut()
@@ -114,7 +112,8 @@ pub(crate) fn mark_unsent_input(path: &Path, encoded: &mut Bytes) -> Result<Sequ
             }),
         }
         marks.truncate(MAX_MARK_COUNT);
-        *encoded = position.encode(cluster_version);
+        // A tag ends with the cluster version for which it is written.
+        *encoded = position.encode(encoded[1].max(splitpath_record::OLDEST_PEER_VERSION));
     }
     Ok(times_ms)
 }

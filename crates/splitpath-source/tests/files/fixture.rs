@@ -47,7 +47,6 @@ pub struct FileFixture {
     pub directory: TempDir,
     pub options: FileOptions,
     pub batch_record_count: usize,
-    pub cluster_version: u8,
     pub ledger: MemoryLedger,
     pub position: Bytes,
     pub watermarks: Vec<u64>,
@@ -66,7 +65,6 @@ impl FileFixture {
                 ..FileOptions::default()
             },
             batch_record_count,
-            cluster_version: 3,
             ledger: MemoryLedger::default(),
             position: Bytes::new(),
             watermarks: Vec::new(),
@@ -129,7 +127,6 @@ impl FileFixture {
     pub fn run_source(&mut self, mut source: impl Source, max_batch_count: usize) -> Result<bool> {
         let watermark_ms = self.watermarks.last().copied().unwrap_or(0);
         let mut builder = BatchBuilder::new(watermark_ms);
-        builder.set_cluster_version(self.cluster_version);
         self.ledger.resume_source(&mut source, &self.position, watermark_ms)?;
         for _ in 0..max_batch_count {
             let progress = source.read_records(&mut builder, self.batch_record_count)?;

@@ -431,25 +431,6 @@ fn records_that_share_only_their_first_piece_both_count_in_full() {
 }
 
 #[test]
-fn cut_records_that_were_saved_without_tags_are_recognised() {
-    let format_rows = |durations: &[u64]| {
-        let format_row = |duration| {
-            format!(
-                "{HOUR_START_MS},{},gre,192.0.2.1,192.0.2.2,0,0,{duration}\n",
-                HOUR_START_MS + duration * 1000
-            )
-        };
-        HEADER.to_owned() + &String::from_iter(durations.iter().map(format_row))
-    };
-    let mut fixture = FileFixture::new(1000);
-    fixture.cluster_version = 2;
-    fixture.send_file(format_rows(&[400, 700]));
-    fixture.cluster_version = 3;
-    fixture.send_file(format_rows(&[800, 700, 400]));
-    assert_eq!(fixture.saved_ids.iter().sum::<u64>(), 1900);
-}
-
-#[test]
 fn a_sorted_copy_of_a_lost_file_is_sent() {
     let mut fixture = FileFixture::new(100);
     fixture.send_file(format_dense_file(0..50));

@@ -61,7 +61,6 @@ fn copies_of_three_keys_are_refused_and_independent_files_are_accepted() {
     for seed in 0..300 {
         let mut random = Rng::with_seed(seed);
         let mut fixture = FileFixture::new(50);
-        fixture.cluster_version = 4;
         let row_count = random.usize(3..200);
         let mut rows = generate_rows(&mut random, row_count, HOUR_START_MS);
         fixture.send_file(format_rows(&rows));

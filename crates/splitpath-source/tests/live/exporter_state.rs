@@ -33,7 +33,7 @@ fn encode_sampled_export() -> Vec<Vec<u8>> {
 #[tokio::test(start_paused = true)]
 async fn new_standby_gets_templates_and_sampling_from_the_position() {
     let messages = encode_sampled_export();
-    for (cluster_version, quiet_seconds) in [(2, 0), (3, 0), (3, 600)] {
+    for (cluster_version, quiet_seconds) in [(4, 0), (5, 0), (5, 600)] {
         let (mut fixture, mut standby) = save_on_first_host(&messages[..12], cluster_version).await;
         standby.receive_messages(0, &messages[10..12]);
         standby.take_over(&fixture);
@@ -57,9 +57,8 @@ async fn new_standby_gets_templates_and_sampling_from_the_position() {
 async fn position_of_version_2_marks_the_takeover_of_a_new_standby() {
     let messages = encode_sampled_export();
     for first_index in [0, 1] {
-        let (mut fixture, mut standby) = save_on_first_host(&messages[..12], 2).await;
-        let old_length = memchr::memmem::find(&fixture.position, b"L\x03").unwrap();
-        fixture.position.truncate(old_length);
+        let (mut fixture, mut standby) = save_on_first_host(&messages[..12], 4).await;
+        fixture.position = splitpath_source::testing::convert_position_to_version_2(&fixture.position);
         standby.receive_messages(0, &messages[first_index..]);
         standby.take_over(&fixture);
         standby.save_after(&mut fixture, 30).await;
@@ -88,7 +87,7 @@ async fn running_total_with_an_unknown_predecessor_is_reported_and_not_counted()
     }
     // The standby starts, or restarts, just before the last saved message.
     for (early_count, lost_count) in [(0, 2), (4, 3)] {
-        let (mut fixture, mut standby) = save_on_first_host(&messages[..7], 3).await;
+        let (mut fixture, mut standby) = save_on_first_host(&messages[..7], 5).await;
         standby.receive_messages(0, &messages[..early_count]);
         standby.receive_messages(0, &messages[6..]);
         standby.take_over(&fixture);
@@ -142,7 +141,7 @@ async fn takeover_between_copies_with_other_sequence_numbers_is_marked() {
             messages.extend((0..30).map(|byte_count| exporter.encode_records(&[create_record(byte_count)])));
             messages
         });
-        let (mut fixture, mut standby) = save_on_first_host(&active_messages[..15], 3).await;
+        let (mut fixture, mut standby) = save_on_first_host(&active_messages[..15], 5).await;
         standby.receive_messages(0, &standby_messages);
         standby.take_over(&fixture);
         standby.save_after(&mut fixture, 1).await;
@@ -164,7 +163,7 @@ async fn position_of_a_router_with_16_line_cards_is_small() {
         ]);
         messages.extend((0..10).map(|byte_count| exporter.encode_records(&[create_record(byte_count)])));
     }
-    let (fixture, _) = save_on_first_host(&messages, 3).await;
+    let (fixture, _) = save_on_first_host(&messages, 5).await;
     assert!(fixture.position.len() < 2048, "{} bytes", fixture.position.len());
 }
 

@@ -40,10 +40,6 @@ pub(super) fn list_additional_holders(inventories: &NodeInventories) -> BTreeMap
 impl Storage {
     /// Returns the nodes to which repair may have copied the blob `digest`.
     pub(crate) async fn locate_blob(&self, digest: Digest) -> Result<Vec<NodeId>> {
-        if self.control.get_state().cluster_version < 3 {
-            // The leader may not know `LocateBlob`.
-            return Ok(self.control.get_state().membership.members.keys().copied().collect());
-        }
         let leader = *self.control.subscribe_leader().borrow();
         let request = LocateBlob(digest);
         let response = self.call_node(leader.context("the cluster has no leader")?, &request, Vec::new());

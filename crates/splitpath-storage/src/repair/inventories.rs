@@ -19,8 +19,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct ReadInventory {
     node: NodeId,
     state_version: u64,
-    /// The caller knows that unreadable files can hide copies.
-    #[serde(with = "splitpath_record::since_v4")]
+    /// Always true. A node of 0.4.0 would otherwise not respond while it has read errors.
     accepts_read_errors: bool,
 }
 
@@ -73,9 +72,7 @@ pub(crate) async fn fetch_inventories(environment: &Environment, state: &Cluster
 impl Storage {
     pub(super) async fn serve_inventory(self, request: Request<ReadInventory>) -> Result<NodeInventory> {
         let ReadInventory {
-            node,
-            state_version,
-            accepts_read_errors,
+            node, state_version, ..
         } = request.header;
         self.check_identity(node)?;
         let state = self.wait_for_state(|state| state.version >= state_version).await?;
@@ -83,10 +80,6 @@ impl Storage {
             (self.control.subscribe_leader().borrow()).and_then(|leader| state.membership.members.get(&leader));
         if leader.is_some_and(|leader| matches!(&request.peer, Peer::Node(name) if *name == leader.name)) {
             self.relay.lock().is_reached_by_leader = true;
-        }
-        // An earlier release would take the hidden copies for lost. It waits for a node that does not respond.
-        if let Some(failure) = self.describe_read_failure().filter(|_| !accepts_read_errors) {
-            anyhow::bail!(failure);
         }
         let is_readable = BTreeMap::from_iter(self.blob_store.list_blobs());
         let is_hung = self.is_disk_hung.load(Ordering::Relaxed);

@@ -28,21 +28,21 @@ async fn only_a_client_that_supports_the_cluster_version_reaches_the_router() {
         .issue_credential(&Peer::Node("test".into()), &[], 1)
         .unwrap();
     let cases: [(&[u8], &[u8], u8, &str); 7] = [
-        (&[2], &[3, 2], 2, ACCEPTED),
-        (&[3, 2], &[2], 2, ACCEPTED),
-        (&[3, 2], &[3, 2], 3, ACCEPTED),
+        (&[4], &[5, 4], 4, ACCEPTED),
+        (&[5, 4], &[4], 4, ACCEPTED),
+        (&[5, 4], &[5, 4], 5, ACCEPTED),
         (
-            &[2],
-            &[3, 2],
-            3,
-            "needs cluster version 3, but this program supports at most 2",
+            &[4],
+            &[5, 4],
+            5,
+            "needs cluster version 5, but this program supports at most 4",
         ),
         // This client would itself refuse a connection without a name, so here both ends name version 1.
         (
             &[1],
             &[2, 1],
             0,
-            "needs cluster version 2, but this program supports at most 1",
+            "needs cluster version 4, but this program supports at most 1",
         ),
         (&[2], &[], 1, INCOMPATIBLE),
         (&[2], &[4, 3], 3, INCOMPATIBLE),

@@ -36,10 +36,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         client.propose_once(Command::Processing(command)).await?;
     }
     let scope = match *correction.kind {
-        CorrectionKind::Policies(_) if state.cluster_version >= 4 => {
-            ": the first `rules reclassify` that awaited a correction, and every later one"
-        }
-        CorrectionKind::Policies(_) => ": every `rules reclassify` of labelled flows that awaited a correction",
+        CorrectionKind::Policies(_) => ": the first `rules reclassify` that awaited a correction, and every later one",
         _ => "",
     };
     Ok(writeln!(

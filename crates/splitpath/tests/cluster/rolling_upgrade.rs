@@ -26,7 +26,7 @@ const STORED_DATA_QUERIES: [&str; 5] = [
 
 /// Returns `command` with the previous release as its program.
 fn use_previous_release(command: &Command) -> Command {
-    let program = std::env::var_os("SPLITPATH_PREVIOUS_BINARY").expect("SPLITPATH_PREVIOUS_BINARY is not set");
+    let program = std::env::var_os("SPLITPATH_0_4_BINARY").expect("SPLITPATH_0_4_BINARY is not set");
     let mut previous = Command::new(program);
     previous.args(command.get_args());
     previous

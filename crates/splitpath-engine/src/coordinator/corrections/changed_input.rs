@@ -141,7 +141,7 @@ impl Coordinator {
         state: &ClusterState,
         selection: BlockSelection,
     ) -> (Vec<BlockSelection>, Option<ReportedLoss>) {
-        if state.cluster_version < 4 || selection.time_ms.start + MAX_EARLY_MARKED_MS >= selection.time_ms.end {
+        if selection.time_ms.start + MAX_EARLY_MARKED_MS >= selection.time_ms.end {
             return (vec![selection], None);
         }
         let find_first_hour = || self.services.archive.find_first_hour();

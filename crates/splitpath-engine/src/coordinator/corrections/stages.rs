@@ -27,12 +27,8 @@ pub(super) fn get_max_key_count(config: &EngineConfig) -> u64 {
 }
 
 /// Returns up to how many changed keys one node joins all of a stage, which saves the other owners' requests.
-fn get_max_undivided_key_count(state: &ClusterState, config: &EngineConfig) -> u64 {
-    if state.cluster_version >= 3 {
-        get_max_key_count(config) / 4096
-    } else {
-        u64::MAX
-    }
+fn get_max_undivided_key_count(config: &EngineConfig) -> u64 {
+    get_max_key_count(config) / 4096
 }
 
 /// Returns up to how many changed keys a stage is filtered.
@@ -157,7 +153,7 @@ pub(super) fn plan_stage(
         time_ms: start_ms..end_ms,
         changes_until_ms,
         is_filtered,
-        is_distributed: !is_filtered || key_count > get_max_undivided_key_count(state, config),
+        is_distributed: !is_filtered || key_count > get_max_undivided_key_count(config),
         is_final,
         ..StagePlan::default()
     })
@@ -238,7 +234,6 @@ mod tests {
 
     fn create_late_fixture() -> StateFixture {
         let mut fixture = StateFixture::with_hours(3);
-        fixture.state.cluster_version = 3;
         fixture.add_late_slice(0);
         fixture.start_late_correction();
         fixture
@@ -317,7 +312,7 @@ mod tests {
             (open_ms - HOUR_MS, 100 * STEP_BYTES, 5000, false),
         ] {
             let mut fixture = StateFixture::with_hours(3);
-            fixture.state.cluster_version = 3;
+            fixture.state.cluster_version = splitpath_record::NEWEST_CLUSTER_VERSION;
             fixture.process_until(open_ms + INTERVAL_MS);
             fixture.add_late_slice(slice_ms);
             let id = fixture.start_late_correction();

@@ -118,7 +118,7 @@ fn find_blocking_correction(state: &ClusterState, floor_target_ms: u64) -> Optio
             state.processing.is_preemptible(running)
                 && running.time_ms.start < state.processing.live.find_checkpoint(floor_target_ms).0
         })
-        .filter(|_| state.cluster_version >= 4 && find_requested_change(state).is_none())
+        .filter(|_| find_requested_change(state).is_none())
         .map(|running| running.id)
 }
 
@@ -367,10 +367,7 @@ impl Scheduler {
         let delays_publication = queued
             .iter()
             .any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms));
-        if (has_masks && (queued.is_empty() || state.cluster_version < 4))
-            || delays_publication
-            || conditions.has_full_disk
-        {
+        if (has_masks && queued.is_empty()) || delays_publication || conditions.has_full_disk {
             return Some(CorrectionScope::ExpiredRecords);
         }
         // Records that are sent together, also by several taps, must be in one correction to meet each other.

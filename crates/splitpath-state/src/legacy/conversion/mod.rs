@@ -9,7 +9,7 @@ mod streams;
 
 use super::state::ClusterStateV1;
 use crate::{ClusterSettings, ClusterState};
-use splitpath_record::SUPPORTED_CLUSTER_VERSIONS;
+use splitpath_record::OLDEST_STORED_VERSION;
 
 impl From<ClusterStateV1> for ClusterState {
     fn from(old: ClusterStateV1) -> Self {
@@ -19,7 +19,7 @@ impl From<ClusterStateV1> for ClusterState {
             restores: Default::default(),
             version: old.version,
             history_checksum: old.history_checksum,
-            cluster_version: *SUPPORTED_CLUSTER_VERSIONS.start(),
+            cluster_version: OLDEST_STORED_VERSION,
             settings: ClusterSettings {
                 cluster_id: old.cluster_id,
                 hash_seed: old.hash_seed,
