@@ -39,7 +39,7 @@ pub use handlers::register_query;
 pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hour_changes::HourChange;
 pub use hours::{HourQuery, ReportPage, VersionSelection};
-pub use links::fetch_links;
+pub use links::{fetch_exporters, fetch_links};
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
 pub use query::{ArchiveQuery, StalledReadError};

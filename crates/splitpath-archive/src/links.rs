@@ -5,7 +5,7 @@ use crate::client::fetch_result;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
-use splitpath_record::LinkSettings;
+use splitpath_record::{LinkExporters, LinkSettings};
 use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
@@ -26,4 +26,23 @@ pub async fn fetch_links(client: &ControlClient) -> Result<Arc<LinkSettings>> {
         Some(settings) => Ok(settings),
         None => fetch_result(client, LinksQuery).await,
     }
+}
+
+/// Has the name of a link. Requires cluster version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportersQuery(String);
+
+crate::define_query!(
+    ExportersQuery => LinkExporters, read_exporters,
+    method = 1009, timeout_seconds = 10, access = Read, size = Small
+);
+
+async fn read_exporters(archive: &Archive, ExportersQuery(link): ExportersQuery) -> Result<LinkExporters> {
+    let links = read_links(archive, LinksQuery).await?;
+    Ok(links.exporters.get(&link).cloned().unwrap_or_default())
+}
+
+/// Returns the declarations of `link`. Unlike `fetch_links`, it is small enough for every live tap to poll.
+pub async fn fetch_exporters(client: &ControlClient, link: &str) -> Result<LinkExporters> {
+    fetch_result(client, ExportersQuery(link.to_owned())).await
 }

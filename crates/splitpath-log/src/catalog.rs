@@ -213,7 +213,7 @@ impl SegmentCatalog {
         let Segment::IndexInMemory(index) = segment else {
             unreachable!("a sealed segment is never appended to")
         };
-        index.add_frame(entry, bounds);
+        id.with_schema(|| index.add_frame(entry, bounds));
         match entry {
             LogEntry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
             &LogEntry::Batch { stream, sequence, .. } => {

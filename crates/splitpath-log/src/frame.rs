@@ -22,6 +22,13 @@ pub(crate) enum LogEntry {
     },
 }
 
+impl LogEntry {
+    /// Returns whether a segment of `PREVIOUS_FORMAT_VERSION` would lose a part of it.
+    pub fn needs_current_format(&self) -> bool {
+        matches!(self, Self::Batch { header, .. } if !header.evidence.is_empty())
+    }
+}
+
 /// Like [`decode_checked`], for the entries of one format version.
 pub(crate) type EntryDecoder = fn(&[u8]) -> Option<(LogEntry, usize)>;
 

@@ -7,7 +7,9 @@ use crate::frame::{FrameBounds, LogEntry, decode_checked, encode_checked, encode
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchHeader, BlockInfo, DatedQuality, SavedPrefix, SequenceSet, StreamId, framing};
+use splitpath_record::{
+    BatchHeader, BlockInfo, CoverageEvidence, DatedQuality, SavedPrefix, SequenceSet, StreamId, framing,
+};
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -28,6 +30,8 @@ pub(crate) enum IndexSection {
     Quality,
     /// [`BlockRow`], for each block of the slice that starts at this time.
     Slice(u64),
+    /// [`CoverageEvidence`], for each batch that has any.
+    Evidence,
 }
 
 /// The offset and length of a frame.
@@ -55,7 +59,7 @@ impl StreamSummary {
     /// Returns false if the segment certainly has no row in `sections`, which are all of one kind.
     pub fn may_have_rows(&self, sections: &RangeInclusive<IndexSection>) -> bool {
         match *sections.start() {
-            IndexSection::Frames => true,
+            IndexSection::Frames | IndexSection::Evidence => true,
             IndexSection::Quality => self.has_quality_rows,
             IndexSection::Slice(start_ms) => self.slice_bounds_ms.is_some_and(|(first_ms, last_ms)| {
                 start_ms <= last_ms && IndexSection::Slice(first_ms) <= *sections.end()
@@ -131,6 +135,9 @@ impl SegmentIndex {
         );
         for dated in &header.quality {
             self.add_row::<&QualityRow>((stream, IndexSection::Quality), sequence, dated);
+        }
+        if !header.evidence.is_empty() {
+            self.add_row::<&CoverageEvidence>((stream, IndexSection::Evidence), sequence, &header.evidence);
         }
         let mut offset = bounds.payload_start;
         for info in &header.blocks {

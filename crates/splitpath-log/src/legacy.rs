@@ -5,11 +5,11 @@
 
 use crate::frame::{EntryDecoder, FrameBounds, LogEntry, decode_checked};
 use crate::index::{IndexFile, IndexSection, QualityRow, SegmentIndex, decode_rows};
-use crate::segment::{LEGACY_FORMAT_VERSION, SegmentDirectory, SegmentId};
+use crate::segment::{LEGACY_FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, SegmentDirectory, SegmentId};
 use serde::Deserialize;
 use splitpath_record::legacy::{BatchHeaderV1, BlockInfoV1, SavedPrefixV1, SourceQualityV1};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{SequenceSet, StreamId};
+use splitpath_record::{SequenceSet, StreamId, with_schema_version};
 use std::collections::BTreeMap;
 
 #[derive(Deserialize)]
@@ -77,7 +77,8 @@ impl From<EntryV1> for LogEntry {
 pub(crate) fn get_entry_decoder(segment: SegmentId) -> EntryDecoder {
     match segment.format_version {
         LEGACY_FORMAT_VERSION => |content| decode_checked::<EntryV1>(content).map(|(old, length)| (old.into(), length)),
-        _ => |content| decode_checked(content),
+        PREVIOUS_FORMAT_VERSION => |content| with_schema_version(4, || decode_checked(content)),
+        _ => |content| with_schema_version(5, || decode_checked(content)),
     }
 }
 

@@ -12,7 +12,7 @@ use crate::writer::Writer;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use splitpath_record::{Batch, DatedQuality, SavedPrefix, SequenceSet, StreamId};
+use splitpath_record::{Batch, CoverageEvidence, DatedQuality, SavedPrefix, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, OpenMode, WorkClass};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -313,6 +313,17 @@ impl Log {
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
         let sequences = sequences.clone();
         self.run_query(move |reader| reader.list_quality(stream, &sequences))
+            .await
+    }
+
+    /// Like `list_quality`, for the evidence of the batches that have any.
+    pub async fn list_evidence(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+    ) -> Result<Vec<(u64, CoverageEvidence)>> {
+        let sequences = sequences.clone();
+        self.run_query(move |reader| reader.list_evidence(stream, &sequences))
             .await
     }
 

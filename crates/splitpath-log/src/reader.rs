@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
-use splitpath_record::{Batch, BlockInfo, SequenceSet, StreamId};
+use splitpath_record::{Batch, BlockInfo, CoverageEvidence, SequenceSet, StreamId};
 use splitpath_runtime::{File, OpenMode};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -91,6 +91,11 @@ impl BatchReader {
         Ok(rows.into_iter().map(|row| (row.sequence, row.value)).collect())
     }
 
+    pub fn list_evidence(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, CoverageEvidence)>> {
+        let rows = self.list_rows(stream, sequences, IndexSection::Evidence..=IndexSection::Evidence)?;
+        Ok(rows.into_iter().map(|row| (row.sequence, row.value)).collect())
+    }
+
     /// Returns the rows of `sections` in ascending order of sequence. Fails unless all of `sequences` are held.
     fn list_rows<T: DeserializeOwned>(
         &self,
@@ -133,15 +138,16 @@ impl BatchReader {
                     .read_sections(keys.clone())
             };
             let encoded_rows = copied_rows
-                .map_or_else(read_sections, Ok)
+                .map_or_else(|| segment.with_schema(read_sections), Ok)
                 .context(UnreadableSegment(segment))?;
-            decode_rows(&encoded_rows, |sequence, value| {
+            let add_row = |sequence, value| {
                 rows.extend(assigned.contains(sequence).then_some(IndexRow {
                     segment,
                     sequence,
                     value,
                 }));
-            })?;
+            };
+            segment.with_schema(|| decode_rows(&encoded_rows, add_row))?;
         }
         rows.sort_by_key(|row| row.sequence);
         Ok(rows)

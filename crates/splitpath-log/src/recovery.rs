@@ -17,7 +17,7 @@ const SCAN_READ_BYTES: u64 = 256 << 10;
 pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<SegmentCatalog> {
     let mut catalog = SegmentCatalog::default();
     for id in directory.list_segments()? {
-        if let Err(error) = load_segment(directory, id, &mut catalog) {
+        if let Err(error) = id.with_schema(|| load_segment(directory, id, &mut catalog)) {
             tracing::warn!("{error:#}");
             catalog.add_scan(id, Scan::from_read_error(0), None);
         }
@@ -126,7 +126,7 @@ pub(crate) fn scan_segment(id: SegmentId, file: &dyn File, length: u64) -> Scan 
                 gap,
             );
         }
-        scan.index.add_frame(&entry, bounds);
+        id.with_schema(|| scan.index.add_frame(&entry, bounds));
     }
     let mut rest = &content[scan.index.summary.length as usize..];
     // A write that was interrupted was never acknowledged.
@@ -178,7 +178,7 @@ impl Scan {
 
 /// Writes the index file of segment `id`. Returns `None` if that fails and `index` must stay in memory.
 pub(crate) fn write_index(directory: &SegmentDirectory, id: SegmentId, index: &SegmentIndex) -> Option<Segment> {
-    let result = index.write_file(&*directory.disk, &directory.get_index_path(id));
+    let result = id.with_schema(|| index.write_file(&*directory.disk, &directory.get_index_path(id)));
     result
         .inspect_err(|error| tracing::warn!("{error:#}"))
         .ok()

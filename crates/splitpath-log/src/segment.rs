@@ -2,6 +2,7 @@
 
 use crate::LogOptions;
 use anyhow::{Context, Result};
+use splitpath_record::with_schema_version;
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -9,7 +10,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The version of the frame and index formats. It is part of each file name, where damage cannot alter it.
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
+/// Lacks the fields of cluster version 5. It is written until a batch has them, so that a node can return to 0.4.0.
+pub(crate) const PREVIOUS_FORMAT_VERSION: u8 = 2;
 pub(crate) const LEGACY_FORMAT_VERSION: u8 = 1;
 const SEGMENT_EXTENSION: &str = "segment";
 const INDEX_EXTENSION: &str = "index";
@@ -25,6 +28,11 @@ pub(crate) struct SegmentId {
 }
 
 impl SegmentId {
+    /// Runs `convert`, which encodes or decodes the frames or index rows of this segment.
+    pub fn with_schema<T>(self, convert: impl FnOnce() -> T) -> T {
+        with_schema_version(if self.format_version < FORMAT_VERSION { 4 } else { 5 }, convert)
+    }
+
     fn parse_stem(stem: &str) -> Option<Self> {
         let (number, rest) = stem.split_once('-')?;
         let (marker, version) = rest.split_once(".v")?;
@@ -63,7 +71,7 @@ impl SegmentDirectory {
     }
 
     pub fn get_index_path(&self, segment: SegmentId) -> PathBuf {
-        self.get_versioned_index_path(segment, FORMAT_VERSION)
+        self.get_versioned_index_path(segment, segment.format_version.max(PREVIOUS_FORMAT_VERSION))
     }
 
     pub fn get_versioned_index_path(&self, segment: SegmentId, format_version: u8) -> PathBuf {

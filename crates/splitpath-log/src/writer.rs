@@ -4,7 +4,7 @@ use crate::catalog::{Segment, SegmentCatalog};
 use crate::frame::{FrameBounds, LogEntry, encode_frame_header};
 use crate::recovery::write_index;
 use crate::requests::{Append, DiskDurations};
-use crate::segment::{FORMAT_VERSION, SegmentDirectory, SegmentId};
+use crate::segment::{FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -58,6 +58,8 @@ pub(crate) struct Writer {
     catalog: Arc<RwLock<SegmentCatalog>>,
     host: Arc<dyn Host>,
     next_number: u64,
+    /// That of new segments.
+    format_version: u8,
     active: Option<ActiveSegment>,
 }
 
@@ -69,6 +71,7 @@ impl Writer {
             catalog,
             host,
             next_number,
+            format_version: PREVIOUS_FORMAT_VERSION,
             active: None,
         }
     }
@@ -120,6 +123,12 @@ impl Writer {
         if frames.is_empty() {
             return Ok(DiskDurations::default());
         }
+        if self.format_version < FORMAT_VERSION && frames.iter().any(|frame| frame.entry.needs_current_format()) {
+            self.format_version = FORMAT_VERSION;
+            if let Some(active) = self.active.take() {
+                self.seal_segment(active.id);
+            }
+        }
         let mut active = self.active.take().map_or_else(|| self.create_segment(), Ok)?;
         let mut parts = Vec::with_capacity(3 * frames.len());
         let mut frame_bounds = Vec::with_capacity(frames.len());
@@ -135,7 +144,7 @@ impl Writer {
             body_offset,
         } in frames
         {
-            let header = encode_frame_header(active.id.marker, entry);
+            let header = active.id.with_schema(|| encode_frame_header(active.id.marker, entry));
             let padding_length = body_offset
                 .filter(|_| is_direct && payload.len() >= MIN_ALIGNED_PAYLOAD_BYTES)
                 .map_or(0, |body_offset| {
@@ -181,7 +190,7 @@ impl Writer {
         let id = SegmentId {
             number: self.next_number,
             marker: self.host.generate_random(),
-            format_version: FORMAT_VERSION,
+            format_version: self.format_version,
         };
         self.next_number += 1;
         Ok(ActiveSegment {

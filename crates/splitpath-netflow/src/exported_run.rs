@@ -2,7 +2,7 @@
 
 use crate::observation::RouterPath;
 use crate::{ExportDomain, Observation};
-use splitpath_record::{Address, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
+use splitpath_record::{Address, ExportStream, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
 
 /// Sums over the records of a run, which several statistics need.
 #[derive(Clone, Copy)]
@@ -40,6 +40,10 @@ pub struct ExportedRun<'a> {
     /// By row index. `None` if the template has no interfaces.
     pub(crate) paths: Option<&'a [RouterPath; ROW_CAPACITY]>,
     pub(crate) summary: RunSummary,
+    /// For assumptions and profiles. A single record has only the exporter's address.
+    pub stream: ExportStream,
+    /// For a row of another collector, this is its end.
+    pub export_ms: u64,
 }
 
 impl<'a> ExportedRun<'a> {
@@ -49,14 +53,20 @@ impl<'a> ExportedRun<'a> {
         domain_id: u32,
         paths: Option<&'a [RouterPath; ROW_CAPACITY]>,
     ) -> Self {
+        let summary = RunSummary::from_run(records);
         Self {
+            stream: ExportStream {
+                exporter: exporter.map(Into::into),
+                ..ExportStream::default()
+            },
+            export_ms: summary.max_end_ms,
             records,
             exporter,
             domain_id,
             stated_exporter: None,
             process_index: 0,
             paths,
-            summary: RunSummary::from_run(records),
+            summary,
         }
     }
 

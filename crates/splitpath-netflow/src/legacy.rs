@@ -74,6 +74,7 @@ impl From<CollectorSettingsV1> for CollectorSettings {
             field_mappings: convert_targets(&field_mappings),
             sampling_interval,
             has_running_totals,
+            ..ExporterOptions::default()
         };
         Self {
             options,

@@ -4,11 +4,14 @@ use crate::element::{Element, Target};
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
+use splitpath_record::{ALL_TIME_MS, ExportStream, ExporterProfile, LinkExporters};
 use std::fmt;
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::str::FromStr;
+use std::sync::Arc;
 
-#[derive(Args, Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Args, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExporterOptions {
     /// Read an IPFIX or NetFlow v9 element as a column, such as server_name=35632.188 or direction=61
     #[arg(long = "field", value_name = "COLUMN=[ENTERPRISE.]ID")]
@@ -19,9 +22,77 @@ pub struct ExporterOptions {
     /// The exporter's delta counters (elements 1 and 2) are really totals since the flow began
     #[arg(long = "running-totals")]
     pub has_running_totals: bool,
+    /// The exporter of the files or of standard input: its address, or the name of its profile
+    #[arg(long = "exporter", value_name = "NAME")]
+    #[serde(skip)]
+    pub exporter_name: Option<String>,
+    /// The address that `exporter_name` stands for.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub local_address: Option<IpAddr>,
+    /// The declarations of the link.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub exporters: Arc<LinkExporters>,
+}
+
+/// The ledger identifies options by this text, so it has the later fields only if they are set.
+impl fmt::Debug for ExporterOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let mut fields = formatter.debug_struct("ExporterOptions");
+        fields.field("field_mappings", &self.field_mappings);
+        fields.field("sampling_interval", &self.sampling_interval);
+        fields.field("has_running_totals", &self.has_running_totals);
+        if !self.exporters.profiles.is_empty() {
+            fields.field("local_address", &self.local_address);
+            fields.field("profiles", &self.exporters.profiles);
+        }
+        fields.finish()
+    }
 }
 
 impl ExporterOptions {
+    /// Sets `exporters` and `local_address`. Fails if `exporter_name` stands for no address.
+    pub fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {
+        (self.exporters, self.local_address) = (exporters, None);
+        let Some(name) = &self.exporter_name else {
+            return Ok(());
+        };
+        let periods = self.exporters.profiles.iter_periods(ALL_TIME_MS);
+        let declared = periods
+            .filter_map(|(_, profiles)| profiles.get(name)?.addresses.first())
+            .last();
+        let address = declared.copied().or(name.parse().ok()).with_context(|| {
+            format!(
+                "--exporter {name} is neither an IP address nor the name of a profile of this link that has one; \
+                 pass the exporter's address, or declare it with `exporters set`"
+            )
+        })?;
+        self.local_address = Some(address.to_canonical());
+        Ok(())
+    }
+
+    /// Returns the profile of `stream` at the export time `time_ms`.
+    #[inline]
+    pub fn find_profile(&self, stream: ExportStream, time_ms: u64) -> Option<&ExporterProfile> {
+        let domain = (stream.version > 0).then_some(stream.domain);
+        self.exporters.find_profile(stream.exporter, domain, time_ms)
+    }
+
+    /// Returns whether the profiles of `other` differ at most in their meters, which only a link's selector reads.
+    pub fn has_same_decoding(&self, other: &Self) -> bool {
+        let list_profiles = |options: &Self| {
+            let mut periods = Vec::new();
+            for (time_ms, profiles) in options.exporters.profiles.iter_periods(ALL_TIME_MS) {
+                let mut profiles = Vec::from_iter(profiles.values().cloned());
+                profiles.iter_mut().for_each(|profile| profile.meters = <_>::default());
+                periods.push((time_ms, profiles));
+            }
+            periods
+        };
+        self.local_address == other.local_address && list_profiles(self) == list_profiles(other)
+    }
+
     /// Returns the command-line arguments that give these options.
     pub fn to_arguments(&self) -> Vec<String> {
         let fields = self.field_mappings.iter().map(|mapping| format!("--field={mapping}"));
@@ -30,6 +101,7 @@ impl ExporterOptions {
             .map(|interval| format!("--sampling-interval={interval}"));
         fields
             .chain(sampling)
+            .chain(self.exporter_name.iter().map(|name| format!("--exporter={name}")))
             .chain(self.has_running_totals.then(|| "--running-totals".to_owned()))
             .collect()
     }

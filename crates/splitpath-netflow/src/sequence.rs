@@ -2,7 +2,9 @@
 
 use crate::message::{ExportMessage, ExportTime, IPFIX_VERSION};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{SourceQuality, mix_words};
+pub(crate) use splitpath_record::ContentDigest;
+use splitpath_record::{Numbering, SourceQuality, mix_words};
+use std::ops::Range;
 use twox_hash::XxHash3_64;
 
 /// How long a gap stays open for reordered messages.
@@ -24,6 +26,7 @@ const MAX_OUT_OF_SEQUENCE_COUNT: u8 = 64;
 
 /// An IPFIX exporter has a numbering of its own after this many steps that fit only that.
 const MIN_NUMBERING_SCORE: u8 = 8;
+const MAX_STANDARD_SCORE: i8 = 8;
 
 /// The data records of one message.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -34,6 +37,15 @@ pub(crate) struct RecordCounts {
     pub is_incomplete: bool,
     #[serde(with = "splitpath_record::since_v4")]
     pub template_count: u32,
+}
+
+impl std::ops::AddAssign for RecordCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.flow_count += other.flow_count;
+        self.options_count += other.options_count;
+        self.template_count += other.template_count;
+        self.is_incomplete |= other.is_incomplete;
+    }
 }
 
 impl RecordCounts {
@@ -52,8 +64,6 @@ pub(crate) struct MessageSummary {
     #[serde(with = "splitpath_record::since_v4")]
     pub digest: ContentDigest,
 }
-
-pub(crate) type ContentDigest = [u8; 6];
 
 /// Covers the sets, the domain, the number and the export time of `message`.
 pub(crate) fn digest_content(message: &ExportMessage) -> ContentDigest {
@@ -121,6 +131,15 @@ pub(crate) struct SequenceTracker {
     /// A message with records has had another number than its predecessor.
     #[serde(with = "splitpath_record::since_v4")]
     is_counting: bool,
+    /// The latest step after options records has not counted them.
+    #[serde(with = "splitpath_record::since_v5")]
+    omits_options: bool,
+    /// The latest step after flow records was 0.
+    #[serde(with = "splitpath_record::since_v5")]
+    is_constant: bool,
+    /// That of the exporter's profile at the latest message. It overrides the scores.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub declared_numbering: Option<Numbering>,
 }
 
 impl SequenceTracker {
@@ -265,7 +284,7 @@ impl SequenceTracker {
             Some(Discontinuity::Restart)
         } else {
             (silence_ms > max_silence_ms
-                && self.standard_score >= 0
+                && !self.counts_own_records()
                 && step > 0
                 && self.measure_distance(message) != Some(0))
             .then_some(Discontinuity::LongSilence)
@@ -274,11 +293,51 @@ impl SequenceTracker {
 
     /// Returns whether the number of an IPFIX message includes its own records.
     pub fn counts_own_records(&self) -> bool {
-        self.standard_score < 0
+        self.get_standard_score() < 0
+    }
+
+    fn get_standard_score(&self) -> i8 {
+        match self.declared_numbering {
+            Some(Numbering::Standard | Numbering::Messages) => MAX_STANDARD_SCORE,
+            Some(Numbering::OwnRecords) => -MAX_STANDARD_SCORE,
+            Some(Numbering::PerFile | Numbering::None) | None => self.standard_score,
+        }
     }
 
     fn counts_messages(&self) -> bool {
-        self.numbering_scores[0] >= MIN_NUMBERING_SCORE
+        match self.declared_numbering {
+            Some(Numbering::Messages) => true,
+            Some(Numbering::Standard | Numbering::OwnRecords) => false,
+            Some(Numbering::PerFile | Numbering::None) | None => self.numbering_scores[0] >= MIN_NUMBERING_SCORE,
+        }
+    }
+
+    /// Returns whether messages with records have equal numbers, so that a missing one leaves no gap.
+    pub fn has_constant_number(&self) -> bool {
+        self.is_constant
+    }
+
+    /// Returns the numbers that `message` takes, as far as the steps so far tell what the exporter counts.
+    #[inline]
+    pub fn compute_numbers(&self, MessageSummary { sequence, counts, .. }: MessageSummary) -> Range<u32> {
+        let counts_templates = self.numbering_scores[1] >= MIN_NUMBERING_SCORE;
+        let length = counts.flow_count
+            + counts.options_count * u32::from(!self.omits_options)
+            + counts.template_count * u32::from(counts_templates);
+        match self.version {
+            _ if self.is_constant => sequence..sequence,
+            version if version == 9 || self.counts_messages() => sequence..sequence.wrapping_add(1),
+            IPFIX_VERSION if self.counts_own_records() => sequence.wrapping_sub(length)..sequence,
+            _ => sequence..sequence.wrapping_add(length),
+        }
+    }
+
+    /// If no message is missing between `previous` and `next`, returns the end of the numbers of `previous`. It differs
+    /// from the start of those of `next` while the numbering is still being learned.
+    #[inline]
+    pub fn find_common_number(&self, previous: MessageSummary, next: MessageSummary) -> Option<u32> {
+        let are_counted = self.version == 9 || !previous.counts.is_incomplete && !next.counts.is_incomplete;
+        (are_counted && self.is_consecutive(previous, next)).then(|| self.compute_numbers(previous).end)
     }
 
     fn explains_step(&self, counts: RecordCounts, step: u32) -> bool {
@@ -309,18 +368,28 @@ impl SequenceTracker {
             9 => step == 1,
             _ if self.counts_messages() => step == 1,
             IPFIX_VERSION => {
-                self.standard_score > -4 && explains_step(previous.counts)
-                    || self.standard_score <= 0 && explains_step(next.counts)
+                let score = self.get_standard_score();
+                score > -4 && explains_step(previous.counts) || score <= 0 && explains_step(next.counts)
             }
             _ => explains_step(previous.counts),
         }
     }
 
-    fn update_score(&mut self, previous: MessageSummary, next: MessageSummary) {
+    pub fn update_score(&mut self, previous: MessageSummary, next: MessageSummary) {
         if !previous.counts.is_incomplete && !next.counts.is_incomplete {
             let step = next.sequence.wrapping_sub(previous.sequence);
             let change = i8::from(previous.counts.is_step(step)) - i8::from(next.counts.is_step(step));
-            self.standard_score = (self.standard_score + change).clamp(-8, 8);
+            self.standard_score = (self.standard_score + change).clamp(-MAX_STANDARD_SCORE, MAX_STANDARD_SCORE);
+            let counted = if self.counts_own_records() {
+                next.counts
+            } else {
+                previous.counts
+            };
+            if counted.options_count > 0 && counted.is_step(step) {
+                self.omits_options = step == counted.flow_count;
+            }
+            self.is_constant =
+                step == 0 && (self.is_constant || previous.counts.flow_count > 0 && next.counts.flow_count > 0);
             let counts = previous.counts;
             let is_standard = counts.is_step(step) || next.counts.is_step(step);
             self.is_counting |=
@@ -432,7 +501,7 @@ impl SequenceTracker {
         };
         match (self.version, previous.counts) {
             (version, _) if version == 9 || self.counts_messages() => quality.lost_messages = step.saturating_sub(1),
-            _ if self.standard_score < 0 => quality.lost_records = step.saturating_sub(next.counts.flow_count.into()),
+            _ if self.counts_own_records() => quality.lost_records = step.saturating_sub(next.counts.flow_count.into()),
             (_, counts) => {
                 quality.lost_records = step.saturating_sub((counts.flow_count + counts.options_count).into())
             }

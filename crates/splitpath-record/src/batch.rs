@@ -2,7 +2,7 @@
 
 use crate::block_info::BlockInfo;
 use crate::time::{INTERVAL_MS, SLICE_MS};
-use crate::{DatedQuality, SourceQuality};
+use crate::{CoverageEvidence, DatedQuality, SourceQuality};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -29,6 +29,8 @@ pub struct BatchHeader {
     pub totals: StreamTotals,
     /// The blocks, in payload order.
     pub blocks: Vec<BlockInfo>,
+    #[serde(with = "crate::since_v5")]
+    pub evidence: CoverageEvidence,
 }
 
 /// The running totals of a stream. They tell what a range of batches held after all its copies are gone.

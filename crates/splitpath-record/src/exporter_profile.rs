@@ -119,6 +119,8 @@ pub enum Assumption {
     MinActiveTimeout {
         seconds: u32,
     },
+    /// The messages have equal sequence numbers, and none is missing.
+    Unnumbered,
     /// A record needed a message that its decoder had not read. No profile confirms this.
     Cold,
     StartJitter,
@@ -136,6 +138,7 @@ impl Assumption {
             Self::SamplingInterval(interval) => profile.sampling_interval == Some(interval),
             Self::Counters(kind) => profile.counters == Some(kind),
             Self::MinActiveTimeout { seconds } => profile.active_timeout_ms >= Some(u64::from(seconds) * 1000),
+            Self::Unnumbered => profile.numbering == Some(Numbering::None),
             Self::Cold => false,
             Self::StartJitter => profile.has_start_jitter == Some(true),
             Self::OneWay => profile.is_one_way == Some(true),

@@ -130,6 +130,7 @@ impl From<BatchHeaderV1> for BatchHeader {
             cumulative_quality: old.cumulative_quality.into(),
             totals: old.totals.into(),
             blocks: old.blocks.into_iter().map(Into::into).collect(),
+            evidence: <_>::default(),
         }
     }
 }

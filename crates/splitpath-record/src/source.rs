@@ -1,7 +1,7 @@
 //! The interface between a tap's sender and its input.
 
 use crate::source_progress::SourceProgress;
-use crate::{BatchBuilder, DatedQuality, LedgerStore, TapDiagnostics};
+use crate::{BatchBuilder, DatedQuality, LedgerStore, LinkExporters, TapDiagnostics};
 use anyhow::Result;
 use std::sync::Arc;
 
@@ -16,6 +16,11 @@ pub trait Source: Send {
 
     /// Called before `resume_from`. Every tap of a cluster with this version must be able to read the positions.
     fn set_cluster_version(&mut self, _cluster_version: u8) {}
+
+    /// Called before `resume_from` with the link's declarations, and for a live source again when they have changed.
+    fn set_exporters(&mut self, _exporters: Arc<LinkExporters>) -> Result<()> {
+        Ok(())
+    }
 
     /// Called before each read with the time of the cluster's clock, if that bounds the watermark.
     fn set_cluster_time(&mut self, _cluster_ms: u64) {}

@@ -6,7 +6,8 @@ use crate::sink::RecordSink;
 use crate::{Defects, SubscriberPrefixes};
 use jiff::tz::TimeZone;
 use splitpath_netflow::{Collector, ExporterOptions, LinkOptions, RecordOutput};
-use splitpath_record::Record;
+use splitpath_record::{CoverageEvidence, LinkExporters, Record};
+use std::sync::Arc;
 
 /// The largest row, object or frame. A reader refuses input if a decoder needs more bytes than this to continue.
 pub const MAX_UNIT_BYTES: usize = 1 << 20;
@@ -44,6 +45,11 @@ pub trait Decoder: Send {
         None
     }
 
+    /// Returns the evidence of the last call of `decode_unit`, if it has any. The caller can take it.
+    fn get_evidence(&mut self) -> Option<&mut CoverageEvidence> {
+        None
+    }
+
     /// Returns the defects since the last call that did not make their unit invalid.
     fn take_defects(&mut self) -> Defects {
         Defects::default()
@@ -59,4 +65,12 @@ pub struct DecodeOptions {
     pub link: LinkOptions,
     /// Applies only if `link` has no mappings, which give every selected record a direction.
     pub subscriber_prefixes: Option<SubscriberPrefixes>,
+}
+
+impl DecodeOptions {
+    /// See [`ExporterOptions::set_exporters`].
+    pub fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> anyhow::Result<()> {
+        self.link.exporters = exporters.clone();
+        self.exporter.set_exporters(exporters)
+    }
 }

@@ -9,7 +9,7 @@ use crate::scan_output::ScanOutput;
 use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
 use splitpath_netflow::{Collector, ExportedRun, RecordOutput, is_ipfix};
-use splitpath_record::Record;
+use splitpath_record::{Record, StatedAssumption};
 
 /// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
 pub fn create_decoder(leading_bytes: &[u8], options: &DecodeOptions) -> Box<dyn Decoder> {
@@ -92,5 +92,9 @@ impl RecordOutput for ObservationFilter<'_> {
 
     fn emit_exported_run(&mut self, run: &ExportedRun) {
         self.output.emit_exported_run(run);
+    }
+
+    fn state_assumption(&mut self, stated: StatedAssumption) {
+        self.output.state_assumption(stated);
     }
 }

@@ -109,6 +109,10 @@ impl Source for FileSource {
         self.sender.attach_ledger(store);
     }
 
+    fn set_exporters(&mut self, exporters: Arc<splitpath_record::LinkExporters>) -> Result<()> {
+        self.sender.set_exporters(exporters)
+    }
+
     fn resume_from(&mut self, _position: &[u8], watermark_ms: u64) -> Result<()> {
         self.sender.initial_watermark_ms = watermark_ms;
         self.sender.begin_round()

@@ -6,6 +6,7 @@ use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, create_decoder};
 use anyhow::Result;
 use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_record::CoverageEvidence;
 
 /// The number of bytes from which the format is detected.
 pub(crate) const LEADING_BYTES: usize = 512;
@@ -58,6 +59,11 @@ impl RecordFile {
 
     pub fn find_latest_input_start(&self, clock_ms: u64) -> Option<(u64, u64)> {
         self.decoder.find_latest_input_start(clock_ms)
+    }
+
+    /// See [`Decoder::get_evidence`].
+    pub fn get_evidence(&mut self) -> Option<&mut CoverageEvidence> {
+        self.decoder.get_evidence()
     }
 
     pub fn take_defects(&mut self) -> Defects {

@@ -5,6 +5,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::Collector;
+use splitpath_record::with_schema_version;
 use std::collections::BTreeMap;
 
 const POSITION_TAG: &[u8] = b"S\x03";
@@ -13,6 +14,7 @@ const VERSION_2_TAG: &[u8] = b"S\x02";
 /// Version 1 has the same layout, without `SourceKind::LiveSample`.
 const VERSION_1_TAG: &[u8] = b"S\x01";
 pub(crate) const FILE_STATE_TAG: &[u8] = b"K\x01";
+pub(crate) const FILE_STATE_SCHEMA_VERSION: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SourceKind {
@@ -29,10 +31,8 @@ pub enum SourceKind {
 
 pub(crate) fn encode_file_state(state: &Collector) -> Bytes {
     let points = state.link_selector.list_counted_points().remove_histories();
-    encode_position(
-        FILE_STATE_TAG,
-        &(&state.coverage_monitor, points, state.list_final_options()),
-    )
+    let content = (&state.coverage_monitor, points, state.list_final_options());
+    with_schema_version(FILE_STATE_SCHEMA_VERSION, || encode_position(FILE_STATE_TAG, &content))
 }
 
 fn find_tag(position: &[u8]) -> Option<&'static [u8]> {

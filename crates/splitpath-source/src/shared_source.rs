@@ -173,6 +173,10 @@ impl Source for SharedPositionSource {
         self.source.finish_run()
     }
 
+    fn set_exporters(&mut self, exporters: Arc<splitpath_record::LinkExporters>) -> Result<()> {
+        self.source.set_exporters(exporters)
+    }
+
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.positions = decode_shared_position(position)?;
         self.resumed_watermark_ms = watermark_ms;

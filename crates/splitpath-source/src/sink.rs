@@ -11,7 +11,7 @@ pub(crate) type RecordFilter<'a> = dyn FnMut(&Record, &mut BatchBuilder) + 'a;
 ///
 /// It is a concrete type, so that a decoder's loop compiles together with the builder.
 pub struct RecordSink<'a> {
-    builder: &'a mut BatchBuilder,
+    pub(crate) builder: &'a mut BatchBuilder,
     piece_limit: usize,
     pub(crate) tally: &'a mut RecordTally,
     filter: Option<&'a mut RecordFilter<'a>>,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_control::Control;
 use splitpath_log::{Append, BlobStore, DiskDurations, Log, StoredBlock, StreamInventory, validate_batch};
-use splitpath_record::{DatedQuality, Digest, NodeId, SequenceSet, StreamId};
+use splitpath_record::{CoverageEvidence, DatedQuality, Digest, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, Rpc};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::BlobPurpose;
@@ -270,6 +270,15 @@ impl Storage {
     /// See [`Log::list_quality`].
     pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
         self.log.list_quality(stream, sequences).await
+    }
+
+    /// See [`Log::list_evidence`].
+    pub async fn list_evidence(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+    ) -> Result<Vec<(u64, CoverageEvidence)>> {
+        self.log.list_evidence(stream, sequences).await
     }
 
     /// See [`Log::read_blocks`].

@@ -12,9 +12,11 @@ use crate::window::PendingBatch;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::{
-    AlarmKind, Batch, BatchBuilder, SequenceSet, Source, SourceProgress, SourceQuality, StreamId, TapDiagnostics,
+    AlarmKind, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
+    TapDiagnostics,
 };
 use splitpath_runtime::{Environment, NEWEST_CLUSTER_VERSION, Worker};
 use splitpath_storage::protocol::SavedPrefix;
@@ -27,6 +29,7 @@ use tokio::time::{Instant, sleep_until};
 /// The period of the empty batches with which an idle source advances its watermark.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const EXPORTERS_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const FORWARDED_INPUT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +45,7 @@ struct SourceState {
     extra_delay: ExtraDelay,
     /// By how much the cluster's clock has lowered the last watermark of a live source.
     clock_delay_ms: u64,
+    cluster_version: u8,
 }
 
 /// When the batch under construction is complete.
@@ -60,6 +64,7 @@ struct BatchLimits {
 impl SourceState {
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.source.set_cluster_version(cluster_version);
+        self.cluster_version = cluster_version;
     }
 
     /// Reads once, and adds to `previous`, the progress of the current batch. Returns the batch if it is complete.
@@ -116,9 +121,20 @@ impl SourceState {
         if limits.is_live && watermark_ms > 0 {
             self.clock_delay_ms = progress.watermark_ms.saturating_sub(watermark_ms);
         }
-        let is_final =
-            Some(watermark_ms) == limits.watermark_bound.options.until_ms || progress.is_finished && !limits.is_live;
+        let is_at_until = Some(watermark_ms) == limits.watermark_bound.options.until_ms;
+        let is_final = is_at_until || progress.is_finished && !limits.is_live;
+        if is_at_until {
+            // A live source finishes only in a later batch, but the hours before `--until` are published at once.
+            let closures = [Closure::Until, Closure::Stop]
+                .into_iter()
+                .take(1 + usize::from(limits.is_live));
+            closures.for_each(|closure| self.builder.add_closure(closure));
+        }
         let delay_ms = if is_final { 0 } else { self.extra_delay.get_delay_ms() };
+        if self.cluster_version < 5 {
+            // A node of 0.4.0 would store its copy of the batch without it.
+            self.builder.take_evidence();
+        }
         let batch = self.builder.finish(&SourceProgress {
             watermark_ms: watermark_ms.saturating_sub(delay_ms),
             position: self.extra_delay.extend_position(&progress.position),
@@ -165,6 +181,7 @@ impl SourceReader {
                 builder: BatchBuilder::resume_after(&resume_point),
                 extra_delay: ExtraDelay::default(),
                 clock_delay_ms: 0,
+                cluster_version: 0,
             }
             .into(),
         );
@@ -201,6 +218,33 @@ impl SourceReader {
                 worker
                     .run_blocking(move || input.lock().set_cluster_version(cluster_version))
                     .await;
+            }
+        }
+    }
+
+    /// Returns a future that gives a live source its link's changed declarations. It requires cluster version 5.
+    pub fn follow_exporters<'a>(
+        &self,
+        client: &'a ControlClient,
+        config: &'a TapConfig,
+    ) -> impl Future<Output = ()> + use<'a> {
+        let (worker, input) = (self.worker.clone(), self.input.clone());
+        async move {
+            if !config.is_live {
+                return;
+            }
+            let mut known = None;
+            loop {
+                tokio::time::sleep(EXPORTERS_POLL_INTERVAL).await;
+                if let Ok(exporters) = fetch_exporters(client, &config.name).await.map(Arc::new)
+                    && known.replace(exporters.clone()).as_ref() != Some(&exporters)
+                {
+                    let input = input.clone();
+                    let result = worker.run_blocking(move || input.lock().source.set_exporters(exporters));
+                    if let Err(error) = result.await {
+                        tracing::warn!("{error:#}");
+                    }
+                }
             }
         }
     }
@@ -349,7 +393,9 @@ impl SourceReader {
                 sleep_until(scheduled_at).await;
             }
             let end = (batch.header.watermark_ms, batch.header.source_position.clone());
-            if !batch.header.blocks.is_empty() || end != self.end || !batch.header.quality.is_empty() {
+            let header = &batch.header;
+            if !header.blocks.is_empty() || end != self.end || !header.quality.is_empty() || !header.evidence.is_empty()
+            {
                 self.end = end;
                 let previous_totals = std::mem::replace(&mut totals, batch.header.totals.clone());
                 if let Some(from_ms) = find_risen_lateness(&previous_totals, &batch.header).filter(|_| config.is_live) {

@@ -17,6 +17,7 @@ use crate::window::{Destination, SendWindow};
 use crate::{TapConfig, TapEvent, TapObserver, TapSummary};
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::FutureExt;
+use splitpath_archive::fetch_exporters;
 use splitpath_control::ClusterClock;
 use splitpath_control::{ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
 use splitpath_record::{JoinSettings, RunStart, Source, StreamId, TapId};
@@ -84,6 +85,11 @@ pub async fn run_tap(
         resume_point: &resume_point,
     });
 
+    let exporters = match cluster_version {
+        ..5 => <_>::default(),
+        _ => retry_startup(&config, || fetch_exporters(&client, &config.name)).await?,
+    };
+    source.set_exporters(Arc::new(exporters))?;
     report_lost_late_records(&client, stream, forgotten_batches, &mut *source).await?;
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());
     let requests = RequestSlot::default();
@@ -119,6 +125,7 @@ pub async fn run_tap(
         clock_receiver,
     );
     let follow_version = reader.follow_cluster_version(&client, cluster_version);
+    let follow_exporters = reader.follow_exporters(&client, &config);
     let follow_forwarded_input = reader.follow_forwarded_input(&client, stream);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
@@ -165,7 +172,10 @@ pub async fn run_tap(
     let background_work = futures::future::join5(
         refresh_clock(&client, clock),
         report_periodically,
-        follow_version,
+        async {
+            follow_version.await;
+            follow_exporters.await
+        },
         follow_ledger,
         reservations.follow_requests(&client, stream.tap),
     );

@@ -2,6 +2,7 @@
 
 use crate::ExportDomain;
 use anyhow::{Context, Result, ensure};
+use splitpath_record::Closure;
 use std::net::IpAddr;
 use std::str::FromStr;
 
@@ -16,6 +17,13 @@ pub struct CoverageOptions {
 }
 
 impl CoverageOptions {
+    pub fn iter_closures(&self) -> impl Iterator<Item = Closure> {
+        self.retired_exporters.iter().map(|pattern| Closure::Retired {
+            address: pattern.address,
+            domain: pattern.domain_id,
+        })
+    }
+
     pub(super) fn is_retired(&self, domain: ExportDomain) -> bool {
         self.retired_exporters.iter().any(|pattern| {
             pattern.address.is_none_or(|address| Some(address) == domain.exporter)

@@ -21,7 +21,8 @@ use anyhow::{Result, anyhow};
 use fearless_simd::{Level, dispatch};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{
-    Address, DatedQuality, Direction, RecordColumns, RecordRun, RowSelection, SelectedRow, SourceQuality,
+    Address, Assumption, DatedQuality, Direction, ExportStream, RecordColumns, RecordRun, RowSelection, SelectedRow,
+    SourceQuality, StatedAssumption,
 };
 use std::cell::RefCell;
 use std::hint::select_unpredictable;
@@ -38,7 +39,20 @@ pub(crate) struct FlowDestination<'a> {
     pub exporter: Option<Address>,
     pub domain: u32,
     pub identity: SessionIdentity,
+    pub stream: ExportStream,
     pub output: &'a mut dyn Output,
+}
+
+impl FlowDestination<'_> {
+    /// States that each link's records of the current message, which has `export_ms`, depend on `value`.
+    pub fn assume(&mut self, value: Assumption, export_ms: u64) {
+        self.output.state_assumption(StatedAssumption {
+            stream: self.stream,
+            export_time_ms: export_ms..=export_ms,
+            record_time_ms: 0..0,
+            value,
+        });
+    }
 }
 
 /// What applies to all records of a set.
@@ -206,6 +220,7 @@ impl FlowConverter<'_, '_> {
                 has_paths.then_some(&columns.paths),
             );
             run.process_index = self.destination.identity.process_index;
+            (run.stream, run.export_ms) = (self.destination.stream, time.unix_ms);
             self.emit_run(&run, &reader.get_chunk());
         }
         Ok(())
@@ -231,6 +246,8 @@ impl FlowConverter<'_, '_> {
             output.emit_exported_run(&ExportedRun {
                 stated_exporter,
                 process_index: run.process_index,
+                stream: run.stream,
+                export_ms: run.export_ms,
                 ..ExportedRun::new(RecordRun { rows, ..run.records }, exporter, run.domain_id, run.paths)
             });
         }

@@ -43,13 +43,15 @@ impl FlowAddresses {
 
 impl InterimTable {
     pub(super) fn encode(&self) -> Bytes {
-        let mut encoded = postcard::to_vec(self).expect("the table is serializable");
+        let mut encoded =
+            with_schema_version(FORMAT_VERSION, || postcard::to_vec(self)).expect("the table is serializable");
         self.append_entries(&mut encoded);
         encoded.into()
     }
 
     pub(super) fn decode(encoded: &[u8]) -> Option<Self> {
-        let (mut table, entries) = postcard::take_from_bytes::<Self>(encoded).ok()?;
+        let (mut table, entries) =
+            with_schema_version(FORMAT_VERSION, || postcard::take_from_bytes::<Self>(encoded)).ok()?;
         table.insert_entries(entries).ok()?;
         Some(table)
     }
@@ -151,7 +153,8 @@ impl DecoderCheckpoint {
             return Vec::new();
         }
         let mut encoded = vec![FORMAT_TAG, FORMAT_VERSION];
-        postcard::to_extend(self, &mut encoded).expect("a checkpoint is serializable");
+        with_schema_version(FORMAT_VERSION, || postcard::to_extend(self, &mut encoded))
+            .expect("a checkpoint is serializable");
         encoded
     }
 

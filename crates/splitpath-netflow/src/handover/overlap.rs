@@ -22,7 +22,7 @@ use crate::session_table::SessionKey;
 use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Record, SourceQuality};
+use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
@@ -52,6 +52,18 @@ impl RecordOutput for DiscardingOutput<'_> {
             Some(output) if self.is_saved => output.follow_saved_run(run),
             Some(output) => output.emit_exported_run(run),
             None => {}
+        }
+    }
+
+    fn finish_message(&mut self, range: &MessageRange, is_complete: bool) {
+        if let Some(output) = self.records.as_mut().filter(|_| !self.is_saved) {
+            output.finish_message(range, is_complete);
+        }
+    }
+
+    fn state_assumption(&mut self, stated: StatedAssumption) {
+        if let Some(output) = self.records.as_mut().filter(|_| !self.is_saved) {
+            output.state_assumption(stated);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the selection of a link's records shows besides those records.
 
+use super::evidence::LinkEvidence;
 use super::mapping::{LinkOptions, NO_INTERFACES_CAUSE};
 use super::missing_files::MissingFiles;
 use crate::coverage::DomainTraffic;
@@ -47,6 +48,7 @@ pub struct LinkFindings {
     /// Why the mappings could not be applied to some records, which count as rejected.
     pub rejection_cause: Option<&'static str>,
     pub coverage: CoverageFindings,
+    pub evidence: LinkEvidence,
     pub(super) missing_files: MissingFiles,
 }
 

@@ -3,10 +3,12 @@
 use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splitpath_record::LinkExporters;
 use splitpath_record::{Address, DatedQuality};
 use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
+use std::sync::Arc;
 
 const MAX_VLAN_ID: u16 = 4095;
 pub(super) const NO_INTERFACES_CAUSE: &str =
@@ -123,7 +125,7 @@ impl fmt::Display for InterfaceMapping {
 }
 
 /// The mappings of a tap process, and the link whose records are selected. The default selects all records.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct LinkOptions {
     /// By index, and then the most specific one first.
     mappings: Vec<InterfaceMapping>,
@@ -135,6 +137,21 @@ pub struct LinkOptions {
     /// A bit for each index modulo 64 that can concern the selected link.
     pub(super) index_bits: u64,
     pub coverage: CoverageOptions,
+    /// The declarations of the selected link.
+    pub exporters: Arc<LinkExporters>,
+}
+
+/// The ledger identifies options by this text. That of `ExporterOptions` has the profiles.
+impl fmt::Debug for LinkOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        (formatter.debug_struct("LinkOptions"))
+            .field("mappings", &self.mappings)
+            .field("selected_link", &self.selected_link)
+            .field("digest", &self.digest)
+            .field("index_bits", &self.index_bits)
+            .field("coverage", &self.coverage)
+            .finish()
+    }
 }
 
 impl LinkOptions {
@@ -181,6 +198,7 @@ impl LinkOptions {
             digest: xxhash_rust::xxh3::xxh3_64(&encoded),
             index_bits,
             coverage: CoverageOptions::default(),
+            exporters: Arc::default(),
         }
     }
 
@@ -211,6 +229,7 @@ impl LinkOptions {
     pub fn set_mappings(&mut self, mappings: Vec<InterfaceMapping>) {
         *self = Self {
             coverage: std::mem::take(&mut self.coverage),
+            exporters: std::mem::take(&mut self.exporters),
             ..Self::from_sorted(mappings, self.selected_link.take())
         };
     }

@@ -4,6 +4,7 @@ mod activity;
 mod class_merge;
 mod copy_filter;
 mod cross_pair_copies;
+mod evidence;
 mod findings;
 mod held_copies;
 mod mapping;

@@ -8,6 +8,7 @@ use super::ledger::LedgerRound;
 use super::live_history::{LiveHistory, VerifiedInput};
 use super::matcher::{MatchedPiece, PieceMatcher};
 use super::refusal::{Conflicts, RefusalCause};
+use super::repeated_evidence::Novelty;
 use super::repeated_pieces::RepeatedPieces;
 use super::resemblance::MatchSummary;
 use super::task::Task;
@@ -281,7 +282,7 @@ impl LiveCheck {
             let reserved_ms = self.acknowledge_reservation();
             let is_compared = !slices_ms.is_disjoint(&self.compared_ms);
             if !is_compared && slices_ms.is_disjoint(&reserved_ms) {
-                return;
+                return self.update_evidence(builder, false);
             }
             let records = builder.take_records();
             let digests = records.list_digests();
@@ -322,6 +323,25 @@ impl LiveCheck {
             builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
         }
         self.pending_batch = None;
+        self.update_evidence(builder, repeats.repeated_count > 0 || !remainders.is_empty());
+    }
+
+    /// `has_saved_pieces` says that the comparison has removed some pieces from `builder`. Their messages are unknown.
+    fn update_evidence(&self, builder: &mut BatchBuilder, has_saved_pieces: bool) {
+        let changed_ms = self.start.status.ledger.get_changed_ms(0);
+        if !has_saved_pieces && changed_ms.is_empty() {
+            return;
+        }
+        let (mut evidence, slices_ms) = (builder.take_evidence(), builder.get_slices_ms());
+        let novelty = Novelty {
+            has_saved_pieces,
+            has_new_pieces: !slices_ms.is_empty(),
+        };
+        novelty.apply_to(&mut evidence, &changed_ms);
+        if has_saved_pieces {
+            (evidence.assumptions).retain(|stated| !slices_ms.is_disjoint(&stated.record_time_ms.clone().into()));
+        }
+        builder.add_evidence(&mut evidence);
     }
 
     /// Returns the reserved times that bind the current batch. The first batch whose position has the version of a

@@ -19,6 +19,7 @@ mod reader;
 mod recent_retractions;
 mod record_list;
 mod refusal;
+mod repeated_evidence;
 mod repeated_pieces;
 mod repeats;
 mod resemblance;

@@ -4,11 +4,13 @@ use super::comparison::FilePlan;
 use super::content::LeadingBytes;
 use super::entry::{FileSummary, MAX_RANGE_COUNT, UNMARKED_ID};
 use super::reader::FileReader;
+use super::repeated_evidence::Novelty;
 use crate::Defects;
 use crate::sink::{RecordFilter, RecordSink};
 use crate::tally::RecordTally;
 use anyhow::Result;
-use splitpath_record::{BatchBuilder, DatedQuality, Record, SourceQuality, mix_words};
+use splitpath_record::{BatchBuilder, DatedQuality, Record, SequenceSet, SourceQuality, mix_words};
+use std::cell::Cell;
 
 /// Bounds the time of a step that finds no new records.
 const MAX_STEP_UNIT_COUNT: usize = 1 << 17;
@@ -24,13 +26,22 @@ pub(super) struct OpenFile {
     pub pushed_count: u64,
     /// The file has made or lifted a mark.
     pub has_marks: bool,
+    /// See [`Novelty::apply_to`].
+    pub changed_ms: SequenceSet,
+    /// Of the unit that is being read, whose records can need several batches.
+    pub unit_novelty: Cell<Novelty>,
 }
 
 impl OpenFile {
     /// Reads until `builder` is full. Returns false at the end of the file.
     pub fn read_records(&mut self, builder: &mut BatchBuilder, piece_limit: usize) -> Result<bool> {
         let Self {
-            reader, tally, plan, ..
+            reader,
+            tally,
+            plan,
+            changed_ms,
+            unit_novelty,
+            ..
         } = self;
         let previous_count = tally.record_count;
         let mut skipped_count = 0;
@@ -49,7 +60,13 @@ impl OpenFile {
         let is_file_saved = plan.repeats.is_file_saved;
         let has_repeats = plan.repeats.has_effect();
         let mut filter_record = |record: &Record, builder: &mut BatchBuilder| {
-            skipped_count += u64::from(!plan.repeats.push_unsaved_pieces(record, builder));
+            let repeated_count = plan.repeats.repeated_count;
+            let is_pushed = plan.repeats.push_unsaved_pieces(record, builder);
+            skipped_count += u64::from(!is_pushed);
+            unit_novelty.update(|novelty| Novelty {
+                has_saved_pieces: novelty.has_saved_pieces || plan.repeats.repeated_count > repeated_count,
+                has_new_pieces: novelty.has_new_pieces || is_pushed,
+            });
         };
         let filter = has_repeats.then_some::<&mut RecordFilter>(&mut filter_record);
         let mut sink = RecordSink::new(builder, piece_limit, tally, filter);
@@ -60,6 +77,15 @@ impl OpenFile {
             // A run has no defects, so it can cross the end of the reported part.
             let offset = reader.records.input.consumed_length();
             has_more = reader.read_units(&mut sink);
+            if reader.overflow.is_empty() {
+                let mut novelty = unit_novelty.take();
+                if let Some(evidence) = reader.records.get_evidence().filter(|_| !is_file_saved) {
+                    // Without `filter_record`, which is set for each step, the records are new.
+                    novelty.has_new_pieces |= !has_repeats;
+                    novelty.apply_to(evidence, changed_ms);
+                    sink.builder.add_evidence(evidence);
+                }
+            }
             if is_file_saved || offset < plan.reported_length {
                 let mut dated_quality = reader.records.take_defects().dated_quality;
                 dated_quality.retain(|dated| dated.quality.loss_marks != 0);

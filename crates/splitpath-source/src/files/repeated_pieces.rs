@@ -11,6 +11,8 @@ pub(super) struct RepeatedPieces {
     /// A file that is sent again can lack the earlier record which gave an interim record its start.
     pub min_start_ms: u64,
     pub next_index: usize,
+    /// The number of records of which `push_unsaved_pieces` has left out any piece.
+    pub repeated_count: u64,
 }
 
 impl RepeatedPieces {
@@ -55,6 +57,7 @@ impl RepeatedPieces {
         let mut index = self.next_index;
         record.cut_at_intervals(|_| self.next_index += 1);
         if (index..self.next_index).any(|index| self.contains_piece(index)) {
+            self.repeated_count += 1;
             builder.push_selected_pieces(&record, || {
                 index += 1;
                 !self.contains_piece(index - 1)

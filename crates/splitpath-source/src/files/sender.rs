@@ -23,7 +23,8 @@ use bytes::Bytes;
 use skipped_state::SkippedState;
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{
-    BatchBuilder, CandidateFilter, Ledger, LedgerStore, Record, SequenceSet, SourceQuality, TapDiagnostics,
+    BatchBuilder, CandidateFilter, Ledger, LedgerStore, LinkExporters, Record, SequenceSet, SourceQuality,
+    TapDiagnostics,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -214,9 +215,18 @@ impl FileSender {
         self.store = Some(store);
     }
 
+    /// Applies `exporters` from the next round on, because the scan, the comparison and the reading of a file must agree.
+    pub fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {
+        self.options.decode.set_exporters(exporters)
+    }
+
     /// Makes the next steps lock the ledger. A source calls this before its first position, which replaces one that
     /// the ledger may have to import.
     pub fn begin_round(&mut self) -> Result<()> {
+        if self.read_options.decode.exporter != self.options.decode.exporter {
+            self.read_options.decode = self.options.decode.clone();
+            self.files.iter_mut().for_each(|file| file.has_stale_times = true);
+        }
         let round = LedgerRound::begin(
             self.store.clone().context("the source has no ledger")?,
             self.initial_watermark_ms,
@@ -575,6 +585,8 @@ impl FileSender {
             withdrawal_count: round.ledger.count_withdrawals(),
             pushed_count: 0,
             has_marks: false,
+            changed_ms: round.ledger.get_changed_ms(0),
+            unit_novelty: <_>::default(),
         });
         Ok(SenderEvent::Progress)
     }
@@ -625,6 +637,7 @@ impl FileSender {
             Err(error) => return Err(error),
         };
         round.read_file_count += 1;
+        (self.options.decode.link.coverage.iter_closures()).for_each(|closure| builder.add_closure(closure));
         self.has_pushed_records = file.pushed_count > 0;
         let is_file_saved = file.plan.repeats.is_file_saved;
         let mut changes = Defects::default();

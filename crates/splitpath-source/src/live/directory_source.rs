@@ -259,6 +259,10 @@ impl Source for DirectorySource {
         self.sender.attach_ledger(store);
     }
 
+    fn set_exporters(&mut self, exporters: Arc<splitpath_record::LinkExporters>) -> Result<()> {
+        self.sender.set_exporters(exporters)
+    }
+
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.saved_marks = get_position_suffix(position).to_vec();
         self.marks = RefusalMarks::decode(&self.saved_marks)?;

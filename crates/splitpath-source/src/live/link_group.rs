@@ -5,7 +5,7 @@
 //! member's records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
 
 use super::run_queue::RunQueue;
-use super::spool_cursor::{SharedProgress, SpoolCursor};
+use super::spool_cursor::{SharedProgress, SpoolCursor, add_live_evidence};
 use super::spool_decoder::SpoolDecoder;
 use super::spool_position::SpoolOffset;
 use crate::Defects;
@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use splitpath_netflow::{
     CountedPoints, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, Observation, RecordOutput,
 };
-use splitpath_record::{Address, BatchBuilder, DatedQuality, Record, SourceProgress};
+use splitpath_record::{
+    Address, BatchBuilder, CoverageEvidence, DatedQuality, MessageRange, Record, SourceProgress, StatedAssumption,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -35,15 +37,16 @@ struct DecodedStep {
     records: RunQueue,
     defects: Defects,
     coverage: CoverageFindings,
+    evidence: CoverageEvidence,
     progress: SharedProgress,
     /// Those after the step. The filter itself can be several steps ahead of the link's position.
     counted_points: CountedPoints,
 }
 
 impl DecodedStep {
-    /// A listed interface pair takes about as much memory as a record.
+    /// A listed interface pair or a range takes about as much memory as a record.
     fn count_queued_records(&self) -> usize {
-        self.records.len() + self.counted_points.count_pairs()
+        self.records.len() + self.counted_points.count_pairs() + self.evidence.ranges.len()
     }
 }
 
@@ -102,6 +105,16 @@ impl RecordOutput for MemberOutput {
         // All members have the same mappings.
         self.iter_outputs()
             .all(|mut output| output.reject_on_links(halves, stated_exporter, rejection, is_intact))
+    }
+
+    fn finish_message(&mut self, range: &MessageRange, is_complete: bool) {
+        self.iter_outputs()
+            .for_each(|mut output| output.finish_message(range, is_complete));
+    }
+
+    fn state_assumption(&mut self, stated: StatedAssumption) {
+        self.iter_outputs()
+            .for_each(|mut output| output.state_assumption(stated.clone()));
     }
 
     fn report_notice(&mut self, domain: ExportDomain, notice: &ExporterNotice) {
@@ -207,6 +220,7 @@ impl LinkGroup {
                 records: std::mem::take(&mut member.records),
                 defects,
                 coverage: std::mem::take(&mut member.filter.findings.coverage),
+                evidence: member.filter.findings.evidence.finished.take_joined(),
                 progress: progress.clone(),
                 counted_points: member.filter.selector.list_counted_points(),
             };
@@ -285,6 +299,7 @@ impl GroupMembership {
             if let Some(mut step) = self.next_step.take_if(|step| step.records.move_into_batch(builder)) {
                 cursor.apply_shared_progress(step.progress);
                 cursor.position.counted_points = step.counted_points;
+                add_live_evidence(&mut step.evidence, builder);
                 coverage.append_findings(step.coverage);
                 defects.quality += step.defects.quality;
                 defects.dated_quality.append(&mut step.defects.dated_quality);

@@ -14,7 +14,8 @@ use splitpath_netflow::{
     Collector, Defect, ExportProgress, Exporter, Handover, InterfaceMapping, LinkSelector, Observation, Output,
     PipedStreams, RecordOutput, RunBuffer, TextChunk, report_uncounted_totals,
 };
-use splitpath_record::{Record, with_schema_version};
+use splitpath_record::{LinkExporters, Record, with_schema_version};
+use std::sync::Arc;
 
 /// Precedes the spool's format version. A snapshot of format 1 is a collector's state alone.
 const SNAPSHOT_MAGIC: &[u8] = b"\xff\xff\xff\xffSPS";
@@ -35,6 +36,10 @@ struct SnapshotHeader {
     drained_ms: u64,
     #[serde(with = "splitpath_record::since_v4")]
     pipe: PipeState,
+    #[serde(with = "splitpath_record::since_v5")]
+    exporters: Arc<LinkExporters>,
+    #[serde(with = "splitpath_record::since_v5")]
+    exporter_name: Option<String>,
 }
 
 /// Where the results of one entry go.
@@ -62,13 +67,20 @@ pub(super) struct SpoolDecoder {
 impl SpoolDecoder {
     pub fn new(options: &LiveOptions) -> Self {
         let collector = Collector::new(options.to_collector_settings());
-        Self {
+        let mut decoder = Self {
             collector,
             filter: LinkFilter::new(&options.decode),
             handover: None,
             drained_ms: 0,
             pipe: PipeState::default(),
-        }
+        };
+        decoder.set_exporters(Arc::default());
+        decoder
+    }
+
+    pub fn set_exporters(&mut self, exporters: Arc<LinkExporters>) {
+        self.filter.options.exporters = exporters.clone();
+        apply_exporters(&mut self.collector, exporters);
     }
 
     /// `read_shared` returns the link group's snapshot of the same segment, which has the state if `snapshot` lacks it.
@@ -84,6 +96,8 @@ impl SpoolDecoder {
                 handover,
                 drained_ms,
                 pipe,
+                exporters,
+                exporter_name,
             },
             state,
         ) = match snapshot.strip_prefix(SNAPSHOT_MAGIC) {
@@ -100,13 +114,16 @@ impl SpoolDecoder {
         } else {
             Collector::decode(state)
         }?;
-        Ok(Self {
+        let mut decoder = Self {
             collector,
             filter,
             handover,
             drained_ms,
             pipe,
-        })
+        };
+        decoder.collector.settings.options.exporter_name = exporter_name;
+        decoder.set_exporters(exporters);
+        Ok(decoder)
     }
 
     /// Returns whether the next entries can be ones that another process has saved.
@@ -128,6 +145,8 @@ impl SpoolDecoder {
             handover: self.handover.clone(),
             drained_ms: self.drained_ms,
             pipe: self.pipe.clone(),
+            exporters: filter.options.exporters.clone(),
+            exporter_name: self.collector.settings.options.exporter_name.clone(),
         };
         let mut snapshot = [SNAPSHOT_MAGIC, &[FORMAT_VERSION]].concat();
         postcard::to_extend(&header, &mut snapshot).expect("a snapshot is serializable");
@@ -214,7 +233,14 @@ impl SpoolDecoder {
                 if settings.started_ms > 0 {
                     collector.limit_wait_starts(settings.started_ms);
                 }
-                collector.settings = settings.collector;
+                let exporters = std::mem::replace(&mut collector.settings, settings.collector)
+                    .options
+                    .exporters;
+                apply_exporters(collector, exporters);
+            }
+            Some(SpoolEntry::ExporterName(name)) => {
+                collector.settings.options.exporter_name = Some(name);
+                apply_exporters(collector, collector.settings.options.exporters.clone());
             }
             Some(SpoolEntry::Message { exporter, received_ms }) => {
                 let output = &mut CollectorOutput {
@@ -303,7 +329,17 @@ impl SpoolDecoder {
                 source: &"spool",
             },
         );
+        if !has_input {
+            filter.findings.evidence.finished.clear();
+        }
         Ok(if has_input { watermark_ms } else { 0 })
+    }
+}
+
+fn apply_exporters(collector: &mut Collector, exporters: Arc<LinkExporters>) {
+    // The source has checked the name of its own run. That of an earlier run can have lost its profile.
+    if let Err(error) = collector.settings.options.set_exporters(exporters) {
+        tracing::debug!("{error:#}");
     }
 }
 

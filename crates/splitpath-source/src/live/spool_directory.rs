@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the frames, the entries and the snapshots. Those of earlier formats are still read.
-pub(super) const FORMAT_VERSION: u8 = 4;
+pub(super) const FORMAT_VERSION: u8 = 5;
 pub(super) const QUARANTINE_PREFIX: &str = "skipped-";
 
 /// Each start of the tap is a run with its own segments, so that a restored disk never reuses a position.

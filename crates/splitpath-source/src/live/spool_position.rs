@@ -5,17 +5,19 @@ use super::unsent_input::UnsentMark;
 use crate::Defects;
 use crate::defects::CollectorOutput;
 use crate::position_encoding::{INVALID_POSITION, decode_position, encode_position};
-use crate::shared_position::FILE_STATE_TAG;
+use crate::shared_position::{FILE_STATE_SCHEMA_VERSION, FILE_STATE_TAG};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, FinalOptions, Handover};
-use splitpath_record::{Record, with_schema_version};
+use splitpath_record::{LinkExporters, Record, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Its content is compressed, because the sessions of one router have nearly equal states.
-const POSITION_TAG: &[u8] = b"L\x04";
+const POSITION_TAG: &[u8] = b"L\x05";
+const VERSION_4_TAG: &[u8] = b"L\x04";
 /// Its compressed content may continue with that of version 4, which 0.3.0 ignores.
 const VERSION_3_TAG: &[u8] = b"L\x03";
 /// A position of version 3 may follow, which 0.2.0 ignores.
@@ -88,6 +90,9 @@ pub(super) struct SpoolPosition {
     /// The options at the end of those files.
     #[serde(with = "splitpath_record::since_v4")]
     pub file_options: FinalOptions,
+    /// The frames from which the link's declarations differ from those of the decoder, until their segments are deleted.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub exporter_changes: BTreeMap<SpoolOffset, Arc<LinkExporters>>,
     /// The runs of this spool for which `identifies_run` is false, and which count as read.
     #[serde(skip)]
     pub skipped_run_ids: BTreeSet<u64>,
@@ -105,11 +110,15 @@ impl SpoolPosition {
         if let Some(content) = encoded.strip_prefix(POSITION_TAG) {
             return postcard::from_bytes(&decompress(content)?).context(INVALID_POSITION);
         }
+        let decode_version_4 = |content: &[u8]| with_schema_version(4, || postcard::from_bytes(content));
+        if let Some(content) = encoded.strip_prefix(VERSION_4_TAG) {
+            return decode_version_4(&decompress(content)?).context(INVALID_POSITION);
+        }
         if let Some(content) = encoded.strip_prefix(VERSION_3_TAG) {
             let content = decompress(content)?;
             return match with_schema_version(3, || postcard::take_from_bytes(&content)).context(INVALID_POSITION)? {
                 (position, []) => Ok(position),
-                (_, rest) => postcard::from_bytes(rest).context(INVALID_POSITION),
+                (_, rest) => decode_version_4(rest).context(INVALID_POSITION),
             };
         }
         if let Some(content) = encoded.strip_prefix(VERSION_2_TAG) {
@@ -136,10 +145,13 @@ impl SpoolPosition {
 
     /// Every tap of a cluster with `cluster_version` can decode the result.
     pub fn encode(&self, cluster_version: u8) -> Bytes {
-        let content = with_schema_version(cluster_version, || encode_position(&[], self));
-        [POSITION_TAG, &lz4_flex::block::compress_prepend_size(&content)]
-            .concat()
-            .into()
+        let tag = if cluster_version < 5 {
+            VERSION_4_TAG
+        } else {
+            POSITION_TAG
+        };
+        let content = with_schema_version(cluster_version.max(4), || encode_position(&[], self));
+        [tag, &lz4_flex::block::compress_prepend_size(&content)].concat().into()
     }
 
     pub fn get_last_offset(&self) -> Option<SpoolOffset> {
@@ -203,6 +215,8 @@ impl SpoolPosition {
         self.max_unlisted_run_id = removed.fold(self.max_unlisted_run_id, |max_id, end| max_id.max(end.segment.run_id));
         let is_listed = |run_id| self.run_ends.iter().any(|end| end.segment.run_id == run_id);
         self.state_resets.retain(|reset, _| is_listed(reset.segment.run_id));
+        self.exporter_changes
+            .retain(|change, _| is_listed(change.segment.run_id));
         self.successor_starts_ms.retain(|&run_id, _| is_listed(run_id));
     }
 }
@@ -239,7 +253,9 @@ pub(crate) fn decode_link_state(encoded: &[u8]) -> Result<(CoverageMonitor, Coun
 
 /// Makes the live position `encoded` continue `file_state`, which is a result of `Source::take_file_state`.
 pub(crate) fn apply_file_state(encoded: &[u8], file_state: &[u8]) -> Result<Bytes> {
-    let (monitor, points, options) = decode_position(FILE_STATE_TAG, file_state)?;
+    let (monitor, points, options) = with_schema_version(FILE_STATE_SCHEMA_VERSION, || {
+        decode_position(FILE_STATE_TAG, file_state)
+    })?;
     let mut position = SpoolPosition::decode(encoded)?;
     position.coverage_monitor.inherit_faults(&monitor);
     // Input that was read must give the same records when it is decoded again.

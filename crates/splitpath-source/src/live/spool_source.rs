@@ -21,8 +21,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
-    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, SequenceSet, Source,
-    SourceProgress, TapDiagnostics,
+    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, SequenceSet,
+    Source, SourceProgress, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
@@ -93,6 +93,7 @@ impl SpoolSource {
             .intake
             .create_staging_file()
             .with_context(|| source.describe_failure())?;
+        writer.append_exporter_name();
         start_threads(writer, inputs);
         Ok(source)
     }
@@ -105,7 +106,7 @@ impl SpoolSource {
         host: Arc<dyn Host>,
     ) -> Result<(Self, SpoolWriter)> {
         let directory = SpoolDirectory::open_unlocked(disk, &options.spool_directory, &options.tap_name)?;
-        Self::open_directory(options, directory, host)
+        Self::open_directory(options, directory, host).inspect(|(_, writer)| writer.append_exporter_name())
     }
 
     fn open_directory(
@@ -224,7 +225,9 @@ impl SpoolSource {
             }
             return Ok(progress);
         };
-        if let Some(progress) = membership.read_records(cursor, builder, max_record_count)? {
+        if !cursor.has_new_exporters
+            && let Some(progress) = membership.read_records(cursor, builder, max_record_count)?
+        {
             return Ok(progress);
         }
         let progress = cursor.finish_read(builder, 0, Defects::default())?;
@@ -319,6 +322,7 @@ impl SpoolSource {
                 .position
                 .handover
                 .take_if(|(offset, _)| offset.segment < oldest_needed);
+            (cursor.position.exporter_changes).retain(|offset, _| offset.segment >= oldest_needed);
         }
         Ok(())
     }
@@ -345,6 +349,21 @@ impl Source for SpoolSource {
 
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.cluster_version = cluster_version;
+    }
+
+    fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {
+        // Each position would otherwise carry the retirements, which no decoder reads.
+        let profiles = exporters.profiles.clone();
+        self.options.decode.set_exporters(Arc::new(LinkExporters {
+            profiles,
+            ..LinkExporters::default()
+        }))?;
+        if let Some(cursor) = &mut self.cursor
+            && cursor.options.decode.link.exporters != self.options.decode.link.exporters
+        {
+            (cursor.options.decode, cursor.has_new_exporters) = (self.options.decode.clone(), true);
+        }
+        Ok(())
     }
 
     fn set_cluster_time(&mut self, cluster_ms: u64) {

@@ -73,6 +73,13 @@ impl SpoolWriter {
         Ok(writer)
     }
 
+    /// Must precede the run's input.
+    pub(super) fn append_exporter_name(&self) {
+        if let Some(name) = self.intake.options.decode.exporter.exporter_name.clone() {
+            self.intake.append_entry(&SpoolEntry::ExporterName(name), &[]);
+        }
+    }
+
     /// Buffers one IPFIX or NetFlow message that arrives now.
     pub fn append_message(&self, exporter: Exporter, message: &[u8]) {
         self.intake.append_messages([(exporter, message)]);

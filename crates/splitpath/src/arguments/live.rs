@@ -73,6 +73,10 @@ impl LiveArguments {
             !self.allowed_exporters.is_empty() || addresses.all(|address| address.ip().is_loopback()),
             "flow export has no authentication, so listening beyond loopback needs --allow-exporter"
         );
+        ensure!(
+            file_options.decode.exporter.exporter_name.is_none() || self.stdin || self.watch.is_some(),
+            "--exporter cannot take effect, because a socket tells the address of each exporter"
+        );
         let options = LiveOptions {
             tap_name: config.name.clone(),
             spool_directory: self.spool_dir.clone().context("a live tap needs --spool-dir")?,

@@ -1,0 +1,82 @@
+//! Completes a decoder's ranges and assumptions with the times of one link's records.
+
+use super::LinkOptions;
+use crate::ExportedRun;
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{CoverageEvidence, MessageRange, RecordRun, StatedAssumption, cover_times};
+use std::ops::Range;
+
+#[derive(Debug, Default)]
+pub struct LinkEvidence {
+    /// Of the messages that have ended. The caller takes it.
+    pub finished: CoverageEvidence,
+    /// Covers the link's records of the current message.
+    record_time_ms: Option<Range<u64>>,
+    /// The assumptions that apply to those records.
+    undated_assumptions: Vec<StatedAssumption>,
+}
+
+impl LinkEvidence {
+    /// Takes the `selected` records of `run`.
+    #[inline]
+    pub fn add_records(&mut self, run: &ExportedRun, RecordRun { columns, rows, .. }: RecordRun) {
+        let (start_ms, end_ms) = match rows.len() {
+            0 => return,
+            count if count == run.records.rows.len() => (run.summary.min_start_ms, run.summary.max_end_ms),
+            _ => rows.iter().fold((u64::MAX, 0), |(start_ms, end_ms), row| {
+                (
+                    start_ms.min(columns.start_ms[row.index()]),
+                    end_ms.max(columns.end_ms[row.index()]),
+                )
+            }),
+        };
+        // A record without a duration belongs to the interval of its start.
+        let end_ms = match end_ms.is_multiple_of(INTERVAL_MS)
+            && rows.iter().any(|row| columns.start_ms[row.index()] == end_ms)
+        {
+            true => end_ms + 1,
+            false => end_ms.max(start_ms + 1),
+        };
+        self.record_time_ms = cover_times(self.record_time_ms.take(), Some(start_ms..end_ms));
+    }
+
+    /// See [`RecordOutput::state_assumption`](crate::RecordOutput::state_assumption).
+    pub fn state_assumption(&mut self, options: &LinkOptions, stated: StatedAssumption) {
+        // A mapping can also name the address that the records state, which is then that of no sender.
+        let may_concern_link = options.mappings().is_empty()
+            || options.has_interface(stated.stream.exporter)
+            || (stated.stream.exporter).is_none_or(|address| !options.names_exporter(address.into()));
+        if stated.record_time_ms.is_empty() {
+            if !self.undated_assumptions.contains(&stated) {
+                self.undated_assumptions.push(stated);
+            }
+        } else if may_concern_link {
+            self.finished.assumptions.push(stated);
+        }
+    }
+
+    /// See [`RecordOutput::finish_message`](crate::RecordOutput::finish_message).
+    pub fn finish_message(&mut self, options: &LinkOptions, range: &MessageRange, is_complete: bool) {
+        let record_time_ms = self.record_time_ms.take();
+        let dated = self.undated_assumptions.drain(..).filter_map(|stated| {
+            let record_time_ms = record_time_ms.clone()?;
+            Some(StatedAssumption {
+                record_time_ms,
+                ..stated
+            })
+        });
+        self.finished.assumptions.extend(dated);
+        if !is_complete && record_time_ms.is_none() {
+            return;
+        }
+        let export_ms = *range.export_time_ms.end();
+        self.finished.ranges.push(MessageRange {
+            max_age_ms: (record_time_ms.as_ref()).map_or(0, |time_ms| export_ms.saturating_sub(time_ms.start)),
+            record_time_ms,
+            ..range.clone()
+        });
+        if self.finished.closures.is_empty() {
+            self.finished.closures.extend(options.coverage.iter_closures());
+        }
+    }
+}

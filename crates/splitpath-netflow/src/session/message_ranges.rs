@@ -1,0 +1,139 @@
+//! Gives each message its range, once all its sets are decoded.
+
+use super::{PendingSet, Session, SessionContext};
+use crate::sequence::{MessageSummary, RecordCounts};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Assumption, MessageRange};
+use std::ops::Range;
+
+/// The message of a pending set. Each of its sets has a copy, and the one that is decoded last gives the range.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SetOrigin {
+    /// With the counts of the sets that had a template when it arrived.
+    message: MessageSummary,
+    /// `None` if they depend on the other sets.
+    numbers: Option<Range<u32>>,
+    clock_step_silence_ms: Option<u64>,
+    /// Those of the sets that have got their template since.
+    pub late_counts: RecordCounts,
+}
+
+/// How a message relates to the newest one before it.
+pub(super) struct MessageStart {
+    /// See `SequenceTracker::find_common_number`.
+    pub common_number: Option<u32>,
+    pub clock_step_silence_ms: Option<u64>,
+}
+
+impl Session {
+    /// Takes a `message` that `sequence` has taken, and of which the last `waiting_set_count` pending sets are a part.
+    #[inline]
+    pub(super) fn finish_message(
+        &mut self,
+        message: MessageSummary,
+        start: MessageStart,
+        waiting_set_count: usize,
+        context: &mut SessionContext,
+    ) {
+        let newest = (self.sequence.get_newest()).filter(|newest| newest.digest != message.digest);
+        let mut numbers = self.sequence.compute_numbers(message);
+        if let (Some(common_number), None) = (start.common_number, newest) {
+            numbers.start = common_number;
+        }
+        let mut origin = SetOrigin {
+            message,
+            numbers: Some(numbers.clone()),
+            clock_step_silence_ms: start.clock_step_silence_ms,
+            late_counts: RecordCounts::default(),
+        };
+        if waiting_set_count > 0 {
+            let first_index = self.pending_sets.len().saturating_sub(waiting_set_count);
+            if (self.pending_sets.range(first_index..)).any(|set| set.uncounted_sequence.is_some()) {
+                origin.numbers = None;
+            }
+            origin.message.counts.is_incomplete = false;
+            for set in self.pending_sets.range_mut(first_index..) {
+                set.origin = Some(origin.clone());
+            }
+            return self.report_range(&origin, None, context);
+        }
+        // An overtaken message without numbers would lie inside the range of its neighbours.
+        let is_overtaken = newest.is_some_and(|newest| {
+            self.sequence.compute_numbers(newest).end != numbers.end || message.time.unix_ms < newest.time.unix_ms
+        });
+        if numbers.start != numbers.end || message.counts.flow_count > 0 || !is_overtaken {
+            self.report_range(&origin, Some(numbers), context);
+        }
+    }
+
+    /// Follows each attempt to decode `set`, which is not in the queue. The other sets of its message are the last ones
+    /// of `pending_sets`, or `next_set` and those after it.
+    #[cold]
+    pub(super) fn finish_set(
+        &mut self,
+        set: &PendingSet,
+        next_set: Option<&mut PendingSet>,
+        context: &mut SessionContext,
+    ) {
+        let Some(origin) = &set.origin else {
+            return;
+        };
+        let mut neighbours = self.pending_sets.back_mut().into_iter().chain(next_set);
+        let sibling = neighbours
+            .find_map(|set| (set.origin.as_mut()).filter(|other| other.message.digest == origin.message.digest));
+        let numbers = match sibling {
+            _ if !set.content.is_empty() => None,
+            Some(sibling) => {
+                sibling.late_counts += origin.late_counts;
+                None
+            }
+            None if origin.late_counts.is_incomplete => None,
+            None => Some((origin.numbers.clone()).unwrap_or_else(|| self.compute_late_numbers(origin))),
+        };
+        self.report_range(origin, numbers, context);
+    }
+
+    /// Like `finish_set`, for the oldest set, whose remaining content is given up.
+    #[cold]
+    pub(super) fn finish_expired_set(&mut self, mut set: PendingSet, context: &mut SessionContext) {
+        if let Some(origin) = &mut set.origin {
+            origin.late_counts.is_incomplete |= !std::mem::take(&mut set.content).is_empty();
+        }
+        let mut later_sets = std::mem::take(&mut self.pending_sets);
+        self.finish_set(&set, later_sets.front_mut(), context);
+        self.pending_sets = later_sets;
+    }
+
+    /// The steps between messages without a template could not show the numbering when they arrived.
+    fn compute_late_numbers(&mut self, origin: &SetOrigin) -> Range<u32> {
+        let mut message = origin.message;
+        message.counts += origin.late_counts;
+        let previous = self.last_late_message.replace(message);
+        let common_number = previous.and_then(|previous| {
+            let common_number = self.sequence.find_common_number(previous, message)?;
+            self.sequence.update_score(previous, message);
+            Some(common_number)
+        });
+        let numbers = self.sequence.compute_numbers(message);
+        common_number.unwrap_or(numbers.start)..numbers.end
+    }
+
+    /// `numbers` is `None` while a part of the message is not decoded.
+    #[inline]
+    fn report_range(&self, origin: &SetOrigin, numbers: Option<Range<u32>>, context: &mut SessionContext) {
+        let (message, destination) = (origin.message, &mut context.destination);
+        if self.sequence.has_constant_number() {
+            destination.assume(Assumption::Unnumbered, message.time.unix_ms);
+        }
+        let is_complete = numbers.is_some();
+        let numbers = numbers.unwrap_or_else(|| {
+            let start = (origin.numbers.as_ref()).map_or(message.sequence, |numbers| numbers.start);
+            start..start
+        });
+        let range = MessageRange {
+            clock_step_silence_ms: origin.clock_step_silence_ms,
+            ..MessageRange::from_message(destination.stream, numbers, message.time.unix_ms, message.digest)
+        };
+        destination.output.finish_message(&range, is_complete);
+    }
+}
