@@ -11,6 +11,7 @@ mod faults;
 mod file_tap;
 mod host;
 mod input;
+mod input_model;
 mod live_tap;
 mod logging;
 mod machine;
@@ -29,5 +30,6 @@ mod simulation;
 mod withdrawal;
 mod world;
 
+pub use input_model::{InputModel, InputSelection};
 pub use logging::install_logger;
 pub use simulation::{SimulationOutcome, describe_features, run_seed};

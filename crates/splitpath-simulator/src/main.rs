@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use splitpath_simulator::{describe_features, install_logger, run_seed};
+use splitpath_simulator::{InputModel, InputSelection, SimulationOutcome, describe_features, install_logger, run_seed};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
@@ -13,6 +13,12 @@ const MAX_PRINTED_FAILURES: usize = 4;
 /// Runs splitpath's taps and nodes under simulated faults, and checks the promises
 #[derive(Parser)]
 struct Arguments {
+    /// Run the model test of input, with these exporters, instead of the faults of the cluster
+    #[arg(long, value_name = "EXPORTERS")]
+    input: Option<InputSelection>,
+    /// Save that input to three real nodes, instead of summing the batches in memory
+    #[arg(long, requires = "input")]
+    real_nodes: bool,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -42,6 +48,23 @@ struct Arguments {
     log: Option<String>,
 }
 
+impl Arguments {
+    fn get_input_model(&self) -> Option<InputModel> {
+        self.input.map(|selection| InputModel {
+            selection,
+            has_real_nodes: self.real_nodes,
+        })
+    }
+
+    fn describe_features(&self, seed: u64) -> String {
+        (self.get_input_model()).map_or_else(|| describe_features(seed), |model| model.describe_features(seed))
+    }
+
+    fn run_seed(&self, seed: u64) -> SimulationOutcome {
+        (self.get_input_model()).map_or_else(|| run_seed(seed), |model| model.run_seed(seed))
+    }
+}
+
 #[derive(Default)]
 struct SeedSummary {
     passed_count: u64,
@@ -54,12 +77,13 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     arguments.log.as_deref().map(install_logger).transpose()?;
     let job_count = arguments.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-    let has_feature = |seed: &u64| describe_features(*seed).contains(&arguments.feature);
+    let has_feature =
+        |seed: &u64| arguments.feature.is_empty() || arguments.describe_features(*seed).contains(&arguments.feature);
     ensure!(
         (0..10_000).any(|seed| has_feature(&seed)),
         "no seed has --feature {:?}; seed 0 has {}",
         arguments.feature,
-        describe_features(0)
+        arguments.describe_features(0)
     );
     let seeds = Mutex::new(
         (arguments.seed..=u64::MAX)
@@ -108,8 +132,8 @@ fn main() -> Result<()> {
 }
 
 fn check_seed(seed: u64, arguments: &Arguments, summary: &Mutex<SeedSummary>, progress: &ProgressBar) {
-    let mut outcome = run_seed(seed);
-    if arguments.check_determinism && run_seed(seed) != outcome {
+    let mut outcome = arguments.run_seed(seed);
+    if arguments.check_determinism && arguments.run_seed(seed) != outcome {
         outcome.failures.insert(0, "two runs have different histories".into());
     }
     let mut summary = summary.lock();

@@ -21,11 +21,7 @@ pub(crate) struct SimulatedProcess {
 impl SimulatedProcess {
     /// The process exits when `main` returns.
     pub fn start(name: &str, now_ms: u64, seed: u64, main: impl Future<Output = Result<()>> + Send + 'static) -> Self {
-        let mut builder = Builder::new_current_thread();
-        seed_scheduler(builder.enable_time().start_paused(true), seed);
-        let runtime = builder
-            .build()
-            .expect("a runtime without an I/O driver needs no resources");
+        let runtime = create_paused_runtime(seed);
         let (exit_sender, exit) = oneshot::channel();
         let origin = (now_ms, runtime.block_on(async { Instant::now() }));
         runtime.spawn(async move { drop(exit_sender.send(main.await)) });
@@ -55,6 +51,15 @@ impl SimulatedProcess {
         });
         self.exit.try_recv().ok()
     }
+}
+
+/// Returns a runtime whose clock advances only while all its tasks wait.
+pub(crate) fn create_paused_runtime(seed: u64) -> Runtime {
+    let mut builder = Builder::new_current_thread();
+    seed_scheduler(builder.enable_time().start_paused(true), seed);
+    builder
+        .build()
+        .expect("a runtime without an I/O driver needs no resources")
 }
 
 /// Also makes a panic in any task fail the seed.

@@ -85,6 +85,11 @@ impl SpoolWriter {
         self.intake.append_messages([(exporter, message)]);
     }
 
+    /// Buffers the end of a connection or pipe that its sender has closed.
+    pub fn close_exporter(&self, exporter: Exporter) {
+        self.intake.append_entry(&SpoolEntry::Closed(exporter), &[]);
+    }
+
     /// Buffers the records of a whole binary trace.
     pub fn append_trace(&self, trace: &[u8]) {
         self.intake.append_entry(&SpoolEntry::Records, trace);
