@@ -1,10 +1,12 @@
 //! `splitpath links`: link capacities, named groups of links and declared outages.
 
 use anyhow::Result;
-use splitpath_record::{LinkChange, LinkSettings};
+use splitpath_control::ControlClient;
+use splitpath_record::{EffectiveDates, LinkChange, LinkSettings};
 use splitpath_report::output::parse_rate;
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 use splitpath_state::Command;
+use std::ops::Range;
 
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
@@ -109,15 +111,26 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             change,
         ),
     };
-    let client = cluster.connect()?;
+    change_settings(&cluster.connect()?, &dates, |settings, dates| {
+        settings.apply_change(&change, dates)
+    })
+    .await
+}
+
+/// Commits the next version of the link settings. `apply_change` returns the changed names, each with its times.
+pub async fn change_settings(
+    client: &ControlClient,
+    dates: &DateParameters,
+    apply_change: impl FnOnce(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
+) -> Result<()> {
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
-    let current = splitpath_archive::fetch_links(&client).await?;
+    let current = splitpath_archive::fetch_links(client).await?;
     let version = current.version + 1;
     let mut settings = LinkSettings {
         version,
         ..LinkSettings::clone(&current)
     };
-    let periods = settings.apply_change(&change, dates)?;
+    let periods = apply_change(&mut settings, dates)?;
     let command = client.fetch_state().await?.create_links_command(&current, settings)?;
     let version = match &command {
         Command::ChangeLinks(change) => change.difference.version,

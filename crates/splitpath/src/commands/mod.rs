@@ -7,6 +7,7 @@ mod convert;
 mod corrections;
 mod credential;
 mod demo;
+mod exporters;
 mod generate;
 mod links;
 mod node;
@@ -71,6 +72,9 @@ pub enum CliCommand {
     Versions(versions::Arguments),
     /// Show or set link capacities and groups of links
     Links(links::Arguments),
+    /// Declare how the input of a link's exporters is to be read, or retire an exporter
+    #[command(subcommand)]
+    Exporters(exporters::ExporterCommand),
     /// Show the nodes, the taps and what the next report waits for
     Status(status::Arguments),
     /// Drain or remove nodes, replace a voter, or force a quorum
@@ -116,6 +120,7 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Breakdown(arguments) => range::print_breakdown(arguments).await,
         CliCommand::Versions(arguments) => versions::run_command(arguments).await,
         CliCommand::Links(arguments) => links::run_command(arguments).await,
+        CliCommand::Exporters(command) => exporters::run_command(command).await,
         CliCommand::Backup(arguments) => backup::write_backup(arguments).await,
         CliCommand::Restore(arguments) => backup::restore_backup(arguments),
         CliCommand::ReleaseLostData(arguments) => release::run_command(arguments).await,

@@ -1,0 +1,133 @@
+//! The TOML file of `splitpath exporters set`.
+
+use crate::profile_keys::{Setting, list_settings};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+use splitpath_record::{ExporterProfile, ExporterProfiles};
+use std::collections::{BTreeMap, BTreeSet};
+use toml::{Spanned, Value};
+
+const MAX_NAME_BYTES: usize = 128;
+
+type Table<T> = BTreeMap<Spanned<String>, T>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProfileFile {
+    /// The keys are sorted, so `meter` precedes the keys that override it.
+    exporter: Option<Table<Table<Value>>>,
+}
+
+/// Parses the tables `[exporter.NAME]`. An error names its line.
+pub fn parse_profiles(text: &str) -> Result<ExporterProfiles> {
+    let describe_line = |offset: usize| {
+        format!(
+            "line {}",
+            text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1
+        )
+    };
+    let file: ProfileFile = toml::from_str(text).map_err(|error| {
+        let line = describe_line(error.span().map_or(0, |span| span.start));
+        anyhow!("{line}: {}", error.message())
+    })?;
+    let tables =
+        (file.exporter).context("line 1: expected a table [exporter.NAME], or an empty [exporter] for none")?;
+    let mut profiles = ExporterProfiles::new();
+    for (name, values) in tables {
+        let mut profile = ExporterProfile::default();
+        for (key, value) in values {
+            (Setting::new(key.get_ref(), value).apply_to(&mut profile))
+                .with_context(|| describe_line(key.span().start))?;
+        }
+        check_profile(name.get_ref(), &profile, &profiles).with_context(|| describe_line(name.span().start))?;
+        profiles.insert(name.into_inner(), profile);
+    }
+    Ok(profiles)
+}
+
+/// Fails if `name` is invalid, or if `profile` and one of `others` are equally specific for some stream.
+fn check_profile(name: &str, profile: &ExporterProfile, others: &ExporterProfiles) -> Result<()> {
+    fn is_ambiguous<T: Ord>(first: &BTreeSet<T>, second: &BTreeSet<T>) -> bool {
+        first.is_empty() && second.is_empty() || !first.is_disjoint(second)
+    }
+    ensure!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
+        "the exporter name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no control character"
+    );
+    for (other_name, other) in others {
+        ensure!(
+            !(is_ambiguous(&profile.addresses, &other.addresses) && is_ambiguous(&profile.domains, &other.domains)),
+            "the exporters {other_name:?} and {name:?} describe the same stream; give them different addresses or domains"
+        );
+    }
+    Ok(())
+}
+
+/// Inverse of [`parse_profiles`]. `list_comments` returns the lines that precede an exporter's keys.
+pub fn format_profiles(profiles: &ExporterProfiles, list_comments: impl Fn(&str) -> Vec<String>) -> String {
+    let tables = profiles.iter().map(|(name, profile)| {
+        let comments = list_comments(name).into_iter().map(|comment| format!("# {comment}\n"));
+        let settings = (list_settings(profile).into_iter()).map(|Setting { key, value }| format!("{key} = {value}\n"));
+        let lines = String::from_iter(comments.chain(settings));
+        format!("[exporter.{}]\n{lines}", Value::from(name.as_str()))
+    });
+    match Vec::from_iter(tables) {
+        tables if tables.is_empty() => "[exporter]\n".to_owned(),
+        tables => tables.join("\n"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitpath_record::Meter::*;
+
+    #[test]
+    fn every_key_survives_formatting() {
+        let text = "\u{feff}[exporter.'edge 1']\r\naddresses = ['::ffff:192.0.2.1']\ndomains = [0, 256]\n\
+                    numbering = 'per-file'\nactive_timeout = 60\nexport_delay = '1.5s'\nsampling_interval = 100\n\
+                    counters = 'totals'\nmeter_out_ipv6 = 'both'\nmeter_out = 'egress'\nmeter = 'ingress'\n\
+                    template_ids = 'shared'\nfile_period = '5m'\nis_continuous = true\nhas_start_jitter = false\n\
+                    is_one_way = true\n[exporter.other]\nmeter = 'either'";
+        let profiles = parse_profiles(text).unwrap();
+        let edge = &profiles["edge 1"];
+        assert_eq!(edge.addresses, [[192, 0, 2, 1].into()].into());
+        assert_eq!(edge.meters, [[Some(Ingress); 2], [Some(Egress), Some(Both)]]);
+        let durations_ms = [edge.active_timeout_ms, edge.export_delay_ms, edge.file_period_ms];
+        assert_eq!(durations_ms, [60_000, 1500, 300_000].map(Some));
+        assert_eq!(list_settings(edge).len(), 16);
+        for profiles in [profiles, ExporterProfiles::new()] {
+            let formatted = format_profiles(&profiles, |name| vec![name.to_owned()]);
+            assert_eq!(parse_profiles(&formatted).unwrap(), profiles);
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cause() {
+        for (lines, expected) in [
+            (
+                "sampling_interval = 0",
+                "line 3: invalid sampling_interval: expected an integer from 1",
+            ),
+            ("meter = 'input'", "line 3: invalid meter: expected one of"),
+            ("meters = 'ingress'", "line 3: unknown key \"meters\""),
+            (
+                "addresses = ['192.0.2.0/24']",
+                "line 3: invalid addresses: expected an IP address",
+            ),
+            ("domains = 1", "line 3: invalid domains: expected a list"),
+            ("active_timeout = '40d'", "line 3: invalid active_timeout"),
+            ("counters = totals", "line 3: "),
+            ("domains = [1]\ndomains = [2]", "line 4: duplicate key"),
+            (
+                "[exporter.b]",
+                "line 3: the exporters \"a\" and \"b\" describe the same stream",
+            ),
+            ("[exporters.b]", "line 3: unknown field `exporters`"),
+        ] {
+            let error = format!("{:#}", parse_profiles(&format!("\n[exporter.a]\n{lines}")).unwrap_err());
+            assert!(error.starts_with(expected), "{error}");
+        }
+        assert!(parse_profiles("").is_err());
+    }
+}
