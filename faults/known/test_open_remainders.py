@@ -155,7 +155,7 @@ def test_earlier_live_tap_counts_records_of_file_once(cluster, first_index):
     assert_exact(cluster, 120_000)
 
 
-@pytest.mark.parametrize("variable_name", ["SPLITPATH_0_3_BINARY", None], ids=["previous-release", "control"])
+@pytest.mark.parametrize("variable_name", ["SPLITPATH_0_4_BINARY", None], ids=["previous-release", "control"])
 def test_meter_pause_is_marked_by_standby_with_gap(cluster, variable_name):
     """N121: the counted meter pauses from minute 11 to 16. The standby loses a datagram then, and takes over at 19."""
     current_binary = cluster.binary
@@ -216,9 +216,9 @@ def test_long_gap_between_backfill_and_live_input_is_marked(cluster):
 
 
 def test_concurrent_tap_and_group_never_share_name_under_earlier_leader(cluster):
-    """P17: the commands are of the current release, and the nodes of 0.3.0."""
+    """P17: the commands are of the current release, and the nodes of 0.4.0."""
     current_binary = cluster.binary
-    start_release(cluster, "SPLITPATH_0_3_BINARY")
+    start_release(cluster, "SPLITPATH_0_4_BINARY")
     cluster.binary = current_binary
     with ThreadPoolExecutor() as executor:
         for name in (f"peer{index}" for index in range(40)):

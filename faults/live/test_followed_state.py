@@ -68,9 +68,9 @@ def test_standby_downtime_is_no_meter_pause(cluster, missed_count):
 
 
 def test_standby_downtime_beside_previous_release_is_no_meter_pause(cluster):
-    """The active tap runs 0.3.0, whose position has no history of the meters."""
+    """The active tap runs 0.4.0."""
     current_binary = cluster.binary
-    start_release(cluster, "SPLITPATH_0_3_BINARY")
+    start_release(cluster, "SPLITPATH_0_4_BINARY")
     active = cluster.start_listener("--standby", "--interface", 11)
     cluster.stop_nodes()
     cluster.binary = current_binary

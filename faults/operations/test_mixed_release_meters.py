@@ -16,7 +16,7 @@ FLOW_BYTES = 1000
 EGRESS_LAG = 20
 # The message at this index is an egress copy, and the ingress copies of EGRESS_LAG later flows precede it.
 SWITCH_INDEX = 52
-VARIABLES = {"0.2.0": "SPLITPATH_0_2_BINARY", "0.3.0": "SPLITPATH_0_3_BINARY", "current": "SPLITPATH_BINARY"}
+VARIABLES = {"0.4.0": "SPLITPATH_0_4_BINARY", "current": "SPLITPATH_BINARY"}
 
 
 def get_binary(release):
@@ -43,7 +43,7 @@ def start_cluster(cluster, releases):
     cluster.start_nodes()
 
 
-@pytest.mark.parametrize("releases", [("0.3.0", "current"), ("current", "0.3.0")], ids=["control", "rollback"])
+@pytest.mark.parametrize("releases", [("0.4.0", "current"), ("current", "0.4.0")], ids=["control", "rollback"])
 def test_files_count_one_meter(cluster, releases):
     start_cluster(cluster, releases)
     for release, messages in zip(releases, build_messages(), strict=True):
@@ -56,8 +56,8 @@ def test_files_count_one_meter(cluster, releases):
 
 @pytest.mark.parametrize(
     "releases",
-    [("0.3.0", "current"), ("current", "0.3.0"), ("0.2.0", "current")],
-    ids=["control", "standby-of-0.3.0", "active-tap-of-0.2.0"],
+    [("0.4.0", "current"), ("current", "0.4.0")],
+    ids=["control", "standby-of-0.4.0"],
 )
 def test_takeover_counts_one_meter(cluster, releases):
     """`releases` are those of the active tap and of the standby. Both receive every datagram while they run."""
@@ -77,7 +77,4 @@ def test_takeover_counts_one_meter(cluster, releases):
     cluster.wait_until_saved(standby)
     standby.stop_process()
     cluster.publish_hours()
-
-    # The position of 0.2.0 lacks the counted meter, so a partial mark is acceptable there.
-    is_marked = releases[0] == "0.2.0" and cluster.get_statement()["range"]["partial_sample_count"] > 0
-    assert is_marked or cluster.get_total_bytes() == FLOW_COUNT * FLOW_BYTES
+    assert cluster.get_total_bytes() == FLOW_COUNT * FLOW_BYTES

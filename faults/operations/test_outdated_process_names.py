@@ -7,8 +7,8 @@ import pytest
 
 from cluster_driver import is_port_bound
 
-OLD_BINARY = os.environ.get("SPLITPATH_0_3_BINARY")
-pytestmark = [pytest.mark.slow, pytest.mark.skipif(not OLD_BINARY, reason="SPLITPATH_0_3_BINARY is not set")]
+OLD_BINARY = os.environ.get("SPLITPATH_0_4_BINARY")
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not OLD_BINARY, reason="SPLITPATH_0_4_BINARY is not set")]
 
 
 @pytest.mark.parametrize("outdated_name", ["a", "node-3"], ids=["control", "old-node"])

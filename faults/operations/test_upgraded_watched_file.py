@@ -16,6 +16,10 @@ def test_rest_of_file_is_sent(cluster, case):
     """The writer pauses after WRITTEN_COUNT rows. In `control`, it continues once the upgraded tap runs."""
 
     def start_watcher(binary):
+        if cluster.binary != binary and case != "upgrade-after-rollback":
+            cluster.stop_nodes()
+            cluster.binary = binary
+            cluster.start_nodes()
         cluster.binary = binary
         tap = cluster.start_tap("--watch", "watched", spool_directory=f"spool-{binary == current_binary}")
         cluster.wait_until_saved(tap)
@@ -26,7 +30,8 @@ def test_rest_of_file_is_sent(cluster, case):
             file.write(encode_csv(RECORDS).removeprefix(written_content))
 
     current_binary = cluster.binary
-    previous_binary = os.environ.get("SPLITPATH_0_3_BINARY") or pytest.skip("SPLITPATH_0_3_BINARY is not set")
+    variable_name = "SPLITPATH_0_4_BINARY" if case == "upgrade-after-rollback" else "SPLITPATH_0_3_BINARY"
+    previous_binary = os.environ.get(variable_name) or pytest.skip(f"{variable_name} is not set")
     written_content = encode_csv(RECORDS[:WRITTEN_COUNT])
     sent_path = cluster.watched_directory / "sent" / "flows.csv"
     cluster.binary = previous_binary

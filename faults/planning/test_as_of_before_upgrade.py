@@ -1,4 +1,4 @@
-"""N95: the printed options reproduce a statement, or are refused, while the nodes still run 0.3.0 (REP-15)."""
+"""N95: the printed options reproduce a statement, also while the nodes still run 0.4.0 (REP-15)."""
 
 import json
 import os
@@ -10,10 +10,10 @@ from flow_encoding import HOUR, START
 
 
 @pytest.mark.parametrize("has_old_nodes", [False, True], ids=["control", "old-nodes"])
-def test_unpublished_from_is_applied_or_refused(cluster, has_old_nodes):
+def test_unpublished_from_is_applied(cluster, has_old_nodes):
     current_binary = cluster.binary
     if has_old_nodes:
-        cluster.binary = os.environ.get("SPLITPATH_0_3_BINARY") or pytest.skip("SPLITPATH_0_3_BINARY is not set")
+        cluster.binary = os.environ.get("SPLITPATH_0_4_BINARY") or pytest.skip("SPLITPATH_0_4_BINARY is not set")
     cluster.start_nodes()
     cluster.binary = current_binary
     send_constant_rate(cluster, START, START + HOUR, 100)
@@ -23,9 +23,6 @@ def test_unpublished_from_is_applied_or_refused(cluster, has_old_nodes):
     printed_options = instruction.splitlines()[0].rstrip(".").split()
     cluster.publish_hours(START + 3 * HOUR)
 
-    result = cluster.run_command(*command, *printed_options, "--format", "json", check=not has_old_nodes)
+    result = cluster.run_command(*command, *printed_options, "--format", "json")
 
-    if result.returncode == 0:
-        assert json.loads(result.stdout)["sample_count"] == 12
-    else:
-        assert "0.4.0" in result.stderr, result.stderr
+    assert json.loads(result.stdout)["sample_count"] == 12

@@ -46,9 +46,9 @@ def test_filled_long_gap_keeps_other_mark_in_its_middle(cluster):
 
 @pytest.mark.parametrize("has_address", [True, False], ids=["element-130", "control"])
 def test_running_total_continues_after_return_to_previous_release(cluster, has_address):
-    """N300. The current release sends the first total, and 0.3.0 the second. A refusal passes."""
+    """N300. The current release sends the first total, and 0.4.0 the second. A refusal passes."""
     current_binary = cluster.binary
-    start_release(cluster, "SPLITPATH_0_3_BINARY")
+    start_release(cluster, "SPLITPATH_0_4_BINARY")
     exporter = Exporter()
     address = [(130, 4, pack_address("127.0.0.2"))] * has_address
     for minute, binary in [(1, current_binary), (2, cluster.binary)]:

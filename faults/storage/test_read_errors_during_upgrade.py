@@ -13,10 +13,10 @@ pytestmark = pytest.mark.slow
 
 @pytest.mark.parametrize("are_holders_upgraded", [False, True], ids=["control", "upgraded-holders"])
 def test_disk_outage_during_upgrade_deletes_no_batch(cluster, are_holders_upgraded):
-    """Only the leader still runs 0.3.0. The disks of the other two nodes, which hold the batch, fail for 30 s
+    """Only the leader still runs 0.4.0. The disks of the other two nodes, which hold the batch, fail for 30 s
     while the cluster is idle. In the control case, they fail before any node is upgraded."""
     current_binary = cluster.binary
-    cluster.binary = os.environ.get("SPLITPATH_0_3_BINARY") or pytest.skip("SPLITPATH_0_3_BINARY is not set")
+    cluster.binary = os.environ.get("SPLITPATH_0_4_BINARY") or pytest.skip("SPLITPATH_0_4_BINARY is not set")
     nodes = NodeGroup(cluster, engine="checkpoint_bytes = 100")
     leader = nodes.get_leader()
     holders = nodes.list_nodes("voter")
