@@ -1,5 +1,7 @@
 //! Replicates the control state with Raft, and serves it to nodes and clients.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod bootstrap;
 mod client;
 mod clock;

@@ -2,6 +2,8 @@
 
 pub mod network;
 mod record;
+#[cfg(test)]
+mod replay_tests;
 pub mod state_machine;
 pub mod store;
 #[cfg(test)]
