@@ -7,6 +7,8 @@
 //!
 //! *Documents*, such as rule texts, link settings and bills, are stored in the same way, in a second chain.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod archive;
 mod catalog;
 mod client;

@@ -3,6 +3,8 @@
 //! A first scan chooses flow keys ([`KeySample`]), and a second one collects their records ([`RecordSample`]), which
 //! are then joined and ranked. Everything here is pure and synchronous.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod key_sample;
 mod ranking;
 mod record_sample;

@@ -3,6 +3,8 @@
 //! A rule with a name, a regular expression or a prefix is found through that condition's index, so the cost per flow
 //! does not depend on the number of such rules. The conditions on ports and protocols are precomputed bit sets.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod attribute_index;
 mod class;
 mod classifier;

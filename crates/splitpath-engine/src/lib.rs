@@ -5,6 +5,8 @@
 //! commits and publishes closed hours. As a *corrector*, a node joins past records again. All roles derive their work
 //! from the replicated state alone, so recovery and rebalancing need no path of their own.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod breakdown;
 mod breakdown_protocol;
 mod catalog;

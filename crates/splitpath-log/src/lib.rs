@@ -3,6 +3,8 @@
 //! All streams share one log, and so share each `fdatasync`. Memory holds the index of the active segment and a
 //! summary of each sealed segment; the indexes of sealed segments stay on disk.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod blob_store;
 mod block_expiry;
 mod catalog;

@@ -1,5 +1,7 @@
 //! Wires the services of one node together.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod alarms;
 pub mod backup;
 pub mod cancellation;

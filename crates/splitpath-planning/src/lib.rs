@@ -3,6 +3,8 @@
 //! Everything here is computed on request from published hours, so it adds no work per flow. Each result is one query
 //! that a node answers, for the command line and the HTTP API alike.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod billing;
 pub mod capacity;
 pub mod comparison;

@@ -4,6 +4,8 @@
 //! checked and then encoded as an immutable [`ReportVersion`]. Readers get an [`HourReport`], or a report over a
 //! [`range`] of hours.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod cell;
 mod codec;
 mod content;

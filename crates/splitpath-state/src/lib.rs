@@ -1,5 +1,7 @@
 //! The replicated state machine. Applying a command is deterministic and has no side effects.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 pub mod announced_marks;
 pub mod archive;
 pub mod billing;

@@ -1,5 +1,7 @@
 //! Replicated storage of batches and blobs: the services of one node on top of its log.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod admission;
 mod batch_transfer;
 mod blob_broadcast;

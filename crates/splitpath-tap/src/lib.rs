@@ -3,6 +3,8 @@
 //! A run seals the tap's previous stream, resumes the source from that seal, opens a new stream, sends batches until
 //! the source ends, and seals its own stream. It resumes from no state on the tap's disk, which may be old or empty.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod activity;
 mod cancellation;
 mod checkpoint;
