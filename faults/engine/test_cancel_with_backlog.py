@@ -49,6 +49,7 @@ def withdraw_beside_backlog(cluster: Cluster, has_replacements: bool) -> subproc
 
 
 @pytest.mark.parametrize("has_replacements", [False, True], ids=["other_records", "replacements"])
+@pytest.mark.timed
 def test_cancellation_is_refused_only_for_replacements(cluster: Cluster, has_replacements: bool) -> None:
     tap = withdraw_beside_backlog(cluster, has_replacements)
     result = cancel_correction(cluster)
@@ -59,6 +60,7 @@ def test_cancellation_is_refused_only_for_replacements(cluster: Cluster, has_rep
     assert ("further records" in result.stderr, result.returncode != 0) == (has_replacements, has_replacements)
 
 
+@pytest.mark.timed
 def test_killed_cancellation_releases_tap_and_correction(cluster: Cluster) -> None:
     tap = withdraw_beside_backlog(cluster, has_replacements=False)
     command = cluster.start_process("corrections", "cancel")

@@ -18,6 +18,7 @@ MAX_DELAY = 1.25 * MAX_LAG + 20
 
 @pytest.mark.slow
 @pytest.mark.parametrize("stopped", ["control", "follower", "leader"])
+@pytest.mark.timed
 def test_report_follows_backlog_within_lag(cluster: Cluster, stopped: str) -> None:
     cluster.write_file("rules.toml", encode_costly_rules())
     settings = {"max_classification_lag_ms": MAX_LAG * 1000, "commit_bytes": 30_000, "checkpoint_interval_ms": 3000}

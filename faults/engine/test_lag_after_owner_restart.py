@@ -16,6 +16,7 @@ MAX_DELAY = 1.25 * MAX_LAG + 20
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_restarted", [pytest.param(False, id="control"), pytest.param(True, id="restarted")])
+@pytest.mark.timed
 def test_report_follows_backlog_within_lag(cluster: Cluster, is_restarted: bool) -> None:
     """As with the default settings, `checkpoint_interval_ms` equals the maximum lag."""
     cluster.write_file("rules.toml", encode_costly_rules())

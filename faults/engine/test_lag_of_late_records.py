@@ -15,6 +15,7 @@ PROCESSED_UNTIL = START + HOUR - 210
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_retired", [pytest.param(False, id="control"), pytest.param(True, id="retired")])
+@pytest.mark.timed
 def test_report_follows_late_backlog_within_lag(cluster: Cluster, is_retired: bool) -> None:
     """Two silent taps return with 55 minutes of records before the hour closes. Those of retired taps are late."""
     cluster.write_file("rules.toml", encode_costly_rules())

@@ -17,6 +17,7 @@ LATE_FILE = encode_csv([build_record(START + 1, 7)])
 @pytest.mark.parametrize(
     "signal_number", [pytest.param(signal.SIGINT, id="control"), pytest.param(signal.SIGKILL, id="killed")]
 )
+@pytest.mark.timed
 def test_late_record_is_counted_after_interrupted_dry_run(cluster: Cluster, signal_number: int) -> None:
     nodes = start_configured_nodes(cluster, ["a"])
     cluster.send_file("first.csv", encode_csv(build_records(range(120), 1000)))
@@ -37,6 +38,7 @@ def test_late_record_is_counted_after_interrupted_dry_run(cluster: Cluster, sign
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_shed", [pytest.param(False, id="control"), pytest.param(True, id="shed")])
+@pytest.mark.timed
 def test_late_record_is_counted_before_shed_labels_are_restored(cluster: Cluster, is_shed: bool) -> None:
     if is_shed:
         cluster.write_file("rules.toml", encode_costly_rules())

@@ -17,6 +17,7 @@ TIMEOUT = 150
 @pytest.mark.parametrize(
     "downtime", [pytest.param(FAILURE_DETECTION_DELAY, id="control"), pytest.param(2, id="supervised")]
 )
+@pytest.mark.timed
 def test_hour_is_published_beside_crash_loop(cluster: Cluster, downtime: int) -> None:
     """One follower is killed UPTIME seconds after each start, which is less than its share of the join takes."""
     cluster.write_file("rules.toml", encode_costly_rules())

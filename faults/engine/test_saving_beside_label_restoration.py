@@ -18,6 +18,7 @@ TRACE_OPTIONS = ("--rate", 200, "--duration", "55m", "--unique-name-share", 0.9)
     [(1_000_000_000, False), (60_000_000, False), (60_000_000, True)],
     ids=["control", "small_budget", "unfinished-upgrade"],
 )
+@pytest.mark.timed
 def test_taps_save_while_labels_are_restored(cluster: Cluster, disk_budget_bytes: int, is_upgrading: bool) -> None:
     """The small budget holds the log of the first hour, but not that of all four."""
     cluster.write_file("rules.toml", encode_costly_rules())

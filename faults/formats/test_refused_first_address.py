@@ -16,6 +16,7 @@ ATTEMPT_DELAY = 0.25
 
 @pytest.mark.slow
 @pytest.mark.parametrize("addresses", [["127.0.0.1"], ["::1", "127.0.0.1"]], ids=["control", "dual-stack"])
+@pytest.mark.timed
 def test_refused_address_adds_no_delay(cluster, addresses):
     """`provision` makes the nodes listen on IPv4, and the resolver returns the IPv6 address first."""
     if ctypes.CDLL(None).unshare(CLONE_NEWNS):

@@ -33,6 +33,7 @@ def test_unchanged_names_cause_no_mark(cluster, second_name, route):
 
 
 @pytest.mark.parametrize("first_index", [0, 130], ids=["later-table", "later-domain"])
+@pytest.mark.slow
 def test_later_names_of_concurrent_domain_cause_no_mark(cluster, first_index):
     """The second domain exports from `first_index`, and names the interface in minute 21. Its records are filtered."""
     cluster.start_nodes()

@@ -146,6 +146,7 @@ def test_replay_of_earlier_time_with_idle_period_leaves_no_mark(cluster, version
 
 
 @pytest.mark.parametrize("domain_count", [100, 140], ids=["control", "over-128-domains"])
+@pytest.mark.slow
 def test_renamed_interface_is_marked_beside_many_domains(cluster, domain_count):
     """The interface table comes from a domain without records, as from a route processor."""
     cluster.start_nodes()

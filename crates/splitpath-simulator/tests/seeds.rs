@@ -2,7 +2,10 @@
 
 use splitpath_simulator::run_seed;
 use std::collections::BTreeSet;
+use std::iter::from_fn;
 use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
 
 /// Each occurs in more than a twentieth of all seeds.
 const EXPECTED_EVENTS: [&str; 49] = [
@@ -76,8 +79,14 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
 
 #[test]
 fn seeds_0_to_99_keep_every_promise_under_every_fault() {
-    let first_half = std::thread::spawn(|| check_seeds(0..50));
-    let events = &check_seeds(50..100) | &first_half.join().unwrap();
+    let seeds = Mutex::new(0..100);
+    let take_seed = || seeds.lock().unwrap().next();
+    let check_remaining_seeds = || BTreeSet::from_iter(from_fn(take_seed).flat_map(|seed| check_seeds(seed..seed + 1)));
+    let events = thread::scope(|scope| {
+        let thread_count = thread::available_parallelism().unwrap().get();
+        let workers = Vec::from_iter((0..thread_count).map(|_| scope.spawn(check_remaining_seeds)));
+        BTreeSet::from_iter(workers.into_iter().flat_map(|worker| worker.join().unwrap()))
+    });
     let missing: Vec<_> = EXPECTED_EVENTS
         .into_iter()
         .filter(|name| !events.contains(*name))
