@@ -38,14 +38,27 @@ fn check_transitions(mut log: &[u8], name: &str) -> usize {
 
 fn check_release(release: &str) {
     let directory = tempfile::TempDir::new().unwrap();
-    let archive = format!("{}/../../samples/{release}/control-logs.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!(
+        "{}/../../samples/{release}/control-logs.tar.gz",
+        env!("CARGO_MANIFEST_DIR")
+    );
     let mut unpack = process::Command::new("tar");
-    assert!(unpack.args(["-xzf", &archive, "-C"]).arg(directory.path()).status().unwrap().success());
+    assert!(
+        unpack
+            .args(["-xzf", &archive, "-C"])
+            .arg(directory.path())
+            .status()
+            .unwrap()
+            .success()
+    );
     let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
     let transition_count: usize = paths
         .map(|path| check_transitions(&std::fs::read(&path).unwrap(), &path.to_string_lossy()))
         .sum();
-    assert!(transition_count > 1000, "only {transition_count} transitions were compared");
+    assert!(
+        transition_count > 1000,
+        "only {transition_count} transitions were compared"
+    );
 }
 
 #[test]
