@@ -26,6 +26,7 @@ const MAX_OUT_OF_SEQUENCE_COUNT: u8 = 64;
 
 /// An IPFIX exporter has a numbering of its own after this many steps that fit only that.
 const MIN_NUMBERING_SCORE: u8 = 8;
+const MAX_OTHER_BOOT_COUNT: usize = 3;
 const MAX_STANDARD_SCORE: i8 = 8;
 
 /// The data records of one message.
@@ -140,6 +141,10 @@ pub(crate) struct SequenceTracker {
     /// That of the exporter's profile at the latest message. It overrides the scores.
     #[serde(with = "splitpath_record::since_v5")]
     pub declared_numbering: Option<Numbering>,
+    /// One time for each earlier boot time of messages with consecutive numbers, the latest first. The templates, the
+    /// options and the data of one exporter can each have an uptime of their own.
+    #[serde(with = "splitpath_record::since_v5")]
+    other_boot_times: Vec<ExportTime>,
 }
 
 impl SequenceTracker {
@@ -176,9 +181,13 @@ impl SequenceTracker {
 
     /// Returns how many numbers are missing before `message`, or `None` if it cannot be a later one of this sequence.
     pub fn measure_distance(&self, message: &ExportMessage) -> Option<u32> {
-        let newest = self
-            .get_newest()
-            .filter(|newest| newest.time.may_share_boot(message.time))?;
+        self.count_missing_numbers(message)
+            .filter(|_| self.may_share_boot(message))
+    }
+
+    /// Like `measure_distance`, whatever the uptime of `message`.
+    pub fn count_missing_numbers(&self, message: &ExportMessage) -> Option<u32> {
+        let newest = self.get_newest()?;
         let step = message.sequence.wrapping_sub(newest.sequence);
         let distance = match self.version {
             9 => step.checked_sub(1)?,
@@ -207,8 +216,8 @@ impl SequenceTracker {
     }
 
     pub fn may_share_boot(&self, message: &ExportMessage) -> bool {
-        self.get_newest()
-            .is_some_and(|newest| newest.time.may_share_boot(message.time))
+        let newest_time = self.get_newest().map(|newest| newest.time);
+        (newest_time.iter().chain(&self.other_boot_times)).any(|time| time.may_share_boot(message.time))
     }
 
     /// Returns whether an open gap lacks `message`.
@@ -228,7 +237,7 @@ impl SequenceTracker {
         let elapsed_ms = message.time.unix_ms.abs_diff(newest.time.unix_ms);
         let is_unrelated = match (newest.time.uptime_ms, message.time.uptime_ms) {
             // A step of the exporter's clock changes its boot time, but not its uptime.
-            (Some(newest_ms), Some(uptime_ms)) if offset > 1 && !newest.time.may_share_boot(message.time) => {
+            (Some(newest_ms), Some(uptime_ms)) if offset > 1 && !self.may_share_boot(message) => {
                 let step_ms = uptime_ms.wrapping_sub(newest_ms).cast_signed();
                 // After a reboot, the clock can be behind by any time.
                 let is_set_back = step_ms < 0
@@ -260,7 +269,7 @@ impl SequenceTracker {
         };
         let step = message.sequence.wrapping_sub(settled.sequence);
         let is_renumbered = step >= MAX_GAP_LENGTH;
-        let is_same_boot = newest.time.may_share_boot(message.time);
+        let is_same_boot = self.may_share_boot(message);
         let has_rebooted = !is_same_boot
             && message
                 .time
@@ -337,7 +346,19 @@ impl SequenceTracker {
     #[inline]
     pub fn find_common_number(&self, previous: MessageSummary, next: MessageSummary) -> Option<u32> {
         let are_counted = self.version == 9 || !previous.counts.is_incomplete && !next.counts.is_incomplete;
-        (are_counted && self.is_consecutive(previous, next)).then(|| self.compute_numbers(previous).end)
+        (are_counted && self.is_consecutive(previous, next) && !self.is_repetition(previous, next))
+            .then(|| self.compute_numbers(previous).end)
+    }
+
+    /// Returns whether `next` has the number of the flow records of `previous` for another reason than a constant numbering.
+    /// A takeover decodes a message again if the previous tap has saved only a part of it.
+    fn is_repetition(&self, previous: MessageSummary, next: MessageSummary) -> bool {
+        let identify_message = |message: MessageSummary| (message.time.unix_ms, message.counts.flow_count);
+        previous.sequence == next.sequence
+            && previous.counts.flow_count.min(next.counts.flow_count) > 0
+            && (self.is_counting
+                || identify_message(previous) == identify_message(next)
+                    && [next.digest, ContentDigest::default()].contains(&previous.digest))
     }
 
     fn explains_step(&self, counts: RecordCounts, step: u32) -> bool {
@@ -388,8 +409,11 @@ impl SequenceTracker {
             if counted.options_count > 0 && counted.is_step(step) {
                 self.omits_options = step == counted.flow_count;
             }
-            self.is_constant =
-                step == 0 && (self.is_constant || previous.counts.flow_count > 0 && next.counts.flow_count > 0);
+            self.is_constant = step == 0
+                && (self.is_constant
+                    || previous.counts.flow_count > 0
+                        && next.counts.flow_count > 0
+                        && !self.is_repetition(previous, next));
             let counts = previous.counts;
             let is_standard = counts.is_step(step) || next.counts.is_step(step);
             self.is_counting |=
@@ -464,6 +488,14 @@ impl SequenceTracker {
             }
         }
         self.update_score(previous, message);
+        if !previous.time.may_share_boot(message.time)
+            && previous.sequence != message.sequence
+            && self.find_common_number(previous, message).is_some()
+        {
+            self.other_boot_times.retain(|time| !time.may_share_boot(previous.time));
+            self.other_boot_times.insert(0, previous.time);
+            self.other_boot_times.truncate(MAX_OTHER_BOOT_COUNT);
+        }
     }
 
     /// Returns the messages on both sides of the oldest open gap.

@@ -4,7 +4,7 @@ use crate::fixture::*;
 use futures::future::try_join_all;
 use splitpath_log::{Log, validate_batch};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{Batch, SavedPrefix};
+use splitpath_record::{Batch, Closure, SavedPrefix};
 use splitpath_runtime::memory::{DiskFaults, MemoryDisk};
 use splitpath_runtime::os::OsDisk;
 
@@ -106,5 +106,28 @@ fn validation_rejects_a_payload_that_differs_from_its_header() {
             })
             .is_err()
         );
+    }
+}
+
+#[tokio::test]
+async fn first_batch_with_evidence_begins_the_current_segment_format() {
+    let (disk, log) = create_filled_log(3).await;
+    let count_segments = |version| {
+        let files = list_files(&disk, "segment").into_iter();
+        files
+            .filter(|(path, _)| path.to_string_lossy().contains(version))
+            .count()
+    };
+    assert_eq!([".v2.", ".v3."].map(count_segments), [1, 0]);
+    let mut append = create_append(STREAMS[0], 3..4);
+    append.batches[0].1.header.evidence.closures.push(Closure::Until);
+    let batch = append.batches[0].clone();
+    log.append_batches(append).await.unwrap();
+    assert_eq!([".v2.", ".v3."].map(count_segments), [1, 1]);
+    for log in [log, open_log(&disk).await, open_log(&disk).await] {
+        let listed = log.list_evidence(STREAMS[0], &(0..4).into()).await.unwrap();
+        assert_eq!(listed, [(3, batch.1.header.evidence.clone())]);
+        let batches = log.read_batches(STREAMS[0], (2..4).into(), u64::MAX).await.unwrap();
+        assert_eq!(batches, [(2, create_batch(STREAMS[0], 2)), batch.clone()]);
     }
 }

@@ -22,7 +22,7 @@ use crate::session_table::SessionKey;
 use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption};
+use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
@@ -944,7 +944,14 @@ impl Handover {
         let [own_distance, saved_distance] =
             [&own_sequence, &saved.sequence].map(|sequence| sequence.measure_distance(message).unwrap_or(u32::MAX));
         let is_own_nearer = inherited.anchor.is_none() && own_distance < saved_distance;
-        let own_ids = collector.sessions.entries[&session_key].session.list_own_template_ids();
+        let (session, context) = collector.open_session(session_key, discarded);
+        let profile = (context.destination.options).find_profile(context.destination.stream, message.time.unix_ms);
+        // Equal numbers prove nothing, because each destination gets the same records. A common message has an id too.
+        let has_own_ids = self.bounds.is_standby
+            && inherited.anchor.is_none()
+            && profile.and_then(|profile| profile.template_ids) != Some(TemplateIds::Shared);
+        let own_ids = session.list_own_template_ids();
+        let own_templates = has_own_ids.then(|| session.templates.clone());
         let has_state = restore_session_state(
             collector,
             session_key,
@@ -955,7 +962,7 @@ impl Handover {
         );
         let session = &mut collector.sessions.entries[&session_key].session;
         session.record_inherited_templates(&own_ids);
-        session.resolve_inherited_templates(is_own_nearer && self.bounds.is_standby);
+        session.resolve_inherited_templates(own_templates);
         let may_lack_messages = has_restarted
             || lacks_saved_messages
             || had_totals != has_totals(collector, session_key)

@@ -1,8 +1,8 @@
 //! Templates, sequence numbers and losses.
 
 use crate::fixture::*;
-use splitpath_netflow::Collector;
 use splitpath_netflow::testing::{INSPECTED_MAPPING, TestExporter, encode_set};
+use splitpath_netflow::{Collector, Exporter};
 use splitpath_record::{Endpoint, Record, Role, SourceQuality};
 use std::net::IpAddr;
 
@@ -35,13 +35,20 @@ fn data_waits_for_its_own_exporters_template_and_the_options_after_it() {
 }
 
 #[test]
-fn withdrawn_or_invalid_template_is_not_used() {
-    for template_set in [&[1, 0, 0, 0][..], &[0, 2, 0, 0], &[1, 0, 0, 9, 0, 1]] {
-        let mut fixture = CollectorFixture::new(10);
-        fixture.decode_flow(&[(1, 7)], &[]);
-        fixture.send_set(&encode_set(2, template_set), 0);
-        fixture.send_data(256, &build_flow(&[(1, 7)], &[]));
-        assert!(fixture.results.records.is_empty());
+fn invalid_template_is_not_used_and_a_withdrawn_one_only_over_udp() {
+    for (template_set, is_withdrawal) in [
+        (&[1, 0, 0, 0][..], true),
+        (&[0, 2, 0, 0], true),
+        (&[1, 0, 0, 9, 0, 1], false),
+    ] {
+        for is_udp in [false, true] {
+            let mut fixture = CollectorFixture::new(10);
+            fixture.create_sender = if is_udp { Exporter::Udp } else { Exporter::Tcp };
+            fixture.decode_flow(&[(1, 7)], &[]);
+            fixture.send_set(&encode_set(2, template_set), 0);
+            fixture.send_data(256, &build_flow(&[(1, 7)], &[]));
+            assert_eq!(fixture.results.records.len(), usize::from(is_withdrawal && is_udp));
+        }
     }
 }
 

@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use splitpath_netflow::testing::TestExporter;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{BatchBuilder, Endpoint, Record, Source, SourceProgress, SourceQuality, decode_block};
+use splitpath_record::{
+    BatchBuilder, CoverageEvidence, Endpoint, Record, Source, SourceProgress, SourceQuality, decode_block,
+};
 use splitpath_source::live::{LiveInputs, LiveOptions, SpoolSource};
 use splitpath_source::testing::MemoryLedger;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -51,6 +54,8 @@ pub struct LiveFixture {
     pub position: Bytes,
     pub watermark_ms: u64,
     pub quality: SourceQuality,
+    /// Of all saved batches.
+    pub evidence: CoverageEvidence,
     /// Sorted.
     pub saved_byte_counts: Vec<u64>,
     /// The bytes of the records that start in each interval, and its counters, by the interval's number.
@@ -81,6 +86,7 @@ impl LiveFixture {
             position: Bytes::new(),
             watermark_ms: 0,
             quality: SourceQuality::default(),
+            evidence: CoverageEvidence::default(),
             saved_byte_counts: Vec::new(),
             intervals: BTreeMap::new(),
         }
@@ -143,6 +149,9 @@ impl LiveFixture {
         source.check_batch(&mut builder);
         let mut batch = builder.finish(&progress);
         self.ledger.save_batch(&batch);
+        self.evidence.ranges.append(&mut batch.header.evidence.ranges);
+        self.evidence.assumptions.append(&mut batch.header.evidence.assumptions);
+        self.evidence.closures.append(&mut batch.header.evidence.closures);
         for block in &batch.header.blocks {
             decode_block(&batch.payload.split_to(block.length as usize), |record| {
                 self.saved_byte_counts.push(record.byte_count);
@@ -184,6 +193,29 @@ impl LiveFixture {
     pub fn stop_and_save(&mut self, source: SpoolSource) {
         source.get_intake_handle().stop_intake().unwrap();
         self.save_all(source);
+    }
+
+    /// Returns the numbers of the saved ranges of one stream, with each joined to one that starts at its end.
+    pub fn list_saved_numbers(&self) -> Vec<Range<u32>> {
+        let mut chains = Vec::from_iter(self.evidence.ranges.iter().map(|range| range.sequence.clone()));
+        let find_pair = |chains: &[Range<u32>]| {
+            let mut pairs = (0..chains.len()).flat_map(|first| (0..chains.len()).map(move |second| (first, second)));
+            // An empty range joins first, because it must not remain inside a longer one.
+            let is_adjacent =
+                |&(first, second): &(usize, usize)| first != second && chains[first].end == chains[second].start;
+            let has_empty = |&(first, second): &(usize, usize)| {
+                [first, second]
+                    .iter()
+                    .any(|&index| chains[index].start == chains[index].end)
+            };
+            (pairs.clone().filter(is_adjacent).find(has_empty)).or_else(|| pairs.find(is_adjacent))
+        };
+        while let Some((first, second)) = find_pair(&chains) {
+            chains[first].end = chains[second].end;
+            chains.remove(second);
+        }
+        chains.sort_by_key(|chain| chain.start);
+        chains
     }
 
     pub fn list_spool_files(&self, extension: &str) -> Vec<PathBuf> {

@@ -8,6 +8,7 @@ mod directory;
 mod exporter_state;
 mod fixture;
 mod inputs;
+mod message_ranges;
 mod recovery;
 mod simulated_host;
 mod split_takeover;

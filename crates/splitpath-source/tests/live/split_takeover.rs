@@ -18,6 +18,7 @@ const FLOW_COUNT: u64 = 700;
 struct SampledExport {
     messages: Vec<Vec<u8>>,
     byte_counts: Vec<u64>,
+    next_sequence: u32,
 }
 
 impl SampledExport {
@@ -48,7 +49,11 @@ impl SampledExport {
             }));
             messages.push(exporter.encode_records(&records));
         }
-        Self { messages, byte_counts }
+        Self {
+            messages,
+            byte_counts,
+            next_sequence: exporter.sequence,
+        }
     }
 }
 
@@ -154,6 +159,17 @@ async fn takeover_after_any_batch_is_exact_or_marked() {
                 "seed {seed}, {batch_counts:?}: {actual} of {expected} bytes, {:?}",
                 fixture.quality
             );
+            let is_proven = fixture.list_saved_numbers()
+                == [Range {
+                    start: 0,
+                    end: export.next_sequence,
+                }];
+            assert!(
+                is_proven || !is_complete,
+                "{context}, {:?}",
+                fixture.list_saved_numbers()
+            );
+            assert!(!is_proven || actual == expected || has_totals, "{context}");
             if is_complete {
                 assert!(
                     fixture.saved_byte_counts == export.byte_counts && !fixture.quality.has_loss(),
