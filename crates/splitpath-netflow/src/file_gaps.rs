@@ -4,6 +4,7 @@
 //! them are therefore listed here, by their sequence numbers and export times.
 
 mod restarts;
+mod undated_messages;
 mod undecoded_files;
 
 use crate::handover::MAX_TRANSITION_MS;
@@ -16,6 +17,7 @@ use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{DatedQuality, SequenceSet, SourceQuality, mix_words};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use undated_messages::UndatedMessages;
 use undecoded_files::UndecodedFiles;
 
 /// Of message ranges, and of gaps. Beyond it, gaps that mark the same intervals are merged, and else the oldest keeps its mark.
@@ -48,6 +50,8 @@ pub(crate) struct FileGaps {
     /// The intervals in which different files have had the same records, so that two sequences can be of one router.
     #[serde(with = "splitpath_record::since_v4")]
     repeated_intervals: SequenceSet,
+    #[serde(with = "splitpath_record::since_v5")]
+    pub undated_messages: UndatedMessages,
 }
 
 /// A part of the mark of an unfilled gap that a withdrawal has removed.
@@ -335,6 +339,7 @@ impl FileGaps {
     pub fn copy_messages(&mut self, later: &Self) {
         self.received_ranges.clone_from(&later.received_ranges);
         self.file_ranges.clone_from(&later.file_ranges);
+        self.undated_messages.clone_from(&later.undated_messages);
         self.live_gaps.borders.clone_from(&later.live_gaps.borders);
     }
 
@@ -531,6 +536,7 @@ impl FileGaps {
 
     /// Removes `withdrawn_ms` from the marks. Their retractions would cancel other marks there.
     pub fn remove_withdrawn_gaps(&mut self, withdrawn_ms: &SequenceSet) {
+        self.undated_messages.remove_times(withdrawn_ms);
         self.undecoded_files.remove_withdrawn_times(withdrawn_ms);
         let split_time = |time_ms: &Range<u64>| {
             let time_ms = SequenceSet::from(time_ms.clone());

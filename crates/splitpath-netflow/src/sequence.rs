@@ -145,6 +145,9 @@ pub(crate) struct SequenceTracker {
     /// options and the data of one exporter can each have an uptime of their own.
     #[serde(with = "splitpath_record::since_v5")]
     other_boot_times: Vec<ExportTime>,
+    /// The end of the range of the newest message, if a numbering that proved wrong has put it after that message's numbers.
+    #[serde(with = "splitpath_record::since_v5")]
+    raised_end: Option<u32>,
 }
 
 impl SequenceTracker {
@@ -341,13 +344,46 @@ impl SequenceTracker {
         }
     }
 
-    /// If no message is missing between `previous` and `next`, returns the end of the numbers of `previous`. It differs
-    /// from the start of those of `next` while the numbering is still being learned.
+    /// Returns the end of the range of the newest message, if no message is missing between that and `next`. It differs
+    /// from the start of the numbers of `next` while the numbering is still being learned.
     #[inline]
-    pub fn find_common_number(&self, previous: MessageSummary, next: MessageSummary) -> Option<u32> {
+    pub fn find_common_number(&self, next: MessageSummary) -> Option<u32> {
+        let newest = self.get_newest().filter(|&newest| self.is_proven_step(newest, next))?;
+        Some(self.raised_end.unwrap_or_else(|| self.compute_numbers(newest).end))
+    }
+
+    /// Returns the range of the inserted `message`, from `previous_end` if that is given. It never goes backwards.
+    #[inline]
+    pub fn continue_numbers(&mut self, message: MessageSummary, previous_end: Option<u32>) -> Range<u32> {
+        let numbers = self.compute_numbers(message);
+        let start = previous_end.unwrap_or(numbers.start);
+        let end = start.wrapping_add_signed(numbers.end.wrapping_sub(start).cast_signed().max(0));
+        if self.get_newest().is_some_and(|newest| newest.digest == message.digest) {
+            self.raised_end = (end != numbers.end).then_some(end);
+        }
+        start..end
+    }
+
+    /// Returns the range of `message`, which was just inserted, given the result of `find_common_number` before that.
+    /// Returns `None` for an overtaken message without numbers, which would lie inside the range of its neighbours.
+    #[inline]
+    pub fn assign_numbers(&mut self, message: MessageSummary, common_number: Option<u32>) -> Option<Range<u32>> {
+        let Some(newest) = self.get_newest().filter(|newest| newest.digest != message.digest) else {
+            return Some(self.continue_numbers(message, common_number));
+        };
+        let [numbers, newest_numbers] = [message, newest].map(|message| self.compute_numbers(message));
+        if numbers.start != numbers.end || message.counts.flow_count > 0 {
+            return Some(numbers);
+        }
+        let end = self.raised_end.unwrap_or(numbers.end);
+        (newest_numbers.end == numbers.end && newest.time.unix_ms <= message.time.unix_ms).then_some(end..end)
+    }
+
+    /// Like `is_consecutive`, but false if the counts or the numbers leave that open.
+    #[inline]
+    pub fn is_proven_step(&self, previous: MessageSummary, next: MessageSummary) -> bool {
         let are_counted = self.version == 9 || !previous.counts.is_incomplete && !next.counts.is_incomplete;
-        (are_counted && self.is_consecutive(previous, next) && !self.is_repetition(previous, next))
-            .then(|| self.compute_numbers(previous).end)
+        are_counted && self.is_consecutive(previous, next) && !self.is_repetition(previous, next)
     }
 
     /// Returns whether `next` has the number of the flow records of `previous` for another reason than a constant numbering.
@@ -490,7 +526,7 @@ impl SequenceTracker {
         self.update_score(previous, message);
         if !previous.time.may_share_boot(message.time)
             && previous.sequence != message.sequence
-            && self.find_common_number(previous, message).is_some()
+            && self.is_proven_step(previous, message)
         {
             self.other_boot_times.retain(|time| !time.may_share_boot(previous.time));
             self.other_boot_times.insert(0, previous.time);

@@ -18,6 +18,8 @@ pub(crate) struct FlowSet<'a> {
     /// The template was last sent before a possible restart of the exporter.
     pub is_unconfirmed: bool,
     pub may_wait: bool,
+    /// The set was saved before its boot time was known.
+    pub ignores_boot_time: bool,
 }
 
 impl FlowSet<'_> {
@@ -37,9 +39,10 @@ impl FlowSet<'_> {
             ..
         } = *self;
         let template = reader.template;
-        let boot_ms = metadata.get_boot_ms(process);
+        let boot_ms = metadata.get_boot_ms(process).filter(|_| !self.ignores_boot_time);
         let lacks_boot_time = metadata.is_boot_time_announced
             && boot_ms.is_none()
+            && !self.ignores_boot_time
             && time.uptime_ms.is_none()
             && template.has_target(Target::EndUptime)
             && !template.has_target(Target::BootTime);

@@ -35,14 +35,10 @@ impl Session {
         waiting_set_count: usize,
         context: &mut SessionContext,
     ) {
-        let newest = (self.sequence.get_newest()).filter(|newest| newest.digest != message.digest);
-        let mut numbers = self.sequence.compute_numbers(message);
-        if let (Some(common_number), None) = (start.common_number, newest) {
-            numbers.start = common_number;
-        }
+        let numbers = self.sequence.assign_numbers(message, start.common_number);
         let mut origin = SetOrigin {
             message,
-            numbers: Some(numbers.clone()),
+            numbers: numbers.clone(),
             clock_step_silence_ms: start.clock_step_silence_ms,
             late_counts: RecordCounts::default(),
         };
@@ -57,13 +53,7 @@ impl Session {
             }
             return self.report_range(&origin, None, context);
         }
-        // An overtaken message without numbers would lie inside the range of its neighbours.
-        let is_overtaken = newest.is_some_and(|newest| {
-            self.sequence.compute_numbers(newest).end != numbers.end || message.time.unix_ms < newest.time.unix_ms
-        });
-        if numbers.start != numbers.end || message.counts.flow_count > 0 || !is_overtaken {
-            self.report_range(&origin, Some(numbers), context);
-        }
+        self.report_range(&origin, numbers, context);
     }
 
     /// Follows each attempt to decode `set`, which is not in the queue. The other sets of its message are the last ones
@@ -108,14 +98,14 @@ impl Session {
     fn compute_late_numbers(&mut self, origin: &SetOrigin) -> Range<u32> {
         let mut message = origin.message;
         message.counts += origin.late_counts;
-        let previous = self.last_late_message.replace(message);
-        let common_number = previous.and_then(|previous| {
-            let common_number = self.sequence.find_common_number(previous, message)?;
+        let previous =
+            (self.last_late_message).filter(|&(previous, _)| self.sequence.is_proven_step(previous, message));
+        if let Some((previous, _)) = previous {
             self.sequence.update_score(previous, message);
-            Some(common_number)
-        });
-        let numbers = self.sequence.compute_numbers(message);
-        common_number.unwrap_or(numbers.start)..numbers.end
+        }
+        let numbers = self.sequence.continue_numbers(message, previous.map(|(_, end)| end));
+        self.last_late_message = Some((message, numbers.end));
+        numbers
     }
 
     /// `numbers` is `None` while a part of the message is not decoded.

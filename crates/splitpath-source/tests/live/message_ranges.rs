@@ -28,7 +28,7 @@ fn encode_export(convention: Convention) -> Vec<Vec<u8>> {
         let (flow_count, options_count) = match index {
             0 => (0, 0),
             _ if index % 4 == 3 => (0, 1),
-            _ => (index + 1, 0),
+            _ => ([0, 3, 2][index as usize % 3] + index / 3 * 3, 0),
         };
         let step = match convention {
             Convention::Standard | Convention::OwnRecords => flow_count + options_count,
@@ -95,6 +95,11 @@ async fn each_numbering_gives_one_chain_unless_a_message_is_lost() {
             let exporters = (convention == Messages).then(|| declare_numbering(Numbering::Messages));
             let fixture = save_messages(&messages, exporters.unwrap_or_default()).await;
             let chains = fixture.list_saved_numbers();
+            let mut numbers = fixture.evidence.ranges.iter().map(|range| &range.sequence);
+            assert!(
+                numbers.all(|numbers| numbers.end.wrapping_sub(numbers.start) < 100),
+                "{convention:?}, {name}"
+            );
             assert_eq!(chains.len(), chain_count, "{convention:?}, {name}: {chains:?}");
             assert_eq!(fixture.evidence.assumptions, [], "{convention:?}, {name}");
         }
@@ -104,7 +109,13 @@ async fn each_numbering_gives_one_chain_unless_a_message_is_lost() {
 #[tokio::test(start_paused = true)]
 async fn constant_numbers_are_an_assumption() {
     let fixture = save_messages(&encode_export(Convention::Constant), Arc::default()).await;
-    assert_eq!(fixture.list_saved_numbers().len(), 1);
+    assert_eq!(
+        fixture.list_saved_numbers(),
+        [Range {
+            start: u32::MAX - 9,
+            end: u32::MAX - 6
+        }]
+    );
     let values = Vec::from_iter(fixture.evidence.assumptions.iter().map(|stated| stated.value));
     assert_eq!(values, [Assumption::Unnumbered; 7]);
 }
