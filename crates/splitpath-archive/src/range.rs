@@ -155,6 +155,7 @@ impl Archive {
                 RegisteredTap {
                     name: tap.name.clone(),
                     is_added,
+                    first_link: tap.first_link,
                 },
             )
         });

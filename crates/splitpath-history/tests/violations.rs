@@ -43,6 +43,7 @@ fn list_violated_promises(change_events: impl FnOnce(&mut Vec<Event>)) -> Vec<Pr
         total: TapCounters {
             bytes: BYTE_COUNT.into(),
             packets: 1,
+            ..TapCounters::default()
         },
         late_bytes: 0,
     };
@@ -144,6 +145,7 @@ fn check_late_byte(is_before_watermark: bool) -> Vec<Promise> {
                 total: TapCounters {
                     bytes,
                     packets: sequence.into(),
+                    ..TapCounters::default()
                 },
                 late_bytes,
             };

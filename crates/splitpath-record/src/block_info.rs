@@ -24,6 +24,9 @@ pub struct BlockInfo {
 pub struct TapCounters {
     pub bytes: u128,
     pub packets: u128,
+    /// The part of `bytes` in records without a packet count, to which no framing can be added.
+    #[serde(with = "crate::since_v5")]
+    pub bytes_without_packets: u128,
 }
 
 impl std::ops::AddAssign for TapCounters {
@@ -31,6 +34,7 @@ impl std::ops::AddAssign for TapCounters {
     fn add_assign(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.packets += other.packets;
+        self.bytes_without_packets += other.bytes_without_packets;
     }
 }
 
@@ -40,6 +44,7 @@ impl std::ops::SubAssign for TapCounters {
         *self = Self {
             bytes: self.bytes.saturating_sub(other.bytes),
             packets: self.packets.saturating_sub(other.packets),
+            bytes_without_packets: self.bytes_without_packets.saturating_sub(other.bytes_without_packets),
         };
     }
 }

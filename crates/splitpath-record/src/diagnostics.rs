@@ -25,6 +25,9 @@ pub struct ExporterActivity {
     /// The wall time since its last message. `None` unless the input is live.
     pub quiet_seconds: Option<u64>,
     pub interfaces: Vec<InterfaceActivity>,
+    /// The export time of the first input that the bytes cover. They start again when the mappings change.
+    #[serde(with = "crate::since_v5")]
+    pub counted_from: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

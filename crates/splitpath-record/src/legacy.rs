@@ -27,6 +27,12 @@ pub struct BatchHeaderV1 {
     pub blocks: Vec<BlockInfoV1>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TapCountersV1 {
+    bytes: u128,
+    packets: u128,
+}
+
 #[derive(Deserialize)]
 pub struct BlockInfoV1 {
     slice_start_ms: u64,
@@ -34,7 +40,7 @@ pub struct BlockInfoV1 {
     length: u32,
     checksum: u32,
     record_count: u32,
-    counters: TapCounters,
+    counters: TapCountersV1,
     estimated_bytes: u128,
 }
 
@@ -152,9 +158,32 @@ impl From<BlockInfoV1> for BlockInfo {
             length,
             checksum,
             record_count,
-            counters,
+            counters: counters.into(),
             estimated_bytes,
         }
+    }
+}
+
+impl From<TapCountersV1> for TapCounters {
+    fn from(TapCountersV1 { bytes, packets }: TapCountersV1) -> Self {
+        Self {
+            bytes,
+            packets,
+            bytes_without_packets: 0,
+        }
+    }
+}
+
+impl From<TapCounters> for TapCountersV1 {
+    fn from(TapCounters { bytes, packets, .. }: TapCounters) -> Self {
+        Self { bytes, packets }
+    }
+}
+
+impl std::ops::AddAssign for TapCountersV1 {
+    fn add_assign(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.packets += other.packets;
     }
 }
 

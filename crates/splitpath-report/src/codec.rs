@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use splitpath_record::with_schema_version;
 
 /// Stored report data cannot be decoded.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +16,13 @@ pub enum DecodeError {
 /// A stored type. Each has its own format version, which a change of its encoding must raise.
 pub trait Versioned: Serialize + DeserializeOwned {
     const FORMAT_VERSION: u8;
+    /// The version that lacks only the fields of cluster version 5. It is written unless `needs_current_format`, so a
+    /// value without those fields keeps its digest, and nodes of cluster version 4 can read it.
+    const PREVIOUS_FORMAT_VERSION: Option<u8> = None;
+
+    fn needs_current_format(&self) -> bool {
+        false
+    }
 
     /// Decodes and converts `body`, whose format `version` differs from the current one.
     fn decode_legacy(version: u8, _body: &[u8]) -> Result<Self, DecodeError> {
@@ -23,25 +31,37 @@ pub trait Versioned: Serialize + DeserializeOwned {
 }
 
 pub fn encode_versioned<T: Versioned>(value: &T) -> Vec<u8> {
-    encode_with_version(T::FORMAT_VERSION, value)
+    match T::PREVIOUS_FORMAT_VERSION.filter(|_| !value.needs_current_format()) {
+        Some(version) => with_schema_version(4, || encode_with_version(version, value)),
+        None => encode_with_version(T::FORMAT_VERSION, value),
+    }
 }
 
 /// Decodes what [`encode_versioned`] returned in this release or an earlier one.
 pub fn decode_versioned<T: Versioned>(encoded: &[u8]) -> Result<T, DecodeError> {
     match encoded.split_first() {
         Some((&version, body)) if version == T::FORMAT_VERSION => decode_body(body),
+        Some((&version, body)) if Some(version) == T::PREVIOUS_FORMAT_VERSION => {
+            with_schema_version(4, || decode_body(body))
+        }
         Some((&version, body)) => T::decode_legacy(version, body),
         None => Err(DecodeError::Malformed("the input is empty".to_owned())),
     }
 }
 
-/// Decodes consecutive results of [`encode_versioned`]. Only the last one may have an earlier format version.
+/// Decodes consecutive results of [`encode_versioned`]. Only the last one may have a legacy format version.
 pub fn decode_concatenated<T: Versioned>(mut encoded: &[u8]) -> Result<Vec<T>, DecodeError> {
     let mut values = Vec::new();
-    while let Some(body) = encoded.strip_prefix(&[T::FORMAT_VERSION]) {
+    while let Some((&version, body)) = encoded.split_first() {
+        let result = match version {
+            _ if version == T::FORMAT_VERSION => postcard::take_from_bytes(body),
+            _ if Some(version) == T::PREVIOUS_FORMAT_VERSION => {
+                with_schema_version(4, || postcard::take_from_bytes(body))
+            }
+            _ => break,
+        };
         let value;
-        (value, encoded) =
-            postcard::take_from_bytes(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
+        (value, encoded) = result.map_err(|error| DecodeError::Malformed(error.to_string()))?;
         values.push(value);
     }
     if !encoded.is_empty() {

@@ -48,7 +48,7 @@ pub enum CheckError {
     Mismatch {
         tap: String,
         interval: Interval,
-        counted: TapCounters,
+        counted: Box<TapCounters>,
         rows: Counters,
     },
     #[error("label {label:?} has a negative counter in the interval at {}: {counters:?}", format_time(.interval.start_ms()))]
@@ -125,7 +125,7 @@ impl HourContent {
                 return Err(CheckError::Mismatch {
                     tap: self.tap_names[&tap].clone(),
                     interval,
-                    counted,
+                    counted: counted.into(),
                     rows,
                 });
             }

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::legacy::SourceQualityV1;
+use splitpath_record::legacy::{SourceQualityV1, TapCountersV1};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{Digest, SourceQuality, TapCounters, TapId};
+use splitpath_record::{Digest, SourceQuality, TapId};
 
 use crate::codec::encode_with_version;
 use crate::content::drop_defaults;
@@ -52,7 +52,7 @@ pub(crate) struct HourSummaryV2 {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TapCounterSectionV2 {
-    tap_counters: BTreeMap<(Interval, TapId), TapCounters>,
+    tap_counters: BTreeMap<(Interval, TapId), TapCountersV1>,
     source_quality: BTreeMap<TapId, SourceQualityV1>,
 }
 
@@ -122,7 +122,9 @@ impl TapCounterSectionV2 {
     /// Version 2 dates defects only by their hour. They go to its first interval, and a loss marks all its intervals.
     pub fn into_content(self, hour_start_ms: u64) -> HourContent {
         let mut content = HourContent {
-            tap_counters: self.tap_counters,
+            tap_counters: (self.tap_counters.into_iter())
+                .map(|(key, counters)| (key, counters.into()))
+                .collect(),
             ..HourContent::new(hour_start_ms)
         };
         for (tap, quality) in self.source_quality {
@@ -206,7 +208,9 @@ pub(crate) fn compute_legacy_counter_digest(content: &HourContent) -> Option<Dig
     let encoded = encode_with_version(
         LEGACY_FORMAT_VERSION,
         &TapCounterSectionV2 {
-            tap_counters,
+            tap_counters: (tap_counters.into_iter())
+                .map(|(key, counters)| (key, counters.into()))
+                .collect(),
             source_quality,
         },
     );

@@ -36,6 +36,7 @@ pub fn add_flow(
         TapCounters {
             bytes: bytes.into(),
             packets: 1,
+            ..TapCounters::default()
         },
     );
     content.tap_names.entry(tap).or_insert_with(|| format!("link{tap}"));
@@ -84,7 +85,11 @@ pub fn run_query<Q: RangeQuery>(
     let selected = versions
         .iter()
         .filter(|version| hours_ms.contains(&version.header.hour_start_ms));
-    let taps = list_tap_names().map(|name| RegisteredTap { name, is_added: true });
+    let taps = list_tap_names().map(|name| RegisteredTap {
+        name,
+        is_added: true,
+        first_link: None,
+    });
     let context = RangeContext::new(range, stored_ms.end, 1, links.into(), (0..).zip(taps).collect());
     let mut aggregator = query.create_aggregator(context)?;
     loop {

@@ -51,6 +51,7 @@ impl Command {
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
             Self::CorrectRecoveryTime { .. } => 4,
+            Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
             Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
             Self::Streams(

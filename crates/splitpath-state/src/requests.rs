@@ -127,6 +127,14 @@ impl RequestLog {
         }
     }
 
+    /// Returns the id under which the request with `nonce` has taken effect, while its entry is kept.
+    pub fn find_applied_request(&self, topic: RequestTopic, nonce: u64) -> Option<RequestId> {
+        let log = self.topics.get(&topic)?;
+        let age = (log.entries.iter()).position(|entry| entry.nonce == nonce && entry.is_applied)?;
+        let index = log.next_index - 1 - age as u64;
+        Some(RequestId { topic, index, nonce })
+    }
+
     /// Returns whether the request `id` has taken effect. Fails if it has ended otherwise.
     fn check_applied(&self, id: RequestId) -> Result<bool, Rejection> {
         match self.get_status(id) {

@@ -295,6 +295,11 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
         StreamsCommand::AnnounceMarks { stream, announcement } => {
             (state.streams.get_open_mut(stream)?.announced_marks).add_announcement(announcement);
         }
+        StreamsCommand::SetFirstLink { stream, first_link } => {
+            if let Some(tap) = state.streams.taps.get_mut(&stream.tap) {
+                tap.first_link = Some(first_link);
+            }
+        }
         StreamsCommand::ExtendRestoreMarks {
             stream,
             restore_number,

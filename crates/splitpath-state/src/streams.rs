@@ -233,6 +233,8 @@ pub enum StreamsCommand {
         restore_number: u32,
         from_ms: u64,
     },
+    /// Sets [`Tap::first_link`].
+    SetFirstLink { stream: StreamId, first_link: TapId },
 }
 
 impl StreamsCommand {
@@ -253,6 +255,7 @@ impl StreamsCommand {
             | Self::AnnounceLateRecords { stream, .. }
             | Self::AnnounceMarks { stream, .. }
             | Self::ExtendRestoreMarks { stream, .. }
+            | Self::SetFirstLink { stream, .. }
             | Self::SealAfterLoss { stream, .. }
             | Self::Seal { stream, .. } => Some(stream.tap),
             Self::ChangeTap { .. } | Self::ExtendSavedPrefixes(_) => None,

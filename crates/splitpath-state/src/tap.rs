@@ -5,7 +5,7 @@ use super::file_ledger::LedgerState;
 use super::tap_changes::{TapChange, TapChangeKind, find_inactive_periods};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{SavedPrefix, SequenceSet, SourceQuality};
+use splitpath_record::{SavedPrefix, SequenceSet, SourceQuality, TapId};
 use std::collections::BTreeMap;
 
 const RECENT_FENCE_MS: u64 = 600_000;
@@ -36,6 +36,9 @@ pub struct Tap {
     /// The live track's ready time when the tap was last added or restored. Until it advances, the tap may be behind it.
     #[serde(with = "splitpath_record::since_v4")]
     pub ready_at_activation_ms: u64,
+    /// The first link of the latest tap process that fed this link and others from one export.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub first_link: Option<TapId>,
 }
 
 impl Tap {

@@ -12,6 +12,8 @@ pub const DEFAULT_BATCH_INTERVAL_MS: u64 = 250;
 #[derive(Clone, Debug)]
 pub struct TapConfig {
     pub name: String,
+    /// If the process feeds several links from one export, the name of the first.
+    pub first_link_name: Option<String>,
     /// A tap that is not live leaves a running live tap of the same name alone, and sends beside it.
     pub is_live: bool,
     /// The process waits when it is replaced, and displaces no tap that is saving.
@@ -42,6 +44,7 @@ impl TapConfig {
     pub fn new(name: impl Into<String>) -> Self {
         Self {
             name: name.into(),
+            first_link_name: None,
             is_live: false,
             is_standby: false,
             takeover_epoch: None,

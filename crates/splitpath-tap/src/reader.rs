@@ -135,11 +135,14 @@ impl SourceState {
             // A node of 0.4.0 would store its copy of the batch without it.
             self.builder.take_evidence();
         }
-        let batch = self.builder.finish(&SourceProgress {
+        let mut batch = self.builder.finish(&SourceProgress {
             watermark_ms: watermark_ms.saturating_sub(delay_ms),
             position: self.extra_delay.extend_position(&progress.position),
             ..*progress
         });
+        if self.cluster_version < 5 {
+            (batch.header.blocks.iter_mut()).for_each(|block| block.counters.bytes_without_packets = 0);
+        }
         if !is_final {
             self.extra_delay
                 .add_batch(&batch.header.blocks, watermark_ms, batch.header.watermark_ms);

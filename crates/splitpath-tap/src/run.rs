@@ -346,6 +346,15 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
         },
     };
     client.propose(Command::Streams(command)).await?;
+    let first_link = (state.streams.taps.iter()).find(|(_, tap)| Some(&tap.name) == config.first_link_name.as_ref());
+    if let Some((&first_link, _)) = first_link
+        && registration.first_link != Some(first_link)
+        && state.cluster_version >= 5
+    {
+        client
+            .propose(Command::Streams(StreamsCommand::SetFirstLink { stream, first_link }))
+            .await?;
+    }
     let has_live_tap = !config.is_live && (had_live_stream || registration.interrupted_epoch.is_some());
     if has_live_tap && kind == StreamKind::Finite && config.watermark.until_ms.is_none() {
         tracing::info!(

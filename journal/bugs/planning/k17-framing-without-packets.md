@@ -8,8 +8,12 @@
 
 **Fix.** A draft or adjustment with framing is refused if over 0.1% of its bytes are in intervals without packets. Issued bills are still shown. At first the check used the sums of a group, so one link with packet counts hid another without them. It now applies to each link before the sum.
 
-**Cost.** Such a contract needs packet counts or `--framing-bytes 0`. Records without packets that share their link, interval and direction with counted ones are not detected, because reports hold only the sums.
+**Cost.** Such a contract needs packet counts or `--framing-bytes 0`.
 
-**What remains.** Two records of one cell with 1,000 bytes each and 2 and 0 packets give the same report as two with 1 packet each. The first pair needs a refusal and the second a bill, so no rule on published reports can fix this. For new data, a counter in `SourceQuality` could. An attempt ended after adding the field: the schema test refuses it, because it changes the released format `report 3`. Batch headers and sums store that type too, so each would need a new version, and both encodings during a rolling upgrade. That was not written. Testing each label's or application's cells instead of the sums needs no format, but finds such records only where no counted one has their class, so it was rejected too.
+**Mixed records.** Two records of one cell with 1,000 bytes each and 2 and 0 packets give the same report as two with 1 packet each, so no rule on the reports of 0.4.0 can tell them apart. From cluster version 5 on, a tap counts `bytes_without_packets`.
 
-**Test.** test_framing_bytes_are_billed_or_reported_as_ineffective in faults/known/test_known_decoding.py, and faults/planning/test_mixed_packet_counts.py, whose case `same_direction` still fails.
+The obvious place was `SourceQuality`, and an earlier attempt ended there. It is part of the spool, the source positions and the decoder's state too, and every link without packet counts would have had a "defect". The counter is in `TapCounters` instead, which already goes from a block's header to the report through every correction and withdrawal. Only the segment, the sums and one report section change, and each keeps its old version while the counter is 0, so other hours keep their digests.
+
+A record's packets are divided among its intervals, so a piece can have bytes and 0 packets. Those bytes are not counted. Hours that earlier releases saved keep the old check.
+
+**Test.** test_framing_bytes_are_billed_or_reported_as_ineffective in faults/known/test_known_decoding.py, and faults/planning/test_mixed_packet_counts.py.

@@ -4,11 +4,11 @@ use super::activity::ActivityTable;
 use super::copy_filter::Meter;
 use super::findings::RowClass;
 use super::mapping::LinkOptions;
-use crate::Observation;
 use crate::observation::RouterPath;
+use crate::{ExportedRun, Observation};
 use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::IndexMap;
-use splitpath_record::{Address, Direction};
+use splitpath_record::{Address, Direction, ExporterActivity};
 
 /// A table with this many routes is emptied.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
@@ -84,6 +84,8 @@ pub(super) struct RouteTable {
     open_count: usize,
     /// The bytes of the routes that are no longer cached.
     earlier_activity: ActivityTable,
+    /// The export time of the first run under these options.
+    counted_from_ms: Option<u64>,
 }
 
 /// The routes of one exporter.
@@ -133,7 +135,7 @@ impl ExporterRoutes {
 }
 
 impl RouteTable {
-    pub fn open_exporter(&mut self, exporter: Option<Address>, options: &LinkOptions) -> &mut ExporterRoutes {
+    pub fn open_exporter(&mut self, run: &ExportedRun, options: &LinkOptions) -> &mut ExporterRoutes {
         self.open_count += 1;
         let is_full = self.open_count.is_multiple_of(SIZE_CHECK_INTERVAL)
             && self
@@ -142,10 +144,26 @@ impl RouteTable {
                 .map(|exporter| exporter.routes.len() + SLOTS_AS_ROUTE_COUNT)
                 .sum::<usize>()
                 >= MAX_ROUTE_COUNT;
-        if std::mem::replace(&mut self.options_digest, options.digest) != options.digest || is_full {
+        if self.options_digest != options.digest {
+            // The bytes so far did not go to the links that `options` name.
+            *self = Self {
+                options_digest: options.digest,
+                ..Self::default()
+            };
+        } else if is_full {
             self.clear_routes();
         }
-        self.exporters.entry(exporter).or_default()
+        self.counted_from_ms.get_or_insert(run.export_ms);
+        self.exporters.entry(run.exporter).or_default()
+    }
+
+    /// Returns the exporters and interfaces of the runs since `options` took effect.
+    pub fn list_exporters(&self, options: &LinkOptions, tap_name: &str) -> Vec<ExporterActivity> {
+        if self.options_digest != options.digest {
+            return Vec::new();
+        }
+        self.sum_activity()
+            .list_exporters(options, tap_name, self.counted_from_ms)
     }
 
     #[cold]
@@ -154,7 +172,7 @@ impl RouteTable {
         self.exporters.clear();
     }
 
-    pub fn sum_activity(&self) -> ActivityTable {
+    fn sum_activity(&self) -> ActivityTable {
         let mut activity = self.earlier_activity.clone();
         for (&exporter, ExporterRoutes { routes, .. }) in &self.exporters {
             for (path, route) in routes {

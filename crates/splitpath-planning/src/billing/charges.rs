@@ -129,7 +129,7 @@ pub(super) fn check_packet_counts(basis: &BillingBasis, samples: &SampleSet) -> 
         if terms.framing_bytes > 0
             && samples
                 .sum_links(&clip_timeline(&samples.selection, &time_ms))
-                .lacks_packet_counts()
+                .lacks_packet_counts(0..samples.context.count_intervals())
         {
             return Err(QueryError(format!(
                 "{:?} cannot be billed: its contract adds {} bytes to each packet, but more than 0.1% of its bytes have no \

@@ -129,13 +129,9 @@ impl Coverage {
         ]
     }
 
-    fn list_warnings(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
-        if let Some(first_hour) = self.unpublished_hours.first() {
-            let hours = format_quantity(self.unpublished_hours.len() as u64, "hour");
-            warnings.push(format!("INCOMPLETE: not yet published from {first_hour} on ({hours})."));
-        }
-        if !self.gaps.is_empty() {
+    /// Counts the partial and unmeasured intervals, and names the first ones with their links.
+    pub fn describe_gaps(&self) -> Option<String> {
+        (!self.gaps.is_empty()).then(|| {
             let [measured, partial, unmeasured] = [
                 self.measured_sample_count,
                 self.partial_sample_count,
@@ -153,11 +149,20 @@ impl Coverage {
                 )
             });
             let remainder = (self.gaps.len() > TEXT_GAP_COUNT).then(|| "the table `gaps` has the others".to_owned());
-            warnings.push(format!(
+            format!(
                 "INCOMPLETE: the links' 5-minute intervals: {measured} measured, {partial} partial, {unmeasured} unmeasured. {}.",
                 Vec::from_iter(gaps.chain(remainder)).join("; ")
-            ));
+            )
+        })
+    }
+
+    fn list_warnings(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if let Some(first_hour) = self.unpublished_hours.first() {
+            let hours = format_quantity(self.unpublished_hours.len() as u64, "hour");
+            warnings.push(format!("INCOMPLETE: not yet published from {first_hour} on ({hours})."));
         }
+        warnings.extend(self.describe_gaps());
         warnings.extend(describe_source_quality(&self.source_quality).map(|quality| format!("Sources: {quality}.")));
         warnings.extend(self.notes.iter().map(|note| format!("Note: {note}")));
         warnings

@@ -15,6 +15,8 @@ pub struct RegisteredTap {
     pub name: String,
     /// The tap was added after the cluster was created.
     pub is_added: bool,
+    /// Equal for the links that one tap process has fed from one export.
+    pub first_link: Option<TapId>,
 }
 
 /// Everything that a range query needs apart from the content of the versions.

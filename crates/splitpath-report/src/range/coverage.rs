@@ -8,6 +8,7 @@ use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{GroupMembers, SourceQuality, TapId};
 use utoipa::ToSchema;
 
+use super::quality_sum::sum_link_qualities;
 use super::{QueryError, RangeContext};
 use crate::VersionHeader;
 use crate::plausibility::{ImplausibleTraffic, NOTE_PREFIX};
@@ -81,7 +82,7 @@ pub struct Coverage {
     pub gaps: Vec<CoverageGap>,
     /// Whether some bytes of the selected links are not exact, for example because their source samples.
     pub is_estimate: bool,
-    /// Summed over the selected links and over the whole of each hour.
+    /// Summed over the selected links and over the whole of each hour. A loss of an export with several links counts once.
     pub source_quality: SourceQuality,
     /// Each distinct note of the versions, with the first hour that has it, unless it is only about other links.
     /// Then the declared outages and the implausible traffic of the selected links.
@@ -300,10 +301,11 @@ impl CoverageCollector {
         let hour_indexes = self
             .context
             .to_indexes(header.hour_start_ms..header.hour_start_ms + HOUR_MS);
+        let mut hour_qualities = BTreeMap::<_, SourceQuality>::new();
         for ((interval, tap), quality) in qualities {
             let Some(link) = self.links.get_mut(tap) else { continue };
             if hour_indexes.clone().any(|index| link.is_selected(index)) {
-                self.source_quality += *quality;
+                *hour_qualities.entry(*tap).or_default() += *quality;
                 if quality.estimated_bytes > 0 {
                     self.estimated_hours_ms.insert(header.hour_start_ms);
                 }
@@ -322,6 +324,7 @@ impl CoverageCollector {
                 }
             }
         }
+        self.source_quality += sum_link_qualities(hour_qualities, &self.context.taps);
         // Implausible traffic is described once for the whole range, and with the capacities of this query.
         for note in header.notes.iter().filter(|note| !note.starts_with(NOTE_PREFIX)) {
             self.notes.entry(note.clone()).or_insert(header.hour_start_ms);

@@ -5,6 +5,7 @@ mod context;
 mod coverage;
 mod error;
 mod hour_samples;
+mod quality_sum;
 mod samples;
 mod series;
 mod statement;
@@ -19,7 +20,9 @@ pub use error::QueryError;
 pub use hour_samples::HourSamples;
 pub use samples::{SampleBatchQuery, SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
-pub use statement::{BusyHour, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule};
+pub use statement::{
+    BusyHour, CapacityPeriod, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule,
+};
 pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, TrafficRow};
 
 /// A query that is answered by passing one version of each hour in its range to an [`Aggregator`].

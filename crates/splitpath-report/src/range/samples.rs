@@ -44,6 +44,7 @@ pub struct SampleSet {
     pub selection: GroupMembers,
     /// The starts of the hours in which a selected link has estimated bytes.
     pub estimated_hours_ms: BTreeSet<u64>,
+    has_packets: bool,
     links: BTreeMap<String, LinkSeries>,
 }
 
@@ -85,7 +86,7 @@ impl SampleSet {
                 let sum_bytes = |direction| link.sum_bytes(direction, indexes.clone());
                 unknown_bytes += sum_bytes(Direction::Unknown);
                 directed_bytes += sum_bytes(Direction::In) + sum_bytes(Direction::Out);
-                sum.add_intervals(link, indexes);
+                sum.add_intervals(link, indexes, self.has_packets);
             }
             sum.links.insert(name.clone());
             if unknown_bytes * UNDIRECTED_TOLERANCE_DIVISOR > unknown_bytes + directed_bytes {
@@ -154,8 +155,8 @@ pub struct SampleAggregator {
 
 impl SampleAggregator {
     fn add_samples(&mut self, header: &VersionHeader, samples: &HourSamples) {
-        self.collector
-            .add_version(header, &samples.collect_counters(&self.taps));
+        let counters = samples.collect_counters(&self.taps);
+        self.collector.add_version(header, &counters);
         let interval_count = self.collector.context.count_intervals();
         for &tap in &self.taps {
             for traffic in samples.get_traffic(tap) {
@@ -167,6 +168,12 @@ impl SampleAggregator {
                 let packets = if self.has_packets { traffic.packets } else { 0 };
                 let link = self.links.entry(tap).or_insert_with(create_series);
                 link.add_traffic(traffic.direction, index, traffic.bytes, packets);
+            }
+        }
+        for ((interval, tap), counted) in counters.0.iter().filter(|_| self.has_packets) {
+            let index = self.collector.find_selected_index(*tap, interval.start_ms());
+            if let (Some(link), Some(index)) = (self.links.get_mut(tap), index) {
+                link.add_bytes_without_packets(index, counted.bytes_without_packets.cast_signed());
             }
         }
     }
@@ -222,6 +229,7 @@ impl Aggregator for SampleAggregator {
             coverage,
             selection: self.collector.selection,
             estimated_hours_ms: self.collector.estimated_hours_ms,
+            has_packets: self.has_packets,
             links,
         })
     }

@@ -110,8 +110,8 @@ pub struct LinkSeries {
     /// Indexed by the discriminant of a [`Direction`].
     bytes: [Series; 3],
     packets: [Series; 3],
-    /// The bytes of the added links in the intervals and directions in which they have no packet count.
-    bytes_without_packets: i128,
+    /// Of all directions. In one link's series, it has only what its tap has counted.
+    bytes_without_packets: Series,
 }
 
 /// One interval of a [`LinkSeries`].
@@ -165,14 +165,21 @@ impl LinkSeries {
         self.packets[direction as usize].add_value(index, self.coverage.len(), packets);
     }
 
-    /// Adds the intervals `indexes` of `other`.
-    pub(super) fn add_intervals(&mut self, other: &Self, indexes: Range<usize>) {
+    pub(super) fn add_bytes_without_packets(&mut self, index: usize, bytes: i128) {
+        self.bytes_without_packets.add_value(index, self.coverage.len(), bytes);
+    }
+
+    /// Adds the intervals `indexes` of `other`. `has_packets` says whether the query asked for packets.
+    pub(super) fn add_intervals(&mut self, other: &Self, indexes: Range<usize>, has_packets: bool) {
         let sums = self.bytes.iter_mut().chain(&mut self.packets);
         sums.zip(other.bytes.iter().chain(&other.packets))
             .for_each(|(sum, added)| sum.add_series(added, indexes.clone()));
-        for (bytes, packets) in other.bytes.iter().zip(&other.packets) {
-            let uncounted = indexes.clone().filter(|&index| packets.get_value(index) == 0);
-            self.bytes_without_packets += uncounted.map(|index| bytes.get_value(index)).sum::<i128>();
+        for index in indexes.clone().filter(|_| has_packets) {
+            // Before cluster version 5, taps did not count these bytes, and only a direction without any packet shows them.
+            let directions = other.bytes.iter().zip(&other.packets);
+            let directions = directions.filter(|(_, packets)| packets.get_value(index) == 0);
+            let evident_bytes = directions.map(|(bytes, _)| bytes.get_value(index)).sum();
+            self.add_bytes_without_packets(index, other.bytes_without_packets.get_value(index).max(evident_bytes));
         }
         indexes.for_each(|index| self.coverage[index] = self.coverage[index].max(other.coverage[index]));
     }
@@ -191,9 +198,10 @@ impl LinkSeries {
         self.coverage[index] != SampleCoverage::Inactive || self.get_interval_bytes(index) != [0; 3]
     }
 
-    /// Whether more than 0.1% of a sum's bytes are in intervals and directions in which their link has no packet count.
-    pub fn lacks_packet_counts(&self) -> bool {
-        self.bytes_without_packets * 1000 > self.bytes.iter().flat_map(|series| &series.0).sum()
+    /// Whether more than 0.1% of a sum's bytes in the intervals `indexes` have no packet count.
+    pub fn lacks_packet_counts(&self, indexes: Range<usize>) -> bool {
+        let sum_bytes = |series: &Series| series.0.get(indexes.clone()).unwrap_or_default().iter().sum::<i128>();
+        sum_bytes(&self.bytes_without_packets) * 1000 > self.bytes.iter().map(sum_bytes).sum()
     }
 
     pub fn count_samples(&self) -> SampleCounts {

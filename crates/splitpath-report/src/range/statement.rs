@@ -110,6 +110,9 @@ pub struct DirectionUsage {
     /// The 95th percentile of each sample's rate as a percentage of the capacity at its time.
     pub p95_utilisation_percent: Option<f64>,
     pub peak_utilisation_percent: Option<f64>,
+    /// The start of the first interval with that utilisation. After a change of capacity, it need not be `peak_time`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub peak_utilisation_time: Option<String>,
 }
 
 /// The 12 consecutive intervals in which one direction carried the most bytes.
@@ -394,6 +397,9 @@ impl UsageInput<'_> {
                 .map(|capacity| compute_percent(compute_rate(get_bytes(index), INTERVAL_MS), capacity.into()))
         };
         let utilisations: Vec<_> = sample_indexes.clone().filter_map(compute_utilisation).collect();
+        let peak_utilisation = (sample_indexes.clone())
+            .filter_map(|index| Some((compute_utilisation(index)?, index)))
+            .reduce(|peak, next| if next.0 > peak.0 { next } else { peak });
         let samples = sample_indexes.map(get_bytes);
         DirectionUsage {
             bytes: series.sum_bytes(direction, all_indexes),
@@ -401,8 +407,10 @@ impl UsageInput<'_> {
             p95_bits_per_second: compute_rate(Percentile::P95.select_sample(samples).unwrap_or(0), INTERVAL_MS),
             peak_bits_per_second: compute_rate(peak_index.map_or(0, get_bytes), INTERVAL_MS),
             peak_time: peak_index.map(|index| self.samples.context.format_start(index)),
-            p95_utilisation_percent: Percentile::P95.select_sample(utilisations.iter().copied()),
-            peak_utilisation_percent: utilisations.into_iter().reduce(f64::max),
+            p95_utilisation_percent: Percentile::P95.select_sample(utilisations.into_iter()),
+            peak_utilisation_percent: peak_utilisation.map(|(percent, _)| percent),
+            peak_utilisation_time: (peak_utilisation.filter(|&(_, index)| get_bytes(index) > 0))
+                .map(|(_, index)| self.samples.context.format_start(index)),
         }
     }
 

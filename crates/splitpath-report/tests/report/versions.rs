@@ -54,7 +54,16 @@ fn check_refuses_each_inconsistency() {
         check_after(|content| content.tap_names.clear()),
         Some(CheckError::UnnamedTap(0))
     );
-    let error = check_after(|content| content.add_tap_counters(START_MS, 0, TapCounters { bytes: 0, packets: 1 }));
+    let error = check_after(|content| {
+        content.add_tap_counters(
+            START_MS,
+            0,
+            TapCounters {
+                packets: 1,
+                ..TapCounters::default()
+            },
+        )
+    });
     assert_eq!(
         error.unwrap().to_string(),
         "tap \"link0\" counted 100 bytes and 2 packets in the interval at 2027-01-01T00:00:00Z, \

@@ -581,8 +581,8 @@ impl Source for SpoolSource {
             diagnostics
                 .alarms
                 .extend(messages.into_iter().map(|message| (AlarmKind::LostInput, message)));
+            add_quiet_times(intake, &mut diagnostics);
         }
-        add_quiet_times(intake, &mut diagnostics);
         diagnostics
     }
 }

@@ -2,11 +2,9 @@
 
 use super::membership::{AssignmentV1, get_share};
 use serde::Deserialize;
-use splitpath_record::legacy::SourceQualityV1;
+use splitpath_record::legacy::{SourceQualityV1, TapCountersV1};
 use splitpath_record::time::{HOUR_MS, align_down};
-use splitpath_record::{
-    BlobRef, Digest, JoinSettings, NodeId, PartitionSet, SequenceSet, StreamId, TapCounters, TapId,
-};
+use splitpath_record::{BlobRef, Digest, JoinSettings, NodeId, PartitionSet, SequenceSet, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -51,7 +49,7 @@ pub type PrefetchV1 = (Range<u64>, Vec<StreamReadV1>);
 
 #[derive(Clone, Default, PartialEq, Deserialize)]
 pub struct InputCountersV1 {
-    pub traffic: BTreeMap<(u64, TapId), TapCounters>,
+    pub traffic: BTreeMap<(u64, TapId), TapCountersV1>,
     pub quality: BTreeMap<(u64, TapId), SourceQualityV1>,
 }
 

@@ -42,6 +42,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
         .flat_map(|tap| tap.exporters.iter().map(move |exporter| (tap, exporter)))
     {
         let names = [&tap.name, &exporter.exporter].map(Value::from);
+        let counted_from = exporter.counted_from.as_ref().map_or(Value::Empty, Value::from);
         let quiet = exporter
             .quiet_seconds
             .map_or(Value::Empty, |seconds| format!("{seconds} s").into());
@@ -49,7 +50,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
             [
                 &names[..],
                 &[const { Value::Empty }; 4],
-                &[Value::Bytes(exporter.bytes.cast_signed()), quiet],
+                &[Value::Bytes(exporter.bytes.cast_signed()), quiet, counted_from.clone()],
             ]
             .concat(),
         );
@@ -59,7 +60,13 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
                 interface.link.as_ref().map_or(Value::Empty, Value::from),
             ];
             let bytes = [interface.in_bytes, interface.out_bytes].map(|bytes| Value::Bytes(bytes.cast_signed()));
-            [&names[..], &mapping, &bytes, &[const { Value::Empty }; 2]].concat()
+            [
+                &names[..],
+                &mapping,
+                &bytes,
+                &[Value::Empty, Value::Empty, counted_from.clone()],
+            ]
+            .concat()
         }));
     }
     Sheet::new(
@@ -73,6 +80,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
             "out",
             "total",
             "quiet_for",
+            "counted_from",
         ],
         rows,
     )

@@ -145,14 +145,20 @@ impl Arguments {
 }
 
 fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
+    let links = options.split_by_link();
+    let first_link_name = (links.len() > 1).then(|| config.name.clone());
     let create_link = |options: LinkOptions| {
         let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
         TapLink {
-            config: TapConfig { name, ..config.clone() },
+            config: TapConfig {
+                name,
+                first_link_name: first_link_name.clone(),
+                ..config.clone()
+            },
             options,
         }
     };
-    options.split_by_link().into_iter().map(create_link).collect()
+    links.into_iter().map(create_link).collect()
 }
 
 async fn send_files(

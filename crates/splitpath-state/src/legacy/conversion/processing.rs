@@ -198,7 +198,7 @@ impl From<SpanV1> for Span {
 impl From<InputCountersV1> for InputCounters {
     fn from(old: InputCountersV1) -> Self {
         let mut counters = Self {
-            traffic: old.traffic,
+            traffic: convert_values(old.traffic),
             quality: convert_values(old.quality),
             ..Self::default()
         };
