@@ -4,7 +4,7 @@ use crate::record_sample::RecordSample;
 use crate::result::{BreakdownEntry, MIN_CLIENT_COUNT, ServerRanking};
 use hashbrown::HashSet;
 use ipnet::IpNet;
-use splitpath_classify::RuleSet;
+use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL, RuleSet};
 use splitpath_join::reference_model::FlowModel;
 use splitpath_record::{Address, Direction, JoinSettings, protocol};
 use std::cmp::Reverse;
@@ -148,7 +148,7 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
         }
     }
     prefixes.0.retain(|prefix, _| !subscriber_prefixes.contains(prefix));
-    ServerRanking {
+    let mut ranking = ServerRanking {
         is_sampled: key_sample.threshold > 0.0,
         key_count: key_sample.keys.len(),
         examined_bytes,
@@ -156,7 +156,13 @@ pub fn rank_servers(sample: &RecordSample, scope: &BreakdownScope) -> ServerRank
         domains: domains.list_entries(|domain| (domain.to_owned(), format!("server_name = [\"{domain}\"]"))),
         prefixes: prefixes.list_entries(|prefix| (prefix.to_string(), format!("server_prefix = [\"{prefix}\"]"))),
         ports: ports.list_entries(describe_port),
+    };
+    // These flows never reach the rules.
+    if [ONE_SIDED_LABEL, OVERLOAD_LABEL].contains(&scope.label.as_str()) {
+        let entries = [&mut ranking.domains, &mut ranking.prefixes, &mut ranking.ports];
+        entries.into_iter().flatten().for_each(|entry| entry.rule.clear());
     }
+    ranking
 }
 
 fn describe_port((number, port): (u8, u16)) -> (String, String) {

@@ -1,6 +1,7 @@
 //! The options and the result of a breakdown, and its renderings.
 
 use serde::{Deserialize, Serialize};
+use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL};
 use splitpath_report::output::{Report, Sheet, Value, compute_percent, format_bytes, format_line};
 use splitpath_report::range::Coverage;
 use utoipa::{IntoParams, ToSchema};
@@ -51,7 +52,7 @@ pub struct ServerRanking {
 pub struct BreakdownEntry {
     pub name: String,
     pub bytes: i128,
-    /// TOML for a rule file.
+    /// TOML for a rule file. Empty for unclassified bytes, to which no rule applies.
     pub rule: String,
 }
 
@@ -113,12 +114,16 @@ impl Report for Breakdown {
         } else {
             "Counted from all"
         };
+        let rule_note = match self.label.as_str() {
+            ONE_SIDED_LABEL | OVERLOAD_LABEL => "No rule applies to unclassified bytes.",
+            _ => "The other formats have whole rules to paste.",
+        };
         [
             format_line(&format!("Servers of {} from {}", self.application.as_ref().unwrap_or(&self.label), self.range.format_period())),
             self.build_server_sheet(|rule| Vec::from_iter(rule.lines().skip(3)).join(", ")).to_text(),
             format!("The reports have {reported}. {method} {} flow keys: {examined}.\n", servers.key_count),
             format!("Not examined: {unexamined} in long flows of any label.\n"),
-            format!("Entries with fewer than {MIN_CLIENT_COUNT} clients are omitted. The other formats have whole rules to paste.\n"),
+            format!("Entries with fewer than {MIN_CLIENT_COUNT} clients are omitted. {rule_note}\n"),
             "Domains and prefixes are listed only from flows whose direction shows that the server is not a subscriber.\n".to_owned(),
             self.range.format_footer(),
         ]

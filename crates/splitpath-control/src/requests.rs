@@ -25,12 +25,23 @@ impl ControlClient {
         topic: RequestTopic,
         send_request: impl Fn(Option<RequestId>) -> F,
     ) -> Result<T> {
+        self.run_keyed_request(topic, None, send_request).await
+    }
+
+    /// Like [`Self::run_request`]. All calls with the same `nonce` are one request, on any node.
+    pub async fn run_keyed_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        topic: RequestTopic,
+        nonce: Option<u64>,
+        send_request: impl Fn(Option<RequestId>) -> F,
+    ) -> Result<T> {
         let mut state = self.fetch_state().await?;
-        let nonce = self.environment().host.generate_random();
+        let nonce = nonce.unwrap_or_else(|| self.environment().host.generate_random());
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let id = state.create_request_id(topic, nonce);
+            let applied_id = state.requests.find_applied_request(topic, nonce);
+            let id = applied_id.unwrap_or(state.create_request_id(topic, nonce));
             let error = match send_request(Some(id)).await {
                 Err(error) => error,
                 // An action that had nothing to store has left its index to a delayed copy.
@@ -71,12 +82,18 @@ impl ControlClient {
 
     /// Commits an operator's `command` as a [request](Self::run_request).
     pub async fn propose_once(&self, command: Command) -> Result<()> {
+        self.propose_with_nonce(command, None).await
+    }
+
+    /// Commits `command` as a [keyed request](Self::run_keyed_request).
+    pub async fn propose_with_nonce(&self, command: Command, nonce: Option<u64>) -> Result<()> {
         let command = &command;
         let send_request = |id| async move {
             let command = self.get_cached_state().create_request_command(id, command.clone(), &());
             Ok(self.propose(command).await?)
         };
-        self.run_request(RequestTopic::Proposals, send_request).await
+        self.run_keyed_request(RequestTopic::Proposals, nonce, send_request)
+            .await
     }
 }
 

@@ -17,7 +17,7 @@ use splitpath_runtime::{Request, Router, Rpc, WorkClass, define_rpc};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{BlockSelection, BlockStatuses, get_rules_at};
 use splitpath_state::streams::COPY_COUNT;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,6 +140,12 @@ async fn compute_breakdown(
             services.compile_rules(digest, state.processing.live.revision).await?,
         );
     }
+    let labels = schedule.values().flat_map(|rules| rules.classes());
+    let labels = BTreeSet::from_iter(labels.map(|class| class.label.as_str()));
+    ensure!(
+        report_bytes > 0 || labels.contains(label.as_str()),
+        create_error(&format!("has no label {label:?}; its rules have {labels:?}"))
+    );
     let sample = collect_sample(services, &state, range_ms.clone(), scan_ms)
         .await?
         .lock_owned()

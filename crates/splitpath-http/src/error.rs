@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Serialize;
 use splitpath_control::ControlError;
+use splitpath_planning::billing::OutdatedVersionError;
 use splitpath_report::range::QueryError;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoResponses, ToSchema};
@@ -41,6 +42,8 @@ impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
         let status = if error.is::<QueryError>() {
             StatusCode::BAD_REQUEST
+        } else if error.is::<OutdatedVersionError>() {
+            StatusCode::CONFLICT
         } else {
             StatusCode::SERVICE_UNAVAILABLE
         };

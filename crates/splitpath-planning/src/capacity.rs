@@ -7,8 +7,8 @@ use splitpath_record::GroupMembers;
 use splitpath_record::time::{DAY_MS, INTERVAL_MS};
 use splitpath_report::output::{compute_percent, compute_rate, format_quantity};
 use splitpath_report::range::{
-    Coverage, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeParameters, SampleQuery, SampleSet,
-    Step, UsageKind, find_time_zone, parse_time,
+    CapacityPeriod, Coverage, DirectionRule, LinkSeries, MissingRule, Percentile, QueryError, RangeParameters,
+    SampleQuery, SampleSet, Step, UsageKind, find_time_zone, parse_time,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -69,6 +69,9 @@ pub struct LinkOutlook {
     pub weeks: Vec<WeeklyRate>,
     /// For a group: one element for each current member.
     pub failures: Vec<FailureLoad>,
+    /// The capacities of the history, and those of the next five years from which the dates follow. Oldest first.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub capacity_periods: Vec<CapacityPeriod>,
 }
 
 /// The higher direction's 95th percentile in one ISO week.
@@ -100,7 +103,7 @@ pub struct ForecastRate {
 }
 
 /// The days on which the upper bound, the trend and the lower bound reach a limit. Each is the end of the history if
-/// that has already happened, and null if it does not happen within five years.
+/// that has already happened or the latest week is at the limit, and null if it does not happen within five years.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CrossingDates {
     pub earliest: Option<String>,
@@ -204,10 +207,10 @@ impl CapacityPlanner<'_> {
                 failed_link: failed_link.clone(),
                 remaining_capacity_bits_per_second: capacity.or(remaining.is_empty().then_some(0)),
                 utilisation_percent: compute_utilisation(capacity),
-                overload: self.find_crossing_dates(fit.as_ref(), members, Some(failed_link), 100),
+                overload: self.find_crossing_dates(rate, fit.as_ref(), members, Some(failed_link), 100),
             }
         });
-        let upgrade = self.find_crossing_dates(fit.as_ref(), members, None, self.threshold_percent);
+        let upgrade = self.find_crossing_dates(rate, fit.as_ref(), members, None, self.threshold_percent);
         let capacity_end = self
             .iter_future_capacities(members, None)
             .find(|(_, capacity)| capacity.is_none());
@@ -245,7 +248,28 @@ impl CapacityPlanner<'_> {
             notes: notes.into_iter().flatten().collect(),
             failures: failures.collect(),
             weeks,
+            capacity_periods: self.list_capacity_periods(members),
         }
+    }
+
+    fn list_capacity_periods(&self, members: &GroupMembers) -> Vec<CapacityPeriod> {
+        let context = &self.samples.context;
+        let past = self.samples.sum_capacities(members).into_iter().enumerate();
+        let past = past.map(|(index, capacity)| (context.get_start_ms(index), capacity));
+        let future = (self.iter_future_capacities(members, None)).map(|(time_ms, capacity)| (time_ms + 1, capacity));
+        let end_ms = context.published_ms.end + MAX_FORECAST_YEARS * YEAR_MS;
+        let mut steps = Vec::from_iter(past.chain(future).chain([(end_ms, None)]));
+        steps.dedup_by_key(|(_, capacity)| *capacity);
+        let periods = steps
+            .array_windows()
+            .filter_map(|&[(start_ms, capacity), (end_ms, _)]| {
+                Some(CapacityPeriod {
+                    bits_per_second: capacity?,
+                    from: context.range.format_local_time(start_ms),
+                    to: context.range.format_local_time(end_ms),
+                })
+            });
+        periods.collect()
     }
 
     /// Returns all weeks, and the middle and the rate of each complete one.
@@ -327,18 +351,22 @@ impl CapacityPlanner<'_> {
 
     fn find_crossing_dates(
         &self,
+        latest_rate: Option<i128>,
         fit: Option<&GrowthFit>,
         members: &GroupMembers,
         failed_link: Option<&String>,
         percent: u8,
     ) -> CrossingDates {
-        let Some(fit) = fit else {
-            return CrossingDates::default();
-        };
         let mut dates = [const { None }; 3];
         for (time_ms, capacity) in self.iter_future_capacities(members, failed_link) {
             let Some(capacity) = capacity else { continue };
-            for (date, rate) in dates.iter_mut().zip(fit.predict_rates(convert_to_days(time_ms))) {
+            let predicted_rates = fit.map_or([0.0; 3], |fit| fit.predict_rates(convert_to_days(time_ms)));
+            // The present rate is measured, so it needs no trend and has no bounds.
+            let measured_rate = latest_rate.filter(|_| time_ms == self.get_present_ms()).unwrap_or(0);
+            for (date, rate) in dates
+                .iter_mut()
+                .zip(predicted_rates.map(|rate| rate.max(measured_rate as f64)))
+            {
                 if date.is_none() && rate * 100.0 >= capacity as f64 * f64::from(percent) {
                     *date = Some(self.format_date(time_ms));
                 }

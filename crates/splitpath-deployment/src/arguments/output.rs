@@ -1,11 +1,11 @@
 //! The format and the destination of a command's result.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use splitpath_report::output::{Format, Report, render_report, render_selection};
 use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The output formats of results that are not reports.
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
@@ -20,7 +20,7 @@ pub struct OutputArguments {
     /// The output format [default: the one that the extension of --output names, or table]
     #[arg(long)]
     format: Option<Format>,
-    /// Write to this file instead of standard output
+    /// Write to this file instead of standard output, which `-` names
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Write only this table of the xlsx format, such as taps, samples, gaps or versions, as csv or table
@@ -29,21 +29,32 @@ pub struct OutputArguments {
 }
 
 impl OutputArguments {
-    fn get_format(&self) -> Format {
-        let parse_extension =
-            || <Format as clap::ValueEnum>::from_str(self.output.as_ref()?.extension()?.to_str()?, true).ok();
-        self.format.or_else(parse_extension).unwrap_or_default()
+    /// Fails if only the extension of `--output` could name the format, and it names none.
+    pub fn get_format(&self) -> Result<Format> {
+        let extension = self.output.as_deref().and_then(Path::extension);
+        match (self.format, extension.map(|extension| extension.to_string_lossy())) {
+            (Some(format), _) => Ok(format),
+            (None, Some(extension)) if !extension.eq_ignore_ascii_case("txt") => {
+                <Format as clap::ValueEnum>::from_str(&extension, true).map_err(|_| {
+                    anyhow!(
+                        "--output has the unknown extension {extension:?}: use csv, json, txt or xlsx, or give --format"
+                    )
+                })
+            }
+            (None, _) => Ok(Format::Table),
+        }
     }
 
     /// Whether the result must include its optional tables.
     pub fn needs_all_tables(&self) -> bool {
-        self.get_format() == Format::Xlsx || self.table.is_some()
+        matches!(self.get_format(), Ok(Format::Xlsx)) || self.table.is_some()
     }
 
     pub fn write_report(&self, report: &(impl Report + ?Sized)) -> Result<()> {
-        let content = render_selection(report, self.get_format(), self.table.as_deref())?;
-        let Some(path) = &self.output else {
-            return print_content(&content, self.get_format());
+        let format = self.get_format()?;
+        let content = render_selection(report, format, self.table.as_deref())?;
+        let Some(path) = self.output.as_ref().filter(|path| *path != Path::new("-")) else {
+            return print_content(&content, format);
         };
         // Written in place, because `path` can be a device, a pipe, or a file whose mode the user has set.
         (File::options()

@@ -13,6 +13,7 @@ use splitpath_planning::billing::{
 use splitpath_report::DateParameters;
 use utoipa::IntoParams;
 
+use super::conditions::{ContractCondition, RequestKey};
 use super::parameters::{JsonBody, Path, Query};
 use super::response::OutputParameters;
 use crate::HttpState;
@@ -48,17 +49,18 @@ pub struct PeriodParameters {
 async fn run_action(
     state: &HttpState,
     confirmation: Confirmation,
+    key: RequestKey,
+    expected_contract_version: Option<String>,
     action: BillingAction,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    Ok(Json(
-        BillingRequest {
-            action,
-            confirmation,
-            request_id: None,
-        }
-        .run_on(&state.client, &state.node.archive)
-        .await?,
-    ))
+    let nonce = key.compute_nonce(&action);
+    let request = BillingRequest {
+        action,
+        confirmation,
+        request_id: None,
+        expected_contract_version,
+    };
+    Ok(Json(request.run_on(&state.client, &state.node.archive, nonce).await?))
 }
 
 /// The contracts, with their effective dates
@@ -86,19 +88,23 @@ pub async fn get_current_bill_months(
 /// Create a contract, or change some of its terms
 ///
 /// This needs an admin credential.
-#[utoipa::path(put, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, Confirmation),
+#[utoipa::path(put, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, ContractCondition, Confirmation, RequestKey),
     request_body = ContractChange,
     responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn put_contract(
     State(state): State<HttpState>,
     Path(ContractPath { link }): Path<ContractPath>,
     Query(dates): Query<DateParameters>,
+    Query(condition): Query<ContractCondition>,
     Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
     JsonBody(change): JsonBody<ContractChange>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
     run_action(
         &state,
         confirmation,
+        key,
+        condition.expected_version,
         BillingAction::SetContract {
             link,
             dates,
@@ -111,15 +117,24 @@ pub async fn put_contract(
 /// End a contract
 ///
 /// This needs an admin credential.
-#[utoipa::path(delete, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, Confirmation),
+#[utoipa::path(delete, path = "/api/v1/contracts/{link}", params(ContractPath, DateParameters, ContractCondition, Confirmation, RequestKey),
     responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn end_contract(
     State(state): State<HttpState>,
     Path(ContractPath { link }): Path<ContractPath>,
     Query(dates): Query<DateParameters>,
+    Query(condition): Query<ContractCondition>,
     Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    run_action(&state, confirmation, BillingAction::EndContract { link, dates }).await
+    run_action(
+        &state,
+        confirmation,
+        key,
+        condition.expected_version,
+        BillingAction::EndContract { link, dates },
+    )
+    .await
 }
 
 /// The issued bills, with their pending adjustments
@@ -161,42 +176,66 @@ pub async fn get_bill(
 /// Issue a period's bill or, if it is issued, its pending adjustment
 ///
 /// This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}", params(BillPath, Confirmation),
+#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}", params(BillPath, Confirmation, RequestKey),
     request_body = IssueOptions,
     responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn issue_bill(
     State(state): State<HttpState>,
     Path(BillPath { link, month }): Path<BillPath>,
     Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
     JsonBody(options): JsonBody<IssueOptions>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    run_action(&state, confirmation, BillingAction::IssueBill { link, month, options }).await
+    run_action(
+        &state,
+        confirmation,
+        key,
+        None,
+        BillingAction::IssueBill { link, month, options },
+    )
+    .await
 }
 
 /// Issue the bills and pending adjustments of all contracts for one period
 ///
 /// An effect with an `error` was skipped. This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/bills", params(PeriodParameters, Confirmation), request_body = IssueOptions,
+#[utoipa::path(post, path = "/api/v1/bills", params(PeriodParameters, Confirmation, RequestKey), request_body = IssueOptions,
     responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn issue_all_bills(
     State(state): State<HttpState>,
     Query(PeriodParameters { month }): Query<PeriodParameters>,
     Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
     JsonBody(options): JsonBody<IssueOptions>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    run_action(&state, confirmation, BillingAction::IssueAllBills { month, options }).await
+    run_action(
+        &state,
+        confirmation,
+        key,
+        None,
+        BillingAction::IssueAllBills { month, options },
+    )
+    .await
 }
 
 /// Void a period's bill, which stays on record
 ///
 /// This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}/void", params(BillPath, Confirmation),
+#[utoipa::path(post, path = "/api/v1/bills/{link}/{month}/void", params(BillPath, Confirmation, RequestKey),
     request_body = VoidOptions, responses((status = OK, body = BillingOutcome), ApiError))]
 pub async fn void_bill(
     State(state): State<HttpState>,
     Path(BillPath { link, month }): Path<BillPath>,
     Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
     JsonBody(options): JsonBody<VoidOptions>,
 ) -> Result<Json<BillingOutcome>, ApiError> {
-    run_action(&state, confirmation, BillingAction::VoidBill { link, month, options }).await
+    run_action(
+        &state,
+        confirmation,
+        key,
+        None,
+        BillingAction::VoidBill { link, month, options },
+    )
+    .await
 }

@@ -3,14 +3,15 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::Response;
-use serde::Deserialize;
+use axum::response::{IntoResponse, Response};
 use splitpath_control::ControlError;
 use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
+use splitpath_planning::billing::{BillingOutcome, Confirmation, LinkChangeQuery};
 use splitpath_record::{EffectiveDates, LinkChange, LinkSettings};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
-use utoipa::IntoParams;
+use splitpath_state::{Command, RequestTopic};
 
+use super::conditions::{LinkCondition, RequestKey};
 use super::parameters::{JsonBody, Query};
 use super::response::OutputParameters;
 use crate::HttpState;
@@ -52,7 +53,7 @@ pub async fn put_links(
     Query(dates): Query<DateParameters>,
     JsonBody(target): JsonBody<LinkOverview>,
 ) -> Result<StatusCode, ApiError> {
-    commit_changes(&state, &dates, Some(target.version), |settings, dates| {
+    let plan = plan_settings(&state, &dates, Some(target.version), |settings, dates| {
         let current = LinkOverview::new(settings, dates.now_ms);
         if dates.from_ms.or(dates.to_ms).is_some()
             && let Ok(time_ms) = dates.resolve_period(true)
@@ -66,39 +67,63 @@ pub async fn put_links(
             );
         }
         Ok(current.list_changes_to(&target))
-    })
-    .await
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct VersionCondition {
-    /// Change nothing unless this is the current `version` of the link settings
-    expected_version: Option<u32>,
+    });
+    commit_settings(&state, plan.await?.1, None).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Change a capacity, a group or an outage
 ///
 /// This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/links/changes", params(DateParameters, VersionCondition), request_body = LinkChange,
-    responses((status = NO_CONTENT, description = "The change is committed."), ApiError))]
+#[utoipa::path(post, path = "/api/v1/links/changes", params(DateParameters, LinkCondition, Confirmation, RequestKey),
+    request_body = LinkChange,
+    responses((status = NO_CONTENT, description = "The change is committed."),
+        (status = OK, description = "The effect of a dry run on bills.", body = BillingOutcome), ApiError))]
 pub async fn post_link_change(
     State(state): State<HttpState>,
     Query(dates): Query<DateParameters>,
-    Query(condition): Query<VersionCondition>,
+    Query(condition): Query<LinkCondition>,
+    Query(confirmation): Query<Confirmation>,
+    Query(key): Query<RequestKey>,
     JsonBody(change): JsonBody<LinkChange>,
-) -> Result<StatusCode, ApiError> {
+) -> Result<Response, ApiError> {
+    let nonce = (key.compute_nonce(&(&dates, &change))).filter(|_| !confirmation.dry_run);
     let version = condition.expected_version.map(|version| version.saturating_add(1));
-    commit_changes(&state, &dates, version, |_, _| Ok(vec![change])).await
+    let run_change = async {
+        let (settings, command) = plan_settings(&state, &dates, version, |_, _| Ok(vec![change])).await?;
+        if confirmation.dry_run || confirmation.expected_digest.is_some() {
+            let outcome = state.node.archive.run_query(LinkChangeQuery(settings)).await?;
+            confirmation.check_digest(&outcome)?;
+            if confirmation.dry_run {
+                return Ok(Json(outcome).into_response());
+            }
+        }
+        commit_settings(&state, command, nonce).await?;
+        Ok(StatusCode::NO_CONTENT.into_response())
+    };
+    let result = run_change.await;
+    // The first copy of this request has raised the version, for which a repetition is refused.
+    if let (Err(_), Some(nonce)) = (&result, nonce) {
+        let cluster_state = state.client.fetch_state().await?;
+        if (cluster_state
+            .requests
+            .find_applied_request(RequestTopic::Proposals, nonce))
+        .is_some()
+        {
+            return Ok(StatusCode::NO_CONTENT.into_response());
+        }
+    }
+    result
 }
 
-/// `version`, if given, must be the next one. `plan_changes` returns the changes of the current settings.
-async fn commit_changes(
+/// Returns the next settings, and the command that stores them. `version`, if given, must be the next one.
+/// `plan_changes` returns the changes of the current settings.
+async fn plan_settings(
     state: &HttpState,
     dates: &DateParameters,
     version: Option<u32>,
     plan_changes: impl FnOnce(&LinkSettings, EffectiveDates) -> anyhow::Result<Vec<LinkChange>>,
-) -> Result<StatusCode, ApiError> {
+) -> Result<(LinkSettings, Command), ApiError> {
     let now_ms = state
         .client
         .fetch_clock()
@@ -126,14 +151,15 @@ async fn commit_changes(
             .apply_change(&change, dates)
             .map_err(|error| ApiError::new(StatusCode::CONFLICT, error))?;
     }
-    let command = cluster_state
-        .create_links_command(&current, settings)
-        .map_err(ControlError::from)?;
-    let result = state.client.propose_once(command).await;
+    let command = cluster_state.create_links_command(&current, settings.clone());
+    Ok((settings, command.map_err(ControlError::from)?))
+}
+
+async fn commit_settings(state: &HttpState, command: Command, nonce: Option<u64>) -> Result<(), ApiError> {
+    let result = state.client.propose_with_nonce(command, nonce).await;
     result.map_err(|error| {
         error
             .downcast::<ControlError>()
             .map_or_else(ApiError::from, ApiError::from)
-    })?;
-    Ok(StatusCode::NO_CONTENT)
+    })
 }

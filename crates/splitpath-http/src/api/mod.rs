@@ -3,6 +3,7 @@
 mod admission;
 mod billing;
 mod cluster;
+mod conditions;
 mod download;
 mod hours;
 mod parameters;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, QuerySize, StalledReadError};
 use splitpath_control::{ControlClient, ControlError};
@@ -65,6 +65,19 @@ pub struct Confirmation {
     pub expected_digest: Option<String>,
 }
 
+impl Confirmation {
+    /// Fails if `expected_digest` is given, and is not that of `outcome`.
+    pub fn check_digest(&self, BillingOutcome { digest, .. }: &BillingOutcome) -> Result<(), QueryError> {
+        match &self.expected_digest {
+            Some(expected) if expected != digest => Err(QueryError(format!(
+                "the terms or the data have changed since you saw them (digest {digest}, expected {expected}), so \
+                 nothing was stored: check them again"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BillingRequest {
     pub action: BillingAction,
@@ -72,7 +85,22 @@ pub struct BillingRequest {
     /// Set by `send_to` and `run_on`.
     #[serde(with = "splitpath_record::since_v4")]
     pub request_id: Option<RequestId>,
+    /// A change of a contract fails with an [`OutdatedVersionError`] unless the contract has this version.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub expected_contract_version: Option<String>,
 }
+
+/// The client has based its change on a version that is no longer current.
+#[derive(Debug)]
+pub struct OutdatedVersionError(pub(super) String);
+
+impl std::fmt::Display for OutdatedVersionError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for OutdatedVersionError {}
 
 impl Rpc for BillingRequest {
     const METHOD: u16 = 1500;
@@ -94,6 +122,7 @@ impl From<BillingAction> for BillingRequest {
             action,
             confirmation: Confirmation::default(),
             request_id: None,
+            expected_contract_version: None,
         }
     }
 }
@@ -102,16 +131,21 @@ impl BillingRequest {
     /// Makes any node run this request.
     pub async fn send_to(&self, client: &ControlClient) -> Result<BillingOutcome> {
         splitpath_archive::find_responsive_node(client).await?;
-        self.run_once(client, |request| async move {
+        self.run_once(client, None, |request| async move {
             Ok(client.call_any(&request, ACTION_TIMEOUT).await??)
         })
         .await
     }
 
     /// Runs this request on the node of `archive`, or on a peer if its disk hangs. An invalid request fails with a
-    /// [`QueryError`].
-    pub async fn run_on(&self, client: &ControlClient, archive: &Archive) -> Result<BillingOutcome> {
-        self.run_once(client, |request| async move {
+    /// [`QueryError`]. A repetition with the same `nonce` returns the first outcome.
+    pub async fn run_on(
+        &self,
+        client: &ControlClient,
+        archive: &Archive,
+        nonce: Option<u64>,
+    ) -> Result<BillingOutcome> {
+        self.run_once(client, nonce, |request| async move {
             match request.serve_copy(archive).await {
                 Err(error) if error.is::<StalledReadError>() => {
                     let peers = archive.create_peer_client();
@@ -127,6 +161,7 @@ impl BillingRequest {
     async fn run_once<F: Future<Output = Result<BillingOutcome>>>(
         &self,
         client: &ControlClient,
+        nonce: Option<u64>,
         send_copy: impl Fn(Self) -> F,
     ) -> Result<BillingOutcome> {
         let send_request = |request_id| {
@@ -138,14 +173,17 @@ impl BillingRequest {
         if self.confirmation.dry_run {
             return send_request(None).await;
         }
-        client.run_request(RequestTopic::Billing, send_request).await
+        client
+            .run_keyed_request(RequestTopic::Billing, nonce, send_request)
+            .await
     }
 
     /// Serves a copy from a client. A rejection is a response, since after an error the client would ask every node.
     pub(crate) async fn serve_remote_copy(&self, archive: &Archive) -> Result<BillingOutcome> {
         self.serve_copy(archive).await.map_err(|error| {
-            let is_rejection =
-                error.is::<Rejection>() || matches!(error.downcast_ref(), Some(ControlError::Rejected(_)));
+            let is_rejection = error.is::<Rejection>()
+                || error.is::<OutdatedVersionError>()
+                || matches!(error.downcast_ref(), Some(ControlError::Rejected(_)));
             if is_rejection {
                 QueryError(error.to_string()).into()
             } else {
@@ -173,16 +211,7 @@ impl BillingRequest {
             mut outcome,
             mut documents,
         } = archive.run_with_read_timeout(READ_TIMEOUT, plan_action).await?;
-        if let Some(expected) = &self.confirmation.expected_digest {
-            ensure!(
-                *expected == outcome.digest,
-                QueryError(format!(
-                    "the terms or the data have changed since you saw them (digest {}, expected {expected}), so \
-                         nothing was stored: check them again",
-                    outcome.digest
-                ))
-            );
-        }
+        self.confirmation.check_digest(&outcome)?;
         outcome.is_dry_run = self.confirmation.dry_run;
         let Some((key, content)) = documents.pop().filter(|_| !outcome.is_dry_run) else {
             return Ok(outcome);
@@ -202,6 +231,11 @@ impl BillingRequest {
 
     async fn plan_action(&self, store: BillingStore<'_>) -> Result<ActionPlan> {
         let is_dry_run = self.confirmation.dry_run;
+        if let BillingAction::SetContract { link, .. } | BillingAction::EndContract { link, .. } = &self.action
+            && let Some(expected_version) = &self.expected_contract_version
+        {
+            store.check_contract_version(link, expected_version).await?;
+        }
         match &self.action {
             BillingAction::SetContract { link, dates, change } => {
                 store.plan_contract_change(link, dates, Some(change)).await

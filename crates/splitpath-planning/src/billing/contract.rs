@@ -299,7 +299,11 @@ impl DatedContract {
 pub struct ContractList {
     /// By link and time.
     pub contracts: Vec<DatedContract>,
-    /// Names the links that are billed both alone and in a group.
+    /// Names the links that are billed under several contracts at one time.
     #[serde(with = "splitpath_record::since_v3")]
     pub warnings: Vec<String>,
+    /// With `link`: identifies the present state of its contract, or the absence of one. It is the `expected_version`
+    /// of a change.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub version: Option<String>,
 }

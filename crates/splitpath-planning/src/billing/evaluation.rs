@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::HourChange;
-use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::{LinkSettings, TapId};
 use splitpath_report::range::{Coverage, QueryError, SampleBatchQuery, SampleRow};
 
 use super::bill::{IssuedBill, SampleChange};
@@ -45,6 +45,8 @@ pub(super) struct ChargeRequest<'a> {
     pub contract: &'a Contract,
     /// The period's valid bill.
     pub bill: Option<&'a IssuedBill>,
+    /// Replace the cluster's link settings.
+    pub settings: Option<&'a Arc<LinkSettings>>,
 }
 
 /// The last charges that this node computed, by link and start of the period.
@@ -86,13 +88,22 @@ impl LatestCharges {
 }
 
 impl BillingStore<'_> {
-    pub(super) async fn build_basis(self, link: &str, month: &str, contract: &Contract) -> Result<BillingBasis> {
+    pub(super) fn build_basis(
+        self,
+        link: &str,
+        month: &str,
+        contract: &Contract,
+        settings: Option<&Arc<LinkSettings>>,
+    ) -> Result<BillingBasis> {
         let period = BillingPeriod::new(parse_month(month)?, contract).ok_or_else(|| {
             QueryError(format!(
                 "{link:?} has no contract in {month}: see `splitpath contracts`"
             ))
         })?;
-        let context = self.archive.resolve_context(self.state, &period.to_range())?;
+        let mut context = self.archive.resolve_context(self.state, &period.to_range())?;
+        if let Some(settings) = settings {
+            context.links = settings.clone();
+        }
         Ok(BillingBasis::new(link, period, &context)?)
     }
 
@@ -146,17 +157,21 @@ impl BillingStore<'_> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for (index, request) in requests.iter().enumerate() {
             tokio::task::consume_budget().await;
-            let basis =
-                match separate_query_error(self.build_basis(request.link, request.month, request.contract).await)? {
-                    Ok(basis) => basis,
-                    Err(mut error) => {
-                        if let Some(bill) = request.bill {
-                            error.0 += &format!("; void bill {} if it is no longer owed", bill.number);
-                        }
-                        results.insert(index, Err(error));
-                        continue;
+            let basis = match separate_query_error(self.build_basis(
+                request.link,
+                request.month,
+                request.contract,
+                request.settings,
+            ))? {
+                Ok(basis) => basis,
+                Err(mut error) => {
+                    if let Some(bill) = request.bill {
+                        error.0 += &format!("; void bill {} if it is no longer owed", bill.number);
                     }
-                };
+                    results.insert(index, Err(error));
+                    continue;
+                }
+            };
             // Release 0.2.0 also divided a period at changes that have no price.
             let segment_count = basis.list_segments().len();
             let issued = request.bill.map(IssuedBill::get_last_issue);

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::bill::{IssuedBill, IssuedCharges, Voiding, compute_draft_digest, compute_short_digest};
 use super::contract::Contract;
-use super::contract_changes::describe_double_billing;
+use super::double_billing::describe_double_billing;
 use super::evaluation::{ChargeRequest, LatestCharges};
 use super::outcome::{ActionPlan, BillEffect, BillingOutcome};
 use super::period::{BillingPeriod, format_month, parse_month};
@@ -138,6 +138,7 @@ impl BillingStore<'_> {
                 month,
                 contract,
                 bill: bills.find_valid_bill(),
+                settings: None,
             })
             .collect();
         let results = self.compute_latest_charges(&requests).await?;

@@ -38,6 +38,13 @@ pub struct BillingOutcome {
     pub contracts: Vec<DatedContract>,
 }
 
+impl BillingOutcome {
+    /// Drafts follow the traffic and the clock, so only these effects belong in a digest.
+    pub(super) fn list_issued_effects(&self) -> Vec<&BillEffect> {
+        Vec::from_iter(self.effects.iter().filter(|effect| effect.bill_number.is_some()))
+    }
+}
+
 /// An outcome, and the documents that make it true.
 pub(super) struct ActionPlan {
     pub outcome: BillingOutcome,

@@ -11,7 +11,7 @@ use utoipa::IntoParams;
 
 use super::bill::{Adjustment, Bill, BillList, IssuedBill, IssuedCharges, compute_draft_digest, describe_changes};
 use super::contract::{Contract, ContractList, DatedContract};
-use super::contract_changes::describe_double_billing;
+use super::double_billing::describe_double_billing;
 use super::evaluation::{ChargeRequest, LatestCharges};
 use super::period::{format_month, parse_month};
 use super::schedule::find_bill_month;
@@ -66,7 +66,12 @@ define_query!(BillQuery => Bill, compute_bill, method = 432, timeout_seconds = 6
 
 async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<ContractList> {
     let state = archive.synchronize_catalog().await?;
-    let contracts = BillingStore { archive, state: &state }.list_contracts().await?;
+    let store = BillingStore { archive, state: &state };
+    let contracts = store.list_contracts().await?;
+    let version = match &query.link {
+        Some(link) => Some(store.read_contract_version(link).await?),
+        None => None,
+    };
     let selected = contracts
         .iter()
         .filter(|(link, _)| query.link.as_ref().is_none_or(|selected| selected == *link));
@@ -75,6 +80,7 @@ async fn list_contracts(archive: &Archive, query: ContractListQuery) -> Result<C
             .flat_map(|(link, contract)| DatedContract::list_periods(link, contract))
             .collect(),
         warnings: describe_double_billing(&archive.get_links(&state), &contracts, query.link.as_deref()),
+        version,
     })
 }
 
@@ -114,6 +120,7 @@ async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> 
         month: &bill.month,
         contract: contracts.get(&bill.link).unwrap_or(&no_contract),
         bill: Some(bill),
+        settings: None,
     });
     let requests: Vec<_> = requests.collect();
     let mut summaries: Vec<_> = void.iter().map(|bill| bill.to_summary(Ok(None))).collect();
@@ -154,7 +161,7 @@ async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: Bil
 
 async fn compute_draft(store: BillingStore<'_>, link: String, month: String, contract: &Contract) -> Result<Bill> {
     let draft = store
-        .evaluate_basis(store.build_basis(&link, &month, contract).await?)
+        .evaluate_basis(store.build_basis(&link, &month, contract, None)?)
         .await?;
     draft.framing_check?;
     Ok(Bill {
@@ -190,6 +197,7 @@ async fn compute_issued_bill(
                 month: &bill.month,
                 contract,
                 bill: Some(bill),
+                settings: None,
             };
             let latest = store.compute_latest_charges(&[request]).await?.remove(0);
             latest.and_then(|latest| latest.into_pending(bill))

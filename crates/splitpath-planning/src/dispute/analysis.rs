@@ -12,7 +12,7 @@ use splitpath_report::range::{
 };
 use utoipa::ToSchema;
 
-use super::fit::{find_alignment, find_framing};
+use super::fit::{MIN_FIT_INTERVAL_COUNT, find_alignment, find_framing};
 use super::import::PeerSamples;
 use crate::billing::{ContractTerms, clip_timeline};
 
@@ -132,6 +132,8 @@ struct Curves {
     billed: [Vec<BilledBytes>; 3],
     /// Where `shifted` is inactive or unpublished. No rule makes a sample of zero there.
     is_inactive: Vec<bool>,
+    /// Ours and the peer's in each interval that both have, unless ours is partial.
+    complete_pairs: Vec<[[i128; 2]; 2]>,
     framing_bytes: u16,
     shift_minutes: i64,
     is_swapped: bool,
@@ -323,18 +325,42 @@ impl DisputeInput {
                 .map(|values| values.map(|values| values.map(|value| value as f64)))
                 .collect()
         };
-        let own_values = collect_values(&|index| get_own(index, 0));
+        // A partial interval lacks an unknown share of its bytes, so nothing is fitted on it.
+        let is_partial = |index: usize| series.coverage.get(index) == Some(&SampleCoverage::Partial);
+        let own_values = collect_values(&|index| get_own(index, 0).filter(|_| !is_partial(index)));
         let peer_values = collect_values(&get_peer);
-        let packets = collect_values(&|index| Some(DIRECTIONS.map(|direction| series.get_packets(direction, index))));
+        let packets = collect_values(&|index| {
+            (!series.lacks_packet_counts(index..index + 1))
+                .then(|| DIRECTIONS.map(|direction| series.get_packets(direction, index)))
+        });
         let alignment = find_alignment(&own_values, &peer_values);
         let framing = find_framing(alignment, &own_values, &packets, &peer_values);
         let framing_bytes = framing
             .as_ref()
             .map_or(self.terms.framing_bytes, |framing| framing.byte_count);
+        let orient_bytes = |[first, second]: [i128; 2]| {
+            if alignment.is_swapped {
+                [second, first]
+            } else {
+                [first, second]
+            }
+        };
+        let complete_pairs = Vec::from_iter(indexes.clone().filter_map(|index| {
+            let own_index = (index.checked_add_signed(-alignment.shift)).filter(|&index| !is_partial(index))?;
+            Some([get_own(own_index, framing_bytes)?, orient_bytes(get_peer(index)?)])
+        }));
         let notes = [
             (
                 alignment.is_swapped,
                 "The file's inbound traffic is our outbound. This comparison uses our directions.",
+            ),
+            (
+                indexes.clone().any(is_partial),
+                "Some of our intervals are partial. No cause is derived from them, and what they lack is part of the unexplained rest.",
+            ),
+            (
+                complete_pairs.len() < MIN_FIT_INTERVAL_COUNT,
+                "Both sides have less than an hour of complete intervals in common, which is too little to find framing, a time shift or a factor.",
             ),
             (
                 packets.iter().all(Option::is_none),
@@ -345,13 +371,6 @@ impl DisputeInput {
                 "A constant factor would explain the peer's samples as well as framing does, so check the framing with the peer.",
             ),
         ];
-        let orient_bytes = |[first, second]: [i128; 2]| {
-            if alignment.is_swapped {
-                [second, first]
-            } else {
-                [first, second]
-            }
-        };
         let collect_curve = |shift: isize, framing_bytes, missing| -> Vec<_> {
             let get_shifted = |index: usize| get_sample(index.checked_add_signed(-shift)?, framing_bytes, missing);
             indexes.clone().map(get_shifted).collect()
@@ -381,6 +400,7 @@ impl DisputeInput {
                 .map(Option::is_none)
                 .collect(),
             peer: indexes.clone().map(|index| get_peer(index).map(orient_bytes)).collect(),
+            complete_pairs,
             framing_bytes,
             shift_minutes: alignment.shift as i64 * (INTERVAL_MS / 60_000) as i64,
             is_swapped: alignment.is_swapped,
@@ -488,13 +508,11 @@ impl DisputeInput {
 
 /// Describes the factor by which the peer's samples exceed our adjusted ones, if at least 95% share it.
 fn describe_constant_factor(curves: &Curves) -> Option<String> {
-    let pairs = curves
-        .shifted
-        .iter()
-        .zip(&curves.peer)
-        .filter_map(|(own, peer)| own.zip(*peer));
-    let pairs = pairs
-        .flat_map(|(own, peer)| own.into_iter().zip(peer))
+    if curves.complete_pairs.len() < MIN_FIT_INTERVAL_COUNT {
+        return None;
+    }
+    let pairs = (curves.complete_pairs.iter())
+        .flat_map(|&[own, peer]| own.into_iter().zip(peer))
         .filter(|&(own, peer)| own > 0 && peer > 0);
     let mut percents: Vec<_> = pairs.map(|(own, peer)| compute_percent(peer - own, own)).collect();
     percents.sort_unstable_by(f64::total_cmp);

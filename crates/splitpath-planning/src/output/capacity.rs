@@ -137,7 +137,8 @@ impl Report for CapacityPlan {
         let column_count = outlooks.columns.len() - 1;
         let mut text = format!(
             "Capacity trend from {}\n{}The upgrade date is when the trend of the weekly 95th percentile reaches {}% of the capacity.\n\
-             Earliest and latest are when its 95% prediction bounds do.\n",
+             Earliest and latest are when its 95% prediction bounds do. \
+             A link whose latest week is there already is due now.\n",
             self.range.format_period(),
             format_excerpt(outlooks, usize::MAX, column_count),
             self.threshold_percent

@@ -1,7 +1,5 @@
 //! `splitpath contracts` and `splitpath bills`.
 
-use std::io::IsTerminal;
-
 use anyhow::{Result, ensure};
 use splitpath_archive::fetch_result;
 use splitpath_control::ControlClient;
@@ -12,6 +10,7 @@ use splitpath_planning::billing::{
 use splitpath_report::DateParameters;
 use splitpath_report::output::Report;
 
+use crate::arguments::{ConfirmationArguments, confirm_preview};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
@@ -24,35 +23,17 @@ pub struct ListArguments {
     output: OutputArguments,
 }
 
-#[derive(clap::Args)]
-pub struct ConfirmationArguments {
-    #[command(flatten)]
-    confirmation: Confirmation,
-    /// Do not ask. Only a terminal is asked, and only if a bill or draft is affected
-    #[arg(long, short)]
-    yes: bool,
-}
-
 impl ConfirmationArguments {
     /// Runs `action`. In a terminal, this first shows its effect, and then stores exactly that or nothing.
     async fn run_action(self, client: &ControlClient, action: BillingAction) -> Result<BillingOutcome> {
-        let is_decided = self.yes || self.confirmation.dry_run || self.confirmation.expected_digest.is_some();
         let mut request = BillingRequest {
-            action,
-            confirmation: self.confirmation,
-            request_id: None,
+            confirmation: self.confirmation.clone(),
+            ..action.into()
         };
-        if !is_decided && std::io::stdin().is_terminal() && std::io::stderr().is_terminal() {
+        if self.needs_answer() {
             request.confirmation.dry_run = true;
             let preview = request.send_to(client).await?;
-            if !preview.effects.is_empty() || !preview.warnings.is_empty() {
-                eprint!("{}Continue? [y/N] ", preview.to_text());
-                let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-                ensure!(
-                    matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"),
-                    "nothing was stored"
-                );
-            }
+            confirm_preview(&preview)?;
             request.confirmation = Confirmation {
                 dry_run: false,
                 expected_digest: Some(preview.digest),
@@ -188,6 +169,7 @@ pub async fn run_bill_command(command: BillCommand) -> Result<()> {
             options,
             confirmation,
         } => {
+            period.output.get_format()?;
             let action = BillingAction::VoidBill {
                 link,
                 month: period.month,
@@ -210,6 +192,8 @@ async fn issue_bills(
         ..
     }: IssueArguments,
 ) -> Result<()> {
+    // An unknown format must be refused before anything is stored.
+    period.output.get_format()?;
     let client = period.cluster.connect()?;
     let month = period.month.clone();
     let action = match link.clone() {

@@ -76,7 +76,7 @@ async fn set_profiles(arguments: SetArguments) -> Result<()> {
         streams: arguments.streams.unwrap_or_default(),
         settings: arguments.settings,
     };
-    change_settings(&cluster.connect()?, &arguments.dates, |settings, dates| {
+    change_settings(&cluster.connect()?, &arguments.dates, None, |settings, dates| {
         let time_ms = match profiles {
             Some(profiles) => settings.set_profiles(&link, profiles, dates)?,
             None => {

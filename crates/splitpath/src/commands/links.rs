@@ -1,13 +1,15 @@
 //! `splitpath links`: link capacities, named groups of links and declared outages.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
+use splitpath_planning::billing::{BillingOutcome, LinkChangeQuery};
 use splitpath_record::{EffectiveDates, LinkChange, LinkSettings};
-use splitpath_report::output::parse_rate;
+use splitpath_report::output::{Report, parse_rate};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 use splitpath_state::Command;
 use std::ops::Range;
 
+use crate::arguments::{ConfirmationArguments, confirm_preview};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
 #[derive(clap::Args)]
@@ -22,6 +24,8 @@ struct ChangeArguments {
     cluster: ClusterArguments,
     #[command(flatten)]
     dates: DateParameters,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
 }
 
 #[derive(clap::Args)]
@@ -71,7 +75,14 @@ enum Action {
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
-    let (change, ChangeArguments { cluster, dates }) = match arguments.action {
+    let (
+        change,
+        ChangeArguments {
+            cluster,
+            dates,
+            confirmation,
+        },
+    ) = match arguments.action {
         Action::List { cluster, output } => {
             let client = cluster.connect()?;
             let settings = splitpath_archive::fetch_links(&client).await?;
@@ -111,16 +122,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             change,
         ),
     };
-    change_settings(&cluster.connect()?, &dates, |settings, dates| {
+    change_settings(&cluster.connect()?, &dates, Some(&confirmation), |settings, dates| {
         settings.apply_change(&change, dates)
     })
     .await
 }
 
 /// Commits the next version of the link settings. `apply_change` returns the changed names, each with its times.
+/// With a `confirmation`, the effect on bills is computed first.
 pub async fn change_settings(
     client: &ControlClient,
     dates: &DateParameters,
+    confirmation: Option<&ConfirmationArguments>,
     apply_change: impl FnOnce(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
 ) -> Result<()> {
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
@@ -131,7 +144,21 @@ pub async fn change_settings(
         ..LinkSettings::clone(&current)
     };
     let periods = apply_change(&mut settings, dates)?;
-    let command = client.fetch_state().await?.create_links_command(&current, settings)?;
+    let command = client
+        .fetch_state()
+        .await?
+        .create_links_command(&current, settings.clone())?;
+    let preview = match confirmation {
+        Some(confirmation) => review_change(client, settings, confirmation).await?,
+        None => None,
+    };
+    if let Some(preview) = preview
+        .as_ref()
+        .filter(|_| confirmation.is_some_and(|arguments| arguments.confirmation.dry_run))
+    {
+        eprint!("{}", preview.to_text());
+        return Ok(());
+    }
     let version = match &command {
         Command::ChangeLinks(change) => change.difference.version,
         _ => version,
@@ -140,6 +167,34 @@ pub async fn change_settings(
     for (name, time_ms) in periods {
         eprintln!("The change of {name:?} applies {}.", EffectivePeriod::from(time_ms));
     }
-    eprintln!("The link settings are now at version {version}.");
+    let outcome = BillingOutcome {
+        message: format!("The link settings are now at version {version}."),
+        is_dry_run: false,
+        ..preview.unwrap_or_default()
+    };
+    eprint!("{}", outcome.to_text());
     Ok(())
+}
+
+/// Returns the effect of `settings` on bills, if there can be one. Fails unless `arguments` or the operator accept it.
+async fn review_change(
+    client: &ControlClient,
+    settings: LinkSettings,
+    arguments: &ConfirmationArguments,
+) -> Result<Option<BillingOutcome>> {
+    let state = client.fetch_state().await?;
+    let is_requested = arguments.confirmation.dry_run || arguments.confirmation.expected_digest.is_some();
+    ensure!(
+        !is_requested || state.cluster_version >= 5,
+        "--dry-run and --expected-digest need cluster version 5: run `splitpath nodes finish-upgrade`"
+    );
+    if !is_requested && (state.billing.version == 0 || state.cluster_version < 5) {
+        return Ok(None);
+    }
+    let preview = splitpath_archive::fetch_result(client, LinkChangeQuery(settings)).await?;
+    arguments.confirmation.check_digest(&preview)?;
+    if arguments.needs_answer() {
+        confirm_preview(&preview)?;
+    }
+    Ok(Some(preview))
 }

@@ -14,7 +14,10 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Take back what a tap has saved so far for a range of 5-minute intervals. Records can then be sent again
+    /// Take back what a tap has saved so far for a range of 5-minute intervals
+    ///
+    /// Files can then be sent again. Records that a tap received live over UDP or TCP cannot, unless you have kept a
+    /// capture or flow files of that time: without those, the range stays unmeasured.
     Withdraw {
         #[command(flatten)]
         cluster: ClusterArguments,
@@ -77,6 +80,10 @@ fn print_summary(summary: &WithdrawalSummary) -> io::Result<()> {
             "The log before {time} is deleted, so other links keep their labels up to that time."
         )?;
     }
+    writeln!(
+        output,
+        "Only files can be sent again. Records that arrived over UDP or TCP cannot, unless you have kept a capture or flow files of that time."
+    )?;
     if summary.is_withdrawn {
         writeln!(
             output,

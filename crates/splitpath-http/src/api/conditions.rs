@@ -1,0 +1,38 @@
+//! The parameters that make a change safe to send from an old view, and safe to repeat.
+
+use std::fmt::Debug;
+
+use serde::Deserialize;
+use splitpath_record::Digest;
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RequestKey {
+    /// A unique text. A repetition of the request with the same key, on any node, stores nothing more, and succeeds if
+    /// the first one has
+    idempotency_key: Option<String>,
+}
+
+impl RequestKey {
+    /// Returns the same number for each request with this key and `content`.
+    pub fn compute_nonce(&self, content: &impl Debug) -> Option<u64> {
+        let Digest(digest) =
+            Digest::from_content(format!("{:?} {content:?}", self.idempotency_key.as_ref()?).as_bytes());
+        digest.first_chunk().copied().map(u64::from_le_bytes)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LinkCondition {
+    /// Change nothing unless this is the current `version` of the link settings
+    pub expected_version: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ContractCondition {
+    /// Change nothing unless this is the current `version` in `GET /contracts?link=LINK`
+    pub expected_version: Option<String>,
+}
