@@ -7,6 +7,15 @@ const DEFAULT_TIMEOUT_MS = 125_000;
 /** A refusal that repeating the same request does not cure. */
 export class InvalidRequestError extends Error {}
 
+/** The change is based on data that has changed since. */
+export class OutdatedRequestError extends InvalidRequestError {}
+
+/** The node has not accepted the token, and so has not looked at the request. */
+export class AccessError extends InvalidRequestError {}
+
+/** No response has arrived. */
+export class NetworkError extends Error {}
+
 /** Authorizes changes. It is kept in memory only. */
 export const adminCredential = { token: "" };
 
@@ -45,7 +54,7 @@ async function sendRequest({ path, parameters = {}, method = "GET", body }, time
   const signal = AbortSignal.timeout(timeoutMs);
   const throwNetworkError = () => {
     const cause = signal.aborted ? `did not answer within ${timeoutMs / 1000} s` : "cannot be reached";
-    throw new Error(`the node at ${location.host} ${cause}; check that node, or open another node's dashboard`);
+    throw new NetworkError(`the node at ${location.host} ${cause}; check that node, or open another node's dashboard`);
   };
   // An absolute URL, because `fetch` refuses one that inherits a token from the address bar.
   const url = `${location.origin}${location.pathname}api/v1/${path}${encodeQuery(parameters)}`;
@@ -54,7 +63,11 @@ async function sendRequest({ path, parameters = {}, method = "GET", body }, time
   if (response.ok) return { content, headers: response.headers };
   const isFromNode = content.type === "application/json";
   const cause = isFromNode ? JSON.parse(await content.text()).error : `HTTP status ${response.status}`;
-  throw response.status < 500 ? new InvalidRequestError(cause) : new Error(cause);
+  if (response.status >= 500) throw new Error(cause);
+  if (response.status === 401 || response.status === 403) throw new AccessError(cause);
+  throw cause.includes("have changed since you saw them")
+    ? new OutdatedRequestError(cause)
+    : new InvalidRequestError(cause);
 }
 
 /** @type {<T>(request: ApiRequest, timeoutMs?: number) => Promise<T>} */

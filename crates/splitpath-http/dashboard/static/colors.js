@@ -18,7 +18,7 @@ const LABEL_COLORS = new Map([
   ["dns", "#8fd6c8"],
   ["other", "#a39585"],
 ]);
-const PALETTE = [...LABEL_COLORS.values()];
+const PALETTE = [...LABEL_COLORS.values(), "#b5179e", "#5c4b1e", "#00b4c5", "#ff6b35", "#4d7c0f"];
 /** @type {Partial<Record<Dimension, Map<string, string>>>} */
 const FIXED_COLORS = {
   label: new Map([...LABEL_COLORS, ["unclassified-overload", "#dc3d3d"], ["unclassified-one-sided", "#6b778c"]]),
@@ -33,14 +33,20 @@ export const THRESHOLD_COLOR = "#8b5cd6";
 export const CAPACITY_COLOR = "#dc3d3d";
 
 /**
- * Returns the color function of a list of names. Names without a fixed color take the unused colors in order.
+ * Returns the color function of a list of names. The largest names each get a color: their fixed one, or an unused one.
  * @param {Dimension} dimension
  * @param {string[]} names In descending order of traffic.
  * @returns {(name: string) => string}
  */
 export function assignColors(dimension, names) {
   const fixedColors = FIXED_COLORS[dimension] ?? new Map();
-  const unusedColors = PALETTE.filter((color) => !names.some((name) => fixedColors.get(name) === color));
-  const otherNames = names.filter((name) => !fixedColors.has(name));
-  return (name) => fixedColors.get(name) ?? unusedColors[otherNames.indexOf(name)] ?? REMAINDER_COLOR;
+  const largestNames = names.slice(0, PALETTE.length);
+  const unusedColors = PALETTE.filter((color) => !largestNames.some((name) => fixedColors.get(name) === color));
+  const otherNames = largestNames.filter((name) => !fixedColors.has(name));
+  const takenColors = unusedColors.slice(0, otherNames.length);
+  return (name) => {
+    const fixedColor = fixedColors.get(name);
+    if (!fixedColor) return takenColors[otherNames.indexOf(name)] ?? REMAINDER_COLOR;
+    return takenColors.includes(fixedColor) ? REMAINDER_COLOR : fixedColor;
+  };
 }

@@ -72,9 +72,9 @@ export function createOverloadSection(links, selection) {
   return rows.length > 0 && createSection("Causes of unclassified-overload", table, createCaption(OVERLOAD_CAPTION));
 }
 
-/** @type {(isEqual: boolean) => Child} */
-export function createEqualityBadge(isEqual) {
-  return isEqual ? createBadge("equal", "good") : createBadge("different", "bad");
+/** Equal counters of incomplete input are not shown as good. @type {(isEqual: boolean, isComplete: boolean) => Child} */
+export function createEqualityBadge(isEqual, isComplete) {
+  return isEqual ? createBadge("equal", isComplete ? "good" : "") : createBadge("different", "bad");
 }
 
 const [HIGH_UTILISATION_PERCENT, CRITICAL_UTILISATION_PERCENT] = [60, 80];

@@ -54,6 +54,13 @@ class ParameterInput extends Component {
   /** The value that is being typed, which a redraw must not replace. @type {string | null} */
   typedValue = null;
 
+  /** Another value in the route, as after Back, replaces the typed one. @param {InputProperties} previous */
+  componentDidUpdate(previous) {
+    if (previous.value === this.props.value || this.typedValue === null) return;
+    this.typedValue = null;
+    this.setState({ error: undefined });
+  }
+
   /** @type {(input: HTMLInputElement) => void} */
   applyValue({ value, validity }) {
     const { name, type, parse = String, isOptional = type === "text" } = this.props;

@@ -7,6 +7,7 @@ import { formatTime, formatTimeRange } from "./time.js";
 
 const LISTED_CORRECTION_COUNT = 10;
 const LISTED_GAP_COUNT = 50;
+const LISTED_LINK_COUNT = 5;
 
 /** @type {(range: Coverage) => string} */
 export function formatPeriod(range) {
@@ -22,6 +23,24 @@ export function createReportNotices({ is_estimate, notes }) {
   ];
 }
 
+/** @type {(gaps: Coverage["gaps"]) => string} */
+export function formatGapLinks(gaps) {
+  const links = [...new Set(gaps.map((gap) => gap.link))];
+  const omittedCount = links.length - LISTED_LINK_COUNT;
+  return links.slice(0, LISTED_LINK_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
+/** @type {(range: Coverage) => Child} */
+export function createGapNotice({ gaps, unmeasured_sample_count, partial_sample_count, measured_sample_count }) {
+  return (
+    gaps.length > 0 &&
+    createNotice(
+      `Incomplete: ${formatQuantity(unmeasured_sample_count, "sample")} unmeasured, ${formatCount(partial_sample_count)} partial and ${formatCount(measured_sample_count)} measured, over all selected links. Data of ${formatGapLinks(gaps)} is missing, which is not zero traffic.`,
+      "warning",
+    )
+  );
+}
+
 /** @type {(range: Coverage, selection?: Record<string, string>) => Child[]} */
 export function createRangeNotices(range, { as_of, links_version } = getRoute().parameters) {
   // Only a cluster that has published nothing has no versions in its default range, and the frame explains that.
@@ -29,7 +48,7 @@ export function createRangeNotices(range, { as_of, links_version } = getRoute().
     (name) => getRoute().parameters[name],
   );
   if (!hasPeriod && !as_of && range.versions.length === 0) return [];
-  const { unpublished_hours: unpublished, partial_sample_count, unmeasured_sample_count } = range;
+  const { unpublished_hours: unpublished } = range;
   const quality = formatSourceQuality(range.source_quality);
   const latestLink = createLink("Show the latest", buildChangedUrl({ as_of: null, links_version: null }));
   return [
@@ -45,18 +64,14 @@ export function createRangeNotices(range, { as_of, links_version } = getRoute().
         "warning",
         createLink("What the next report waits for", buildPageUrl("cluster")),
       ),
-    range.gaps.length > 0 &&
-      createNotice(
-        `Incomplete: ${formatQuantity(unmeasured_sample_count, "sample")} unmeasured, ${formatCount(partial_sample_count)} partial and ${formatCount(range.measured_sample_count)} measured, over all selected links. Missing data is not zero traffic.`,
-        "warning",
-      ),
+    createGapNotice(range),
     createReportNotices(range),
     quality !== "" && createNotice(`The sources reported ${quality}.`, "warning"),
   ];
 }
 
 /** @type {(range: Coverage) => Child} */
-function createGapSection({ gaps }) {
+export function createGapSection({ gaps }) {
   const table = createTable(gaps.slice(0, LISTED_GAP_COUNT), [
     { title: "Link", isText: true, render: (gap) => gap.link },
     { title: "Period", isText: true, render: formatTimeRange },

@@ -1,29 +1,15 @@
 // Forms that show the effect of a change, ask for a confirmation, and then send it.
 
-/** @import {SelectOptions} from "./controls.js" */
-import { adminCredential, requestJson } from "./api.js";
-import { createFieldError, createGroup, createNotice } from "./dom.js";
+/** @import {Field, FieldValues} from "./fields.js" */
+import { adminCredential, NetworkError, OutdatedRequestError } from "./api.js";
+import { ChangeRequest, UnknownOutcomeError } from "./change-request.js";
+import { createGroup, createNotice } from "./dom.js";
+import { createField, readFields } from "./fields.js";
+import { waitForNextStatus } from "./health.js";
 import { reloadRoute } from "./route.js";
 import { Component, createElement, createRef } from "./vendor/preact.js";
 
-/**
- * @typedef {object} Field
- * @property {string} name
- * @property {string} title
- * @property {string} [type]
- * @property {string} [defaultValue]
- * @property {string} [placeholder]
- * @property {boolean} [required]
- * @property {SelectOptions} [options] Makes the field a select.
- * @property {(text: string) => unknown} [parse] Converts a text that is not empty. Its error is shown beside the field.
- */
-
-/**
- * @typedef {object} FormInput
- * @property {Record<string, string>} texts The fields that are not empty.
- * @property {Record<string, unknown>} values The same fields, parsed.
- * @property {Map<string, string | undefined>} editedDefaults For each edited field, its default before the first edit.
- */
+/** @typedef {FieldValues & {editedNames: Set<string>}} FormInput */
 
 /**
  * @typedef {object} PreparedChange
@@ -32,65 +18,81 @@ import { Component, createElement, createRef } from "./vendor/preact.js";
  */
 
 /**
+ * From its first edit on, a form keeps `fields`, `prepare` and `version`, whatever the page loads later.
  * @typedef {object} FormProperties
  * @property {string} action The text of the button.
  * @property {Field[]} fields
- * @property {(input: FormInput) => Promise<PreparedChange>} prepare
+ * @property {(input: FormInput) => Promise<PreparedChange>} prepare Its request must name `version`.
+ * @property {string | number | null} [version] That of the data from which `fields` and `prepare` are made.
+ * @property {boolean} [isHidden] Shows only the outcome of the last change.
  */
 
-/** The edits are based on values that have changed since. The form discards them, and shows the current values. */
-export class OutdatedFormError extends Error {}
+/**
+ * @typedef {object} FormState
+ * @property {boolean} isPending
+ * @property {Child} outcome
+ * @property {Record<string, string>} [errors]
+ * @property {PreparedChange} [unconfirmed]
+ * @property {ChangeRequest} [undecided] A change whose outcome is unknown.
+ */
 
-/** @type {(field: Field, error?: string) => Child} */
-function createField({ title, options, parse: _parse, ...attributes }, error) {
-  const optionElements = options?.map(([value, text]) =>
-    createElement(
-      "option",
-      /** @type {object} */ ({ key: value, value, defaultSelected: value === attributes.defaultValue }),
-      text,
-    ),
-  );
-  const common = { name: attributes.name, required: attributes.required, "aria-label": title };
-  const control = options
-    ? createElement("select", common, optionElements)
-    : createElement("input", /** @type {object} */ ({ ...common, ...attributes, "aria-invalid": Boolean(error) }));
-  return createElement("label", { key: attributes.name }, title, control, createFieldError(error));
+/** The form whose outcome says that its change is stored. Any later edit or change outdates that. @type {Form | undefined} */
+let lastSavedForm;
+
+/** @returns {void} */
+function clearSavedNotice() {
+  lastSavedForm?.setState({ outcome: null });
+  lastSavedForm = undefined;
 }
-
-/** @type {(form: HTMLFormElement, fields: Field[]) => Omit<FormInput, "editedDefaults"> & {errors: Record<string, string>}} */
-function readFields(form, fields) {
-  const data = new FormData(form);
-  /** @type {ReturnType<typeof readFields>} */
-  const result = { texts: {}, values: {}, errors: {} };
-  for (const { name, required, parse = String } of fields) {
-    const text = String(data.get(name) ?? "").trim();
-    if (!text && required) result.errors[name] = "Fill in this field.";
-    if (!text) continue;
-    result.texts[name] = text;
-    try {
-      result.values[name] = parse(text);
-    } catch (error) {
-      result.errors[name] = /** @type {Error} */ (error).message;
-    }
-  }
-  return result;
-}
-
-/** @typedef {{isPending: boolean, outcome: Child, errors?: Record<string, string>, unconfirmed?: PreparedChange}} FormState */
 
 /** @extends {Component<FormProperties, FormState>} */
 class Form extends Component {
   element = createRef();
-  /** @type {FormInput["editedDefaults"]} */
-  editedDefaults = new Map();
+  /** The properties at the first edit. @type {FormProperties | undefined} */
+  basis;
+  /** @type {Set<string>} */
+  editedNames = new Set();
   /** An effect that arrives after a further edit no longer describes the fields. */
   editCount = 0;
+  /** The version on which the last change was based. @type {FormProperties["version"]} */
+  sentVersion;
+  /** The node has refused `sentVersion`, so the form starts again from the next one. */
+  isOutdated = false;
+
+  /** @param {FormProperties} previous */
+  componentDidUpdate(previous) {
+    const { version } = this.props;
+    if (lastSavedForm === this && previous.version !== version && previous.version !== this.sentVersion)
+      clearSavedNotice();
+    if (this.isOutdated && version !== this.sentVersion) this.adoptCurrentVersion();
+  }
+
+  /** Shows the current values in the fields that show stored ones, and keeps the text of the others. */
+  adoptCurrentVersion() {
+    const { fields } = this.props;
+    const form = this.element.current;
+    const keptNames = fields
+      .filter(
+        ({ name, type, defaultValue }) =>
+          this.editedNames.has(name) && defaultValue === undefined && type !== "checkbox",
+      )
+      .map(({ name }) => name);
+    const texts = new Map(keptNames.map((name) => [name, form?.elements[name].value]));
+    this.isOutdated = false;
+    this.editedNames = new Set(keptNames);
+    this.basis = keptNames.length > 0 ? this.props : undefined;
+    this.forceUpdate(() => {
+      form?.reset();
+      if (form) for (const [name, text] of texts) form.elements[name].value = text;
+    });
+  }
 
   /** @type {(event: Event) => void} */
   handleInput = ({ target }) => {
-    const field = this.props.fields.find(({ name }) => name === /** @type {HTMLInputElement} */ (target).name);
-    if (field && !this.editedDefaults.has(field.name)) this.editedDefaults.set(field.name, field.defaultValue);
+    this.basis ??= this.props;
+    this.editedNames.add(/** @type {HTMLInputElement} */ (target).name);
     this.editCount += 1;
+    clearSavedNotice();
     this.cancelChange();
   };
 
@@ -99,13 +101,18 @@ class Form extends Component {
   /** @type {(event: Event) => void} */
   handleSubmit = (event) => {
     event.preventDefault();
-    const { errors, ...input } = readFields(this.element.current, this.props.fields);
-    const { editCount, editedDefaults } = this;
-    this.setState({ errors, outcome: null });
+    if (this.state.isPending) return;
+    const { fields, prepare, version } = this.basis ?? this.props;
+    const { errors, ...input } = readFields(this.element.current, fields);
+    const { editCount, editedNames } = this;
+    clearSavedNotice();
+    this.setState({ errors, outcome: null, undecided: undefined });
     if (Object.keys(errors).length > 0) return;
+    this.sentVersion = version;
+    this.isOutdated = false;
     this.runStep(async () => {
-      const change = await this.props.prepare({ ...input, editedDefaults });
-      if (!change.effect) await this.sendChange(change);
+      const change = await prepare({ ...input, editedNames });
+      if (!change.effect) await this.sendChange(new ChangeRequest(change.request));
       else if (editCount === this.editCount) this.setState({ unconfirmed: change });
     });
   };
@@ -113,48 +120,83 @@ class Form extends Component {
   /** @type {(step: () => Promise<void>) => Promise<void>} */
   async runStep(step) {
     if (this.state.isPending) return;
-    this.setState({ isPending: true, unconfirmed: undefined });
-    await step().catch((error) => {
-      this.setState({ outcome: createNotice(`${this.props.action} failed: ${error.message}`, "bad") });
-      if (error instanceof OutdatedFormError) this.resetFields();
-    });
+    this.setState({ isPending: true, unconfirmed: undefined, undecided: undefined });
+    await step().catch((error) => this.showFailure(error));
     this.setState({ isPending: false });
   }
 
-  /** @type {(change: PreparedChange) => Promise<void>} */
-  async sendChange({ request }) {
-    /** @type {{message: string} | null} */
-    const response = await requestJson(request);
-    this.setState({ outcome: createNotice(response?.message ?? "Saved.", "good") });
-    this.resetFields();
+  /** @type {(error: Error) => void} */
+  showFailure(error) {
+    const outcome = createNotice(`${this.props.action} failed: ${error.message}`, "bad");
+    this.setState({ outcome });
+    if (error instanceof OutdatedRequestError) {
+      this.isOutdated = true;
+      reloadRoute();
+    }
+    if (error instanceof NetworkError) {
+      const text = `${this.props.action} stored nothing. The node answers again, so you can repeat it.`;
+      waitForNextStatus().then(
+        () => this.state.outcome === outcome && this.setState({ outcome: createNotice(text, "warning") }),
+      );
+    }
   }
 
-  resetFields() {
+  /** @type {(change: ChangeRequest) => Promise<void>} */
+  async sendChange(change) {
+    /** @type {(error: Error, nextStep: string) => void} */
+    const showUnknownOutcome = ({ message }, nextStep) => {
+      const text = `It is not known yet whether "${this.props.action}" took effect: ${message}. ${nextStep}`;
+      this.setState({ outcome: createNotice(text, "warning") });
+    };
+    try {
+      const response = await change.send((error) => showUnknownOutcome(error, "Asking again…"));
+      const prefix = change.hasLostResponse ? "A response was lost, but the change has taken effect, once. " : "";
+      clearSavedNotice();
+      lastSavedForm = this;
+      this.setState({ outcome: createNotice(prefix + (response?.message ?? "Saved."), "good") });
+    } catch (error) {
+      if (!(error instanceof UnknownOutcomeError)) throw error;
+      showUnknownOutcome(error, "Asking again stores it at most once.");
+      return this.setState({ undecided: change });
+    }
     this.element.current?.reset();
-    this.editedDefaults.clear();
+    this.basis = undefined;
+    this.editedNames = new Set();
     reloadRoute();
   }
 
   /** @type {(change: PreparedChange) => Child} */
-  renderConfirmation(change) {
+  renderConfirmation({ request, effect }) {
     /** The second click of a double click confirms nothing. @type {(event: MouseEvent) => unknown} */
-    const onClick = ({ detail }) => detail < 2 && this.runStep(() => this.sendChange(change));
+    const onClick = ({ detail }) => detail < 2 && this.runStep(() => this.sendChange(new ChangeRequest(request)));
     const buttons = [
       createElement("button", { class: "button primary", onClick }, "Confirm"),
       createElement("button", { class: "button", onClick: this.cancelChange }, "Cancel"),
     ];
     const attributes = { class: "confirmation", role: "alertdialog", "aria-label": this.props.action, tabIndex: -1 };
-    return createElement("div", { ...attributes, ref: focusElement }, change.effect, createGroup("controls", buttons));
+    return createElement("div", { ...attributes, ref: focusElement }, effect, createGroup("controls", buttons));
+  }
+
+  /** @type {(change: ChangeRequest) => Child} */
+  renderRetryButton(change) {
+    const onClick = () => this.runStep(() => this.sendChange(change));
+    return createGroup("controls", createElement("button", { class: "button", onClick }, "Ask again"));
   }
 
   render() {
-    const { action, fields } = this.props;
-    const { isPending, errors, unconfirmed, outcome } = this.state;
+    const { action, fields } = this.basis ?? this.props;
+    const { isPending, errors, unconfirmed, undecided, outcome } = this.state;
     const button = createElement("button", { class: "button primary", "aria-busy": isPending }, action);
     const handlers = { ref: this.element, onSubmit: this.handleSubmit, onInput: this.handleInput };
     const controls = fields.map((field) => createField(field, errors?.[field.name]));
     const form = createElement("form", { class: "controls", "aria-label": action, ...handlers }, controls, button);
-    return createGroup("form", form, unconfirmed && this.renderConfirmation(unconfirmed), outcome);
+    return createGroup(
+      "form",
+      !this.props.isHidden && form,
+      unconfirmed && this.renderConfirmation(unconfirmed),
+      outcome,
+      undecided && this.renderRetryButton(undecided),
+    );
   }
 }
 
@@ -181,13 +223,4 @@ export function createTokenInput() {
     "Admin token",
     createElement("input", { type: "password", ...attributes }),
   );
-}
-
-/** @type {(required: boolean) => Field[]} */
-export function listPeriodFields(required) {
-  const suffix = required ? "" : " (optional)";
-  return [
-    { name: "from", title: `From${suffix}`, type: "datetime-local", required },
-    { name: "to", title: `To${suffix}`, type: "datetime-local", required },
-  ];
 }

@@ -14,6 +14,13 @@ export const health = { receivedAtMs: 0 };
 
 const firstAttempt = Promise.withResolvers();
 
+let nextStatus = Promise.withResolvers();
+
+/** Resolves when the node has answered again. @returns {Promise<unknown>} */
+export function waitForNextStatus() {
+  return nextStatus.promise;
+}
+
 /** Resolves once `health` has a status or an error. @returns {Promise<unknown>} */
 export function waitForFirstStatus() {
   return firstAttempt.promise;
@@ -27,6 +34,10 @@ export async function pollStatus(onUpdate) {
       (error) => Object.assign(health, { error }),
     );
     firstAttempt.resolve(null);
+    if (!health.error) {
+      nextStatus.resolve(null);
+      nextStatus = Promise.withResolvers();
+    }
     onUpdate();
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }

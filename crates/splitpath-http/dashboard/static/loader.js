@@ -1,7 +1,7 @@
 // Loads the data of the page that the route names, and keeps it current.
 
-import { downloadFile, InvalidRequestError } from "./api.js";
-import { health } from "./health.js";
+import { downloadFile, InvalidRequestError, NetworkError } from "./api.js";
+import { health, waitForNextStatus } from "./health.js";
 import { findPage } from "./pages.js";
 import { getRoute } from "./route.js";
 
@@ -59,5 +59,9 @@ export async function exportView(name, format) {
   if (!request || loaded.error) return;
   await downloadFile({ ...request, parameters: { ...request.parameters, format } }).catch((error) => {
     loaded.exportError = error;
+    if (!(error instanceof NetworkError)) return;
+    waitForNextStatus().then(() => {
+      if (loaded.exportError === error) loaded.exportError = new Error("the node answers again, so you can repeat it");
+    });
   });
 }

@@ -2,7 +2,7 @@
 
 import { loadBill } from "./pages/bill.js";
 import { loadBills } from "./pages/bills.js";
-import { loadBreakdown } from "./pages/breakdown.js";
+import { createBreakdownControls, loadBreakdown } from "./pages/breakdown.js";
 import { loadCapacity } from "./pages/capacity.js";
 import { createPeriodControls, loadChanges } from "./pages/changes.js";
 import { loadCluster } from "./pages/cluster.js";
@@ -30,7 +30,14 @@ import { getRoute } from "./route.js";
 /** @type {Page[]} */
 export const PAGES = [
   { name: "traffic", title: "Traffic", load: loadTraffic, createControls: createRangeControls },
-  { name: "breakdown", title: "Top servers", load: loadBreakdown, needsReports: true, parent: "traffic" },
+  {
+    name: "breakdown",
+    title: "Top servers",
+    load: loadBreakdown,
+    createControls: createBreakdownControls,
+    needsReports: true,
+    parent: "traffic",
+  },
   {
     name: "changes",
     title: "What changed",

@@ -33,11 +33,14 @@ function isKnownTimeZone(timeZone) {
   }
 }
 
+/** The node refuses an unknown zone, and the frame must still be able to show that error. @returns {string} */
+function getKnownTimeZone() {
+  return isKnownTimeZone(getTimeZone()) ? getTimeZone() : "UTC";
+}
+
 /** @type {(options: Intl.DateTimeFormatOptions, locale?: string) => Intl.DateTimeFormat} */
 function getFormatter(options, locale = "en-GB") {
-  // The node refuses an unknown zone, and the frame must still be able to show that error.
-  const timeZone = isKnownTimeZone(getTimeZone()) ? getTimeZone() : "UTC";
-  const zonedOptions = { timeZone, ...options };
+  const zonedOptions = { timeZone: getKnownTimeZone(), ...options };
   const key = JSON.stringify([locale, zonedOptions]);
   const formatter = formatters.get(key) ?? new Intl.DateTimeFormat(locale, zonedOptions);
   formatters.set(key, formatter);
@@ -62,9 +65,14 @@ export function formatTime(time, options = WITH_MINUTES) {
   return getFormatter(options).format(timeMs) + (isNearChange ? ` ${formatOffset(timeMs, timeZone)}` : "");
 }
 
-/** Converts the times in a node's message to the selected zone. @type {(text: string) => string} */
-export function localizeTimes(text) {
-  return text.replaceAll(TIME_IN_TEXT, (time) => formatTime(time, WITH_SECONDS));
+/** For a time whose zone no heading states. @type {(time: string | null, timeZone?: string, options?: Intl.DateTimeFormatOptions) => string} */
+export function formatZonedTime(time, timeZone = getKnownTimeZone(), options = WITH_MINUTES) {
+  return time === null ? "–" : `${formatTime(time, { ...options, timeZone })} ${timeZone}`;
+}
+
+/** Converts the times in a node's message to `timeZone`, or the selected one. @type {(text: string, timeZone?: string) => string} */
+export function localizeTimes(text, timeZone) {
+  return text.replaceAll(TIME_IN_TEXT, (time) => formatZonedTime(time, timeZone, WITH_SECONDS));
 }
 
 /** Returns the value of a `datetime-local` input. A time without an offset is local already. @type {(time: string) => string} */

@@ -119,3 +119,38 @@ test("a void bill stays on record beside its replacement", async () => {
   assert.deepEqual(await readColumn("Issued bills", "Number"), ["2", "void 1"]);
   assert.deepEqual(await readColumn("Issued bills", "With adjustments"), ["700.00 USD", "0.00 USD"]);
 });
+
+test("a backdated group change shows the bill that it moves, and the link that it bills twice", async () => {
+  cluster.runCommand("taps", "add", "west", "--from=2026-10-01T00:00:00Z");
+  cluster.runCommand("links", "set-group", "first", "east");
+  cluster.runCommand("links", "set-group", "second", "west");
+  for (const name of ["first", "second"]) cluster.runCommand("contracts", "set", name, "--currency=USD", "--price=2");
+  cluster.runCommand("bills", "issue", "first", "--month=2026-11");
+  await openAsAdmin("settings");
+  const confirmation = await previewForm("Set group", { Group: "first", Links: "west", [FROM]: "2026-11-01T00:00" });
+  await confirmation.getByRole("row", { name: "first 2026-11 Bill 3, adjustment 1 200.00 USD 0.00 USD" }).waitFor();
+  await confirmation.getByText('Link "west" is billed twice: under the contract of group "first"').waitFor();
+  await confirmForm("Set group");
+});
+
+test("a bill is voided from the view of its adjustment", async () => {
+  cluster.runCommand("bills", "issue", "first", "--month=2026-11", "--allow-incomplete");
+  await openAsAdmin("bill?link=first&period=2026-11&adjustment=1");
+  await confirmForm("Void bill", { Reason: "wrong group" });
+  await page.getByText("Voided bill 3").waitFor();
+  assert.equal(await page.getByText("This page cannot be shown").count(), 0);
+  await page.getByRole("heading", { name: "Draft bill for first" }).waitFor();
+});
+
+test("a first contract is confirmed in its billing zone, and the list of bills names its zones", async () => {
+  await openAsAdmin("contracts?link=west");
+  await page.getByLabel("Billing zone").selectOption("Asia/Shanghai");
+  const confirmation = await previewForm("Save contract", {
+    Currency: "USD",
+    [PRICE]: "1",
+    [FROM]: "2026-11-10T00:00",
+  });
+  assert.match(await confirmation.locator(".notice").first().innerText(), /10 Nov 2026, 00:00:00 Asia\/Shanghai/);
+  await openPage("bills?link=east");
+  assert.match((await readColumn("Issued bills", "Issued"))[0], / Asia\/Shanghai$/);
+});

@@ -168,3 +168,21 @@ test("no page is wider than the window", async () => {
     "dispute",
   ]);
 });
+
+test("a link above the threshold is the most urgent without a trend", async () => {
+  cluster.runCommand("links", "set-capacity", "52M", "clients", "--from=2026-11-16");
+  await openPage("capacity?history_start=2026-11-16");
+  assert.deepEqual(await readColumn("Upgrades", "Reaches 80%"), ["due now", "–", "–"]);
+  await getRegion("Weekly 95th percentile of clients").waitFor();
+});
+
+test("the capacity chart has the future capacity from which the date follows", async () => {
+  cluster.runCommand("links", "set-capacity", "2G", HTML_TAP, "--from=2027-02-01");
+  await openPage(`capacity?link=${LINK}`);
+  assert.match(await page.locator(".legend").innerText(), /Capacity 500 Mbit\/s.*Capacity 2 Gbit\/s\s+80%: 1.6 Gbit/s);
+});
+
+test("the peak utilisation has its own time after a change of capacity", async () => {
+  await openPage("links?month=2026-11&link=clients");
+  assert.match(await getRegion("Peak utilisation").innerText(), /96.2%\s+out, at 16 Nov 2026, 00:00/);
+});

@@ -13,6 +13,7 @@ interface TapStatus {
     exporter: string;
     bytes: bigint;
     quiet_seconds: number | null;
+    counted_from: string | null;
     interfaces: { interface: string; link: string | null; in_bytes: bigint; out_bytes: bigint }[];
   }[];
 }

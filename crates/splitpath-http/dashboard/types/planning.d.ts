@@ -118,6 +118,7 @@ interface LinkOutlook {
     forecast: ({ start: string } & Record<`${"" | "low_" | "high_"}bits_per_second`, number>)[];
   } | null;
   upgrade: CrossingDates;
+  capacity_periods: LinkUsage["capacity_periods"];
   notes: string[];
   weeks: { start: string; p95_bits_per_second: number | null }[];
   failures: {

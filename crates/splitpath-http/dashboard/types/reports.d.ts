@@ -52,6 +52,8 @@ interface DirectionUsage {
   p95_bits_per_second: number;
   peak_bits_per_second: number;
   peak_time: string | null;
+  peak_utilisation_percent: number | null;
+  peak_utilisation_time: string | null;
   p95_utilisation_percent: number | null;
 }
 

@@ -1,6 +1,6 @@
 // One bill or its draft, with its samples and adjustments.
 
-import { encodeJson, fetchJson } from "../api.js";
+import { encodeJson, fetchJson, InvalidRequestError } from "../api.js";
 import { prepareBillingChange } from "../billing-change.js";
 import { createChart } from "../chart.js";
 import { assignColors, THRESHOLD_COLOR } from "../colors.js";
@@ -20,7 +20,7 @@ import { createForm, createTokenInput } from "../form.js";
 import { formatBillableRate, formatCount, formatExactRate, formatMoney, formatQuantity } from "../format.js";
 import { buildChangedUrl, buildPageUrl, getRoute, NO_PERIOD } from "../route.js";
 import { buildSampleChart, listGapHighlights } from "../series.js";
-import { billingZones, formatTime, formatTimeRange, localizeTimes } from "../time.js";
+import { billingZones, formatTimeRange, formatZonedTime, localizeTimes } from "../time.js";
 import { describeMeasurement } from "./contracts.js";
 
 const LISTED_CHANGE_COUNT = 10;
@@ -80,7 +80,7 @@ function createAdjustmentSection({ adjustments, charges: { currency } }, selecte
       { title: "New total", render: (row) => formatMoney(row.charges.total, currency) },
       {
         title: "Issued",
-        render: (row) => (row.issued_at ? formatTime(row.issued_at) : createBadge("pending", "warning")),
+        render: (row) => (row.issued_at ? formatZonedTime(row.issued_at) : createBadge("pending", "warning")),
       },
       { title: "Reason", isProse: true, render: renderReason },
     ],
@@ -92,12 +92,13 @@ function createAdjustmentSection({ adjustments, charges: { currency } }, selecte
 /** @type {(bill: Bill, path: string) => Child} */
 function createIssueForm(bill, path) {
   const pending = bill.number === null ? bill : bill.adjustments.find((row) => row.issued_at === null);
-  if (!pending) return null;
   return createForm({
     // Another period starts without the tick, and without an open confirmation.
     key: `issue ${path}`,
     action: pending === bill ? "Issue bill" : "Issue adjustment",
-    fields: pending.charges.is_complete
+    version: bill.draft_digest,
+    isHidden: !pending,
+    fields: pending?.charges.is_complete
       ? []
       : [{ name: "allow", title: "Issue although incomplete", type: "checkbox" }],
     prepare: ({ texts }) =>
@@ -113,7 +114,9 @@ function createIssueForm(bill, path) {
 /** @type {(bill: Bill, path: string) => Child} */
 function createVoidForm({ number }, path) {
   return createForm({
-    key: `void ${number}`,
+    key: `void ${path}`,
+    version: number,
+    isHidden: number === null,
     action: "Void bill",
     fields: [{ name: "reason", title: "Reason", required: true }],
     prepare: ({ texts: { reason } }) =>
@@ -139,19 +142,29 @@ function createVoidNotices({ voiding, void_numbers: numbers }) {
 /** @type {(bill: Bill, selected?: Bill["adjustments"][0]) => string} */
 function describeStatus(bill, selected) {
   const { issued_at } = selected ?? bill;
-  if (issued_at) return `${bill.voiding ? "Void. " : ""}Issued ${formatTime(issued_at)}`;
+  if (issued_at) return `${bill.voiding ? "Void. " : ""}Issued ${formatZonedTime(issued_at)}`;
   return selected ? "Pending: it follows the latest data" : "A draft follows the latest data";
 }
 
+/** An adjustment ends with its bill, and a pending one with its cause. @type {(path: string, number?: string, adjustment?: string) => Promise<Bill>} */
+async function fetchBill(path, number, adjustment) {
+  try {
+    return await fetchJson(path, { adjustment, number, samples: "true" });
+  } catch (error) {
+    if (!adjustment || !(error instanceof InvalidRequestError)) throw error;
+    return fetchBill(path, number);
+  }
+}
+
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
-export async function loadBill({ link, period, adjustment, number }) {
+export async function loadBill({ link, period, adjustment: requestedAdjustment, number }) {
   const { hash } = location;
   const path = `bills/${encodeURIComponent(link)}/${encodeURIComponent(period)}`;
-  /** @type {Bill} */
-  const bill = await fetchJson(path, { adjustment, number, samples: "true" });
+  const bill = await fetchBill(path, number, requestedAdjustment);
   const { range, samples } = bill;
   billingZones.set(hash, range.time_zone);
-  const selected = bill.adjustments.find((row) => row.number === Number(adjustment));
+  const selected = bill.adjustments.find((row) => row.number === Number(requestedAdjustment));
+  const adjustment = selected?.number;
   const { charges } = selected ?? bill;
   const getColor = assignColors("direction", []);
   const chart = buildSampleChart(samples, [
@@ -181,6 +194,9 @@ export async function loadBill({ link, period, adjustment, number }) {
     ],
     content: [
       createVoidNotices(bill),
+      Number(requestedAdjustment) > 0 &&
+        !selected &&
+        createNotice(`This bill has no adjustment ${requestedAdjustment}, so it is shown without one.`, ""),
       selected &&
         createNotice(
           `These are the charges after adjustment ${selected.number}.`,
@@ -209,7 +225,7 @@ export async function loadBill({ link, period, adjustment, number }) {
           "actions",
           createGroup("controls", createTokenInput()),
           createIssueForm(bill, path),
-          bill.number !== null && createVoidForm(bill, path),
+          createVoidForm(bill, path),
         ),
       samples.length > 0 &&
         createSection(

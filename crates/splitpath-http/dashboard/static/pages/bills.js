@@ -8,7 +8,7 @@ import { createForm, createTokenInput } from "../form.js";
 import { formatMoney } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
 import { buildPageUrl } from "../route.js";
-import { addMonths, formatTime } from "../time.js";
+import { addMonths, formatZonedTime } from "../time.js";
 
 /** @type {(link: string, month: string, number?: number | null) => Child} */
 function createBillLink(link, month, number) {
@@ -37,6 +37,11 @@ export async function loadBills({ link }) {
   const latestTime = status.published_until ?? new Date().toISOString();
   /** @type {(name: string, monthCount: number) => Child} */
   const createPeriodLink = (name, monthCount) => createBillLink(name, addMonths(currentMonths[name], monthCount));
+  /** @type {(bill: BillSummary) => string | undefined} */
+  const findBillingZone = ({ link, month }) => {
+    const periods = contracts.filter((contract) => contract.link === link);
+    return (periods.findLast(({ period }) => (period.from ?? "") < `${month}-15`) ?? periods.at(0))?.terms.billing_zone;
+  };
   const issued = createTable(bills.toReversed(), [
     { title: "Link or group", isText: true, render: (bill) => bill.link },
     {
@@ -54,7 +59,7 @@ export async function loadBills({ link }) {
       ],
     },
     { title: "Number", render: (bill) => [bill.voiding && [createBadge("void", "bad"), " "], bill.number] },
-    { title: "Issued", render: (bill) => formatTime(bill.issued_at) },
+    { title: "Issued", render: (bill) => formatZonedTime(bill.issued_at, findBillingZone(bill)) },
     {
       title: "Data",
       render: (bill) => (bill.is_complete ? createBadge("complete", "good") : createBadge("incomplete", "warning")),

@@ -1,10 +1,12 @@
 // The top server domains, prefixes and ports of one label.
 
 import { fetchJson } from "../api.js";
+import { isUnclassified } from "../columns.js";
 import { createParameterInput, createParameterSelect } from "../controls.js";
 import { createRangeNotices, formatPeriod } from "../coverage.js";
 import { createCaption, createFigures, createNotice, createSection, createTable } from "../dom.js";
 import { formatBytes, formatCount, formatShare } from "../format.js";
+import { getRoute } from "../route.js";
 import { formatInputTime, formatTimeRange } from "../time.js";
 import { createElement } from "../vendor/preact.js";
 
@@ -21,7 +23,7 @@ function createEntrySection(title, entries, totalBytes) {
         title: "Rule",
         isProse: true,
         render: ({ rule }) =>
-          createElement("details", {}, createElement("summary", {}, "Show"), createElement("pre", {}, rule)),
+          rule && createElement("details", {}, createElement("summary", {}, "Show"), createElement("pre", {}, rule)),
       },
     ]),
   );
@@ -50,6 +52,21 @@ function createSelectionNotices(range, { from, to, link, direction, as_of }) {
   ];
 }
 
+/** `range` is the one that is shown, if any. @type {(range?: TimeRange) => Child[]} */
+export function createBreakdownControls(range) {
+  const { start, label = "other", application = "" } = getRoute().parameters;
+  return [
+    createParameterInput("From", "start", "datetime-local", formatInputTime(start ?? range?.from ?? "")),
+    start &&
+      createParameterSelect("Length", "minutes", [
+        ["60", "1 hour"],
+        ["5", "5 minutes"],
+      ]),
+    createParameterInput("Label", "label", "text", label),
+    createParameterInput("Application", "application", "text", application),
+  ];
+}
+
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
 export async function loadBreakdown({ label = "other", application, start, minutes = "60", time_zone, ...selection }) {
   const parameters = {
@@ -66,16 +83,7 @@ export async function loadBreakdown({ label = "other", application, start, minut
     title: `Top servers of ${application || label}`,
     subtitle: formatPeriod(range),
     exports: { Export: { path: "breakdown", parameters: { ...parameters, from: range.from, to: range.to } } },
-    createControls: () => [
-      createParameterInput("From", "start", "datetime-local", formatInputTime(range.from)),
-      start &&
-        createParameterSelect("Length", "minutes", [
-          ["60", "1 hour"],
-          ["5", "5 minutes"],
-        ]),
-      createParameterInput("Label", "label", "text", label),
-      createParameterInput("Application", "application", "text", application ?? ""),
-    ],
+    createControls: () => createBreakdownControls(range),
     content: [
       createSelectionNotices(range, selection),
       createRangeNotices(range, {}),
@@ -89,7 +97,9 @@ export async function loadBreakdown({ label = "other", application, start, minut
       createEntrySection("Ports", servers.ports, servers.examined_bytes),
       createCaption(
         "An entry needs 20 distinct clients. A domain or prefix also needs directions that rule out a subscriber. ",
-        "Choose a rule's label, and paste it above more general rules.",
+        isUnclassified(label)
+          ? "No rule applies to these bytes, because their flows were not classified."
+          : "Choose a rule's label, and paste it above more general rules.",
       ),
     ],
   };

@@ -26,11 +26,12 @@ function formatDate(date) {
 /** @type {(dates: CrossingDates) => string} */
 function formatUncertainty({ earliest, latest }) {
   if (earliest === null) return "–";
+  if (earliest === latest) return formatDate(earliest);
   return latest === null ? `from ${formatDate(earliest)}` : `${formatDate(earliest)} to ${formatDate(latest)}`;
 }
 
 /** @type {(outlook: LinkOutlook, thresholdPercent: number) => Child} */
-function createTrendSection({ name, weeks, trend, capacity_bits_per_second: capacity }, thresholdPercent) {
+function createTrendSection({ name, weeks, trend, capacity_periods: capacities }, thresholdPercent) {
   const forecast = trend?.forecast ?? [];
   const startsMs = [...new Set([...weeks, ...forecast].map(({ start }) => Date.parse(start)))];
   const periods = startsMs.map((startMs, index) => ({ startMs, endMs: startsMs[index + 1] ?? startMs + WEEK_MS }));
@@ -61,13 +62,16 @@ function createTrendSection({ name, weeks, trend, capacity_bits_per_second: capa
       values: alignRates(forecast, (week) => week.low_bits_per_second),
     },
   ];
-  const thresholds = [
-    { name: "Capacity", color: CAPACITY_COLOR, value: capacity },
-    { name: `${thresholdPercent}%:`, color: THRESHOLD_COLOR, value: capacity && (capacity * thresholdPercent) / 100 },
-  ];
+  const toMs = periods[periods.length - 1].endMs;
+  const thresholds = capacities
+    .filter(({ from }) => Date.parse(from) < toMs)
+    .flatMap(({ from, to, bits_per_second: value }) => [
+      { name: "Capacity", color: CAPACITY_COLOR, value, from, to },
+      { name: `${thresholdPercent}%:`, color: THRESHOLD_COLOR, value: (value * thresholdPercent) / 100, from, to },
+    ]);
   const chart = {
     fromMs: startsMs[0],
-    toMs: periods[periods.length - 1].endMs,
+    toMs,
     periods,
     series: trend ? series : series.slice(0, 1),
   };
@@ -133,11 +137,14 @@ export async function loadCapacity({ link, threshold, history_start, time_zone, 
   const failures = listFailures(outlooks);
   const failsToday = failures.some((failure) => failure.isOverloaded);
   const selected = outlooks.find(({ name }) => name === link) ?? byUrgency.at(0);
+  /** @type {(outlook: LinkOutlook) => Child} */
+  const renderUpgradeDate = ({ upgrade, utilisation_percent: percent }) =>
+    (percent ?? 0) >= threshold_percent ? createBadge("due now", "bad") : formatDate(upgrade.expected);
   const table = createTable(
     byUrgency,
     [
       { title: "Link or group", isText: true, render: ({ name }) => createLink(name, buildChangedUrl({ link: name })) },
-      { title: `Reaches ${threshold_percent}%`, render: (row) => formatDate(row.upgrade.expected) },
+      { title: `Reaches ${threshold_percent}%`, render: renderUpgradeDate },
       { title: "Utilisation", render: (row) => formatPercent(row.utilisation_percent) },
       { title: "", render: (row) => createUtilisationBar(row.utilisation_percent) },
       { title: "Likely range", render: (row) => formatUncertainty(row.upgrade) },

@@ -2,7 +2,7 @@
 
 import { fetchJson } from "../api.js";
 import { createParameterInput, createParameterSelect } from "../controls.js";
-import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
+import { createRangeFooter, createRangeNotices, formatGapLinks, formatPeriod } from "../coverage.js";
 import {
   createBar,
   createCaption,
@@ -77,7 +77,11 @@ export async function loadChanges({ link, baseline: baselineText }) {
     ],
     content: [
       createRangeNotices(range),
-      !baseline.is_complete && createNotice("The baseline has missing data.", "warning"),
+      !baseline.is_complete &&
+        createNotice(
+          `The baseline has missing data${baseline.gaps.length > 0 ? `, of ${formatGapLinks(baseline.gaps)}` : ""}.`,
+          "warning",
+        ),
       labels.length === 0
         ? createCaption("Neither period has published traffic.")
         : createFigures([

@@ -55,11 +55,14 @@ function createTapTable(taps) {
 /** @type {(taps: TapStatus[]) => Child} */
 function createExporterSection(taps) {
   const exporters = taps.flatMap((tap) => tap.exporters.map((exporter) => ({ tap: tap.name, ...exporter })));
-  const interfaces = exporters.flatMap(({ exporter, interfaces }) => interfaces.map((row) => ({ exporter, ...row })));
+  const interfaces = exporters.flatMap(({ exporter, counted_from, interfaces }) =>
+    interfaces.map((row) => ({ exporter, counted_from, ...row })),
+  );
   const exporterTable = createTable(exporters, [
     { title: "Exporter", isText: true, render: (row) => row.exporter },
     { title: "Tap", isText: true, render: (row) => row.tap },
     { title: "Volume", render: (row) => formatBytes(row.bytes) },
+    { title: "Counted from", render: (row) => formatTime(row.counted_from) },
     { title: "Quiet for", render: (row) => formatSeconds(row.quiet_seconds) },
   ]);
   const interfaceTable = createTable(interfaces, [
@@ -67,6 +70,7 @@ function createExporterSection(taps) {
     { title: "Link", isText: true, render: (row) => row.link ?? "not mapped" },
     { title: "In", render: (row) => formatBytes(row.in_bytes) },
     { title: "Out", render: (row) => formatBytes(row.out_bytes) },
+    { title: "Counted from", render: (row) => formatTime(row.counted_from) },
   ]);
   return exporters.length > 0 && createSection("Exporters", exporterTable, interfaces.length > 0 && interfaceTable);
 }

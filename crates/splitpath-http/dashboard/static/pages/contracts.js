@@ -1,17 +1,19 @@
 // The contracts of links and groups, and the form that changes one.
 
-/** @import {Field, FormInput, PreparedChange} from "../form.js" */
+/** @import {Field} from "../fields.js" */
+/** @import {FormInput, PreparedChange} from "../form.js" */
 import { encodeJson, fetchJson } from "../api.js";
 import { prepareBillingChange } from "../billing-change.js";
 import { listEffectivePeriodColumns } from "../columns.js";
 import { createParameterSelect, listOptions } from "../controls.js";
 import { createCaption, createLink, createNotice, createSection, createTable } from "../dom.js";
-import { createForm, createTokenInput, listPeriodFields, OutdatedFormError } from "../form.js";
+import { listPeriodFields } from "../fields.js";
+import { createForm, createTokenInput } from "../form.js";
 import { formatExactRate } from "../format.js";
 import { DIRECTION_RULES, fetchLinks, MISSING_RULES } from "../link-settings.js";
 import { parseDecimal, parseGigabits, parseInteger } from "../parse.js";
 import { buildPageUrl } from "../route.js";
-import { billingZones, formatInputTime, formatTime, WITH_MINUTES } from "../time.js";
+import { billingZones, formatInputTime, formatZonedTime } from "../time.js";
 import { TIME_ZONES } from "../time-zones.js";
 
 /** What an emptied field sets its term to. @type {Record<string, unknown>} */
@@ -111,7 +113,7 @@ function parseTiers(text) {
 /** @type {(contracts: DatedContract[]) => Child} */
 function createContractTable(contracts) {
   /** @type {(time: string, row: DatedContract) => string} */
-  const formatBound = (time, { terms }) => formatTime(time, { ...WITH_MINUTES, timeZone: terms.billing_zone });
+  const formatBound = (time, { terms }) => formatZonedTime(time, terms.billing_zone);
   const table = createTable(contracts, [
     {
       title: "Link or group",
@@ -138,59 +140,34 @@ function findNearestTerms(contracts) {
     ?.terms;
 }
 
-/**
- * Fails unless each term of `defaults` still has that value, and the last contract still has the `inherited` ones.
- * @type {(link: string, defaults: Map<string, string | undefined>, inherited: Record<string, string>) => Promise<void>}
- */
-async function checkDefaults(link, defaults, inherited) {
-  /** @type {{contracts: DatedContract[]}} */
-  const { contracts } = await fetchJson("contracts", { link });
-  const lastFields = listTermFields(contracts.at(-1)?.terms);
-  const changed = listTermFields(findNearestTerms(contracts)).filter(
-    ({ name, defaultValue }, index) =>
-      (defaults.has(name) && defaults.get(name) !== defaultValue) ||
-      (name in inherited && inherited[name] !== lastFields[index].defaultValue),
-  );
-  const titles = changed.map(({ title }) => `"${title}"`).join(", ");
-  if (titles)
-    throw new OutdatedFormError(`${titles} changed while you were editing. The form now shows the current terms.`);
-}
-
-/** `terms` fill the fields. @type {(link: string, terms: ContractTerms | undefined, contracts: DatedContract[]) => Child} */
-function createEditor(link, terms, contracts) {
+/** `terms` fill the fields. @type {(link: string, terms: ContractTerms | undefined, contracts: DatedContract[], version: string) => Child} */
+function createEditor(link, terms, contracts, version) {
   /** Without a zone, the node reads the times in the billing zone. @type {(texts: Record<string, string>, request: Omit<ApiRequest, "path">) => Promise<PreparedChange>} */
   const prepareChange = ({ from, to }, request) =>
     prepareBillingChange(
-      { path: `contracts/${encodeURIComponent(link)}`, parameters: { from, to }, ...request },
+      {
+        path: `contracts/${encodeURIComponent(link)}`,
+        parameters: { from, to, expected_version: version },
+        ...request,
+      },
       (outcome) => createContractTable(outcome.contracts),
     );
   const fields = listTermFields(terms);
   /** @type {(input: FormInput) => Promise<PreparedChange>} */
-  const prepareTerms = async ({ texts, values, editedDefaults }) => {
+  const prepareTerms = ({ texts, values, editedNames }) => {
     const lastTerms = contracts.at(-1)?.terms;
-    // A first contract needs all fields. A renewal needs a currency and a price, and inherits the other terms.
-    const defaults = new Map([
-      ...fields.filter(() => !lastTerms).map((field) => /** @type {const} */ ([field.name, field.defaultValue])),
-      ...editedDefaults,
-    ]);
     const isRenewal = lastTerms && contracts.every((contract) => hasEndedAt(contract, texts.from));
-    /** @type {Record<string, string>} */
+    // A first contract needs all fields. A renewal needs a currency and a price, and inherits the other terms.
     const inherited = isRenewal ? { currency: lastTerms.currency, price: lastTerms.price } : {};
-    const names = fields.map(({ name }) => name).filter((name) => defaults.has(name));
+    const names = fields.map(({ name }) => name).filter((name) => !lastTerms || editedNames.has(name));
     const edited = Object.fromEntries(names.map((name) => [name, values[name] ?? EMPTY_VALUES[name]]));
-    const change = { ...inherited, ...edited };
-    const prepared = await prepareChange(texts, { method: "PUT", body: encodeJson(change) }).catch((error) => {
+    /** @type {(change: object) => Promise<PreparedChange>} */
+    const prepareBody = (change) => prepareChange(texts, { method: "PUT", body: encodeJson(change) });
+    return prepareBody({ ...inherited, ...edited }).catch((error) => {
       if (!error.message.includes("no contract applies")) throw error;
       // A contract before the first one, or in a pause, starts with the currency and the price that the form shows.
-      for (const { name, defaultValue } of fields.filter(({ name }) => name === "currency" || name === "price")) {
-        change[name] = values[name];
-        if (!defaults.has(name)) defaults.set(name, defaultValue);
-      }
-      return prepareChange(texts, { method: "PUT", body: encodeJson(change) });
+      return prepareBody({ ...edited, currency: values.currency, price: values.price });
     });
-    // The digest of the dry run covers any change after this check.
-    await checkDefaults(link, defaults, inherited);
-    return prepared;
   };
   return createSection(
     `Terms of ${link}`,
@@ -205,22 +182,24 @@ function createEditor(link, terms, contracts) {
       action: "Save contract",
       fields: [...fields, ...listPeriodFields(false)],
       prepare: prepareTerms,
+      version,
     }),
-    terms &&
-      createForm({
-        key: `end ${link}`,
-        action: "End contract",
-        fields: listPeriodFields(false),
-        prepare: ({ texts }) => prepareChange(texts, { method: "DELETE" }),
-      }),
+    createForm({
+      key: `end ${link}`,
+      action: "End contract",
+      fields: listPeriodFields(false),
+      prepare: ({ texts }) => prepareChange(texts, { method: "DELETE" }),
+      version,
+      isHidden: !terms,
+    }),
   );
 }
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
 export async function loadContracts({ link }) {
   const { hash } = location;
-  /** @type {{contracts: DatedContract[], warnings: string[]}} */
-  const { contracts, warnings } = await fetchJson("contracts", { link });
+  /** @type {{contracts: DatedContract[], warnings: string[], version: string}} */
+  const { contracts, warnings, version } = await fetchJson("contracts", { link });
   const { options } = await fetchLinks();
   const terms = findNearestTerms(contracts);
   if (link && terms) billingZones.set(hash, terms.billing_zone);
@@ -236,7 +215,7 @@ export async function loadContracts({ link }) {
     content: [
       warnings.map((warning) => createNotice(warning, "warning")),
       createSection("Contracts", createContractTable(contracts)),
-      link && createEditor(link, terms, contracts),
+      link && createEditor(link, terms, contracts, version),
     ],
   };
 }

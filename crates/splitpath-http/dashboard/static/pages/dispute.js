@@ -7,6 +7,7 @@ import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage
 import { createCaption, createFieldError, createFigures, createNotice, createSection, createTable } from "../dom.js";
 import { formatBillableRate, formatCount, formatPercentChange, formatRateChange } from "../format.js";
 import { DIRECTION_RULES, fetchLinks } from "../link-settings.js";
+import { loaded } from "../loader.js";
 import { parseRate } from "../parse.js";
 import { createTimeZoneSelect } from "../range.js";
 import { buildChangedUrl, getRoute, reloadRoute } from "../route.js";
@@ -29,6 +30,8 @@ const AGREEMENTS = {
   peer_missing: { name: "The peer has no sample", color: "#8b5cd630" },
   own_missing: { name: "We have no sample", color: "#7a879b38" },
 };
+/** Clears the options that describe one file. */
+const NO_LAYOUT = { unit: null, time_column: null, in_column: null, out_column: null };
 const LISTED_RANGE_COUNT = 200;
 const MAX_FILE_MEBIBYTES = 8;
 
@@ -38,6 +41,8 @@ let peerFile;
 let fileOptions = {};
 /** Why the chosen file is not used. */
 let fileError = "";
+/** A file input is emptied by replacing it. */
+let resetCount = 0;
 
 /** @returns {Child} */
 function createFileInput() {
@@ -46,8 +51,14 @@ function createFileInput() {
     const file = /** @type {HTMLInputElement} */ (event.currentTarget).files?.[0];
     const isTooLarge = file && file.size > MAX_FILE_MEBIBYTES * 2 ** 20;
     fileError = isTooLarge ? `The file exceeds ${MAX_FILE_MEBIBYTES} MiB. Export one link and one month.` : "";
+    const cleared = peerFile && peerFile.name !== file?.name ? NO_LAYOUT : {};
     // A browser refuses to send a file that has changed on disk, so its content is copied.
     peerFile = file && !isTooLarge ? new File([await file.arrayBuffer()], file.name) : undefined;
+    history.replaceState(
+      history.state,
+      "",
+      buildChangedUrl({ link: fileOptions.link, ...getRoute().parameters, ...cleared }),
+    );
     reloadRoute();
   };
   /** Choosing the same file again then reads it again. @type {(event: Event) => void} */
@@ -58,7 +69,7 @@ function createFileInput() {
     "label",
     { key: "file" },
     "Peer's samples",
-    createElement("input", { type: "file", onChange, onClick }),
+    createElement("input", { key: resetCount, type: "file", onChange, onClick }),
     createFieldError(fileError),
   );
 }
@@ -147,7 +158,11 @@ function createResults(dispute) {
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
 export async function loadDispute(routeParameters) {
-  if (peerFile && !routeParameters.link) history.replaceState(history.state, "", buildChangedUrl(fileOptions));
+  if (peerFile && !routeParameters.link) {
+    // A link from another page returns to the file. On this page, a URL without options resets the selection.
+    if (loaded.pageName === "dispute") [peerFile, resetCount] = [undefined, resetCount + 1];
+    else history.replaceState(history.state, "", buildChangedUrl(fileOptions));
+  }
   const { link, period, time_zone, unit, peer_direction_rule, as_of, links_version, ...others } = getRoute().parameters;
   const { options } = await fetchLinks();
   const textOptions = Object.fromEntries(Object.keys(TEXT_OPTIONS).map((name) => [name, others[name]]));

@@ -11,8 +11,9 @@ import {
   OUTCOME_COLUMNS,
   sumUnclassifiedBytes,
 } from "../columns.js";
-import { createReportNotices } from "../coverage.js";
+import { createGapNotice, createGapSection, createReportNotices } from "../coverage.js";
 import {
+  createBadge,
   createCaption,
   createFigures,
   createLegendEntry,
@@ -45,6 +46,9 @@ export async function loadHour({ hour, version, old_version, label, as_of }) {
   const shown = versions.filter((info) => info.version === report.version)[0];
   const latestVersion = Math.max(...versions.map((info) => info.version));
   const nextHour = addHours(report.hour, 1);
+  const coverageVersion = report.version < latestVersion ? shown.publication : null;
+  /** @type {TrafficReport} */
+  const { range } = await fetchJson("traffic", { from: report.hour, to: nextHour, as_of: coverageVersion });
   const tapBytes = sumBytes(report.taps);
   const unclassifiedBytes = sumUnclassifiedBytes(report);
   return {
@@ -69,6 +73,7 @@ export async function loadHour({ hour, version, old_version, label, as_of }) {
           createLink("Show the latest", buildChangedUrl({ as_of: null, links_version: null })),
         ),
       report.version < latestVersion && createNotice(`Version ${latestVersion} corrects this version.`, "warning"),
+      createGapNotice(range),
       createReportNotices(report),
       report.taps.map(({ tap, source_quality }) => {
         const quality = formatSourceQuality(source_quality);
@@ -89,7 +94,8 @@ export async function loadHour({ hour, version, old_version, label, as_of }) {
         report.taps.map(({ tap, outcomes }) => ({ name: tap, outcomes })),
         { ...NO_PERIOD, from: report.hour, to: nextHour, as_of: shown.publication },
       ),
-      createReconciliationSection(report),
+      createReconciliationSection(report, range),
+      createGapSection(range),
       createVersionSection(versions, report.version),
       hasDiff && createDiffSection(await requestJson(diffRequest)),
     ],
@@ -134,16 +140,20 @@ async function loadApplicationSection(version, label) {
   return createSection(`Applications of ${label}`, createLink("‹ All labels", buildChangedUrl({ label: null })), table);
 }
 
-/** @type {(report: HourReport) => Child} */
-function createReconciliationSection(report) {
+/** @type {(report: HourReport, range: Coverage) => Child} */
+function createReconciliationSection(report, { gaps }) {
+  /** @type {(row: {tap: string}) => boolean} */
+  const isComplete = ({ tap }) => gaps.every((gap) => gap.link !== tap);
   const table = createTable(report.taps, [
     { title: "Tap", isText: true, render: (tap) => tap.tap },
     { title: "Bytes at the tap", render: (tap) => formatCount(tap.bytes) },
     { title: "Bytes in the rows", render: (tap) => formatCount(tap.row_bytes) },
     {
       title: "Check",
-      render: (tap) => createEqualityBadge(tap.bytes === tap.row_bytes && tap.packets === tap.row_packets),
+      render: (tap) =>
+        createEqualityBadge(tap.bytes === tap.row_bytes && tap.packets === tap.row_packets, isComplete(tap)),
     },
+    { title: "Input", render: (tap) => (isComplete(tap) ? "complete" : createBadge("incomplete", "warning")) },
     { title: "Withdrawn", render: (tap) => formatCount(tap.withdrawn_bytes) },
     ...OUTCOME_COLUMNS,
   ]);

@@ -4,7 +4,7 @@
 import { fetchJson } from "../api.js";
 import { assignColors, REMAINDER_COLOR } from "../colors.js";
 import { createEqualityBadge, sumUnclassifiedBytes } from "../columns.js";
-import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
+import { createRangeFooter, createRangeNotices, formatGapLinks, formatPeriod } from "../coverage.js";
 import {
   createBadge,
   createBar,
@@ -39,8 +39,14 @@ function listRows(reports, fromMs, toMs) {
   return rows.reverse();
 }
 
-/** @type {(reports: HourReport[], labels: string[], getColor: (label: string) => string) => Column<HourReport>[]} */
-function listReportColumns(reports, labels, getColor) {
+/** @type {(reports: HourReport[], labels: string[], getColor: (label: string) => string, range: Coverage) => Column<HourReport>[]} */
+function listReportColumns(reports, labels, getColor, range) {
+  const gaps = range.gaps.map((gap) => ({ ...gap, startMs: Date.parse(gap.from), endMs: Date.parse(gap.to) }));
+  /** @type {(hour: HourReport) => Coverage["gaps"]} */
+  const listGaps = ({ hour }) => {
+    const hourMs = Date.parse(hour);
+    return gaps.filter(({ startMs, endMs }) => startMs < hourMs + HOUR_MS && hourMs < endMs);
+  };
   const maxBytes = BigInt(Math.max(0, ...reports.map((hour) => Number(hour.total_bytes))));
   /** @type {(hour: HourReport) => Child} */
   const renderLabelBar = (hour) => {
@@ -59,7 +65,15 @@ function listReportColumns(reports, labels, getColor) {
     { title: "Bytes", render: (hour) => formatCount(hour.total_bytes) },
     { title: "Flows", render: (hour) => formatCount(hour.total_flows) },
     { title: "Unclassified", render: (hour) => formatShare(sumUnclassifiedBytes(hour), hour.total_bytes) },
-    { title: "Tap counters", render: (hour) => createEqualityBadge(sumBytes(hour.taps) === sumBytes(hour.rows)) },
+    {
+      title: "Tap counters",
+      render: (hour) => createEqualityBadge(sumBytes(hour.taps) === sumBytes(hour.rows), listGaps(hour).length === 0),
+    },
+    {
+      title: "Missing data",
+      isProse: true,
+      render: (hour) => listGaps(hour).length > 0 && createBadge(formatGapLinks(listGaps(hour)), "warning"),
+    },
   ];
 }
 
@@ -95,7 +109,7 @@ export async function loadHours({ as_of }) {
     [
       { title: "Hour", isText: true, render: renderHour },
       { title: "Version", isProse: true, render: renderVersion },
-      ...listReportColumns(reports, labels, getColor).map(requireReport),
+      ...listReportColumns(reports, labels, getColor, range).map(requireReport),
     ],
   );
   const legend = labels

@@ -47,7 +47,7 @@ const NAME_COLUMN = {
 
 /**
  * Returns the direction with the highest `rate` among those that the direction rule bills.
- * @type {(usage: LinkUsage, rule: string, rate: `${"p95" | "peak"}_bits_per_second`) => DirectionUsage & {name: string}}
+ * @type {(usage: LinkUsage, rule: string, rate: `${"p95" | "peak"}_bits_per_second` | "peak_utilisation_percent") => DirectionUsage & {name: string}}
  */
 function findBusiestDirection(usage, rule, rate) {
   const directions = [
@@ -55,7 +55,10 @@ function findBusiestDirection(usage, rule, rate) {
     { ...usage.outbound, name: "out" },
     { ...usage.unknown_direction, name: "without direction" },
   ];
-  return directions.find(({ name }) => name === rule) ?? directions.sort((left, right) => right[rate] - left[rate])[0];
+  return (
+    directions.find(({ name }) => name === rule) ??
+    directions.sort((left, right) => (right[rate] ?? 0) - (left[rate] ?? 0))[0]
+  );
 }
 
 /** @type {(usage: LinkUsage) => string} */
@@ -193,6 +196,15 @@ function createUsageFigures(usage, rule) {
   const { capacity_bits_per_second: capacity, busy_hour: busyHour } = usage;
   const busiest = findBusiestDirection(usage, rule, "p95_bits_per_second");
   const peak = findBusiestDirection(usage, rule, "peak_bits_per_second");
+  const fullest = findBusiestDirection(usage, rule, "peak_utilisation_percent");
+  /** At one capacity, this is at the time of the peak rate. @type {[string, string, Child][]} */
+  const peakUtilisation = [
+    [
+      "Peak utilisation",
+      formatPercent(fullest.peak_utilisation_percent),
+      `${fullest.name}, at ${formatTime(fullest.peak_utilisation_time)}`,
+    ],
+  ];
   return createFigures([
     ["Billable rate", formatBillableRate(usage.billable_bits_per_second), usage.name],
     [
@@ -203,6 +215,7 @@ function createUsageFigures(usage, rule) {
         : `${busiest.name}, of ${usage.capacity_periods.length > 1 ? "the capacity at each time: " : ""}${describeCapacities(usage)}`,
     ],
     ["Peak 5-minute rate", formatRate(peak.peak_bits_per_second), `${peak.name}, at ${formatTime(peak.peak_time)}`],
+    ...(usage.capacity_periods.length > 1 ? peakUtilisation : []),
     [
       "Mean of the busiest hour",
       formatRate(busyHour?.bits_per_second ?? null),

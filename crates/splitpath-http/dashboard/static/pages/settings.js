@@ -1,21 +1,23 @@
 // Capacities, groups and declared outages, and the forms that change them.
 
-/** @import {Field, FormInput} from "../form.js" */
+/** @import {Field} from "../fields.js" */
+/** @import {FormInput} from "../form.js" */
 import { encodeJson } from "../api.js";
+import { createEffectTable, previewChange } from "../billing-change.js";
 import { listEffectivePeriodColumns } from "../columns.js";
 import { listOptions } from "../controls.js";
 import { createCaption, createLink, createNotice, createSection, createTable } from "../dom.js";
-import { createForm, createTokenInput, listPeriodFields } from "../form.js";
+import { listPeriodFields } from "../fields.js";
+import { createForm, createTokenInput } from "../form.js";
 import { formatExactRate } from "../format.js";
 import { fetchLinks } from "../link-settings.js";
 import { parseGigabits } from "../parse.js";
 import { createTimeZoneSelect } from "../range.js";
 import { buildPageUrl } from "../route.js";
-import { formatInputTime, formatTime, getTimeZone } from "../time.js";
+import { formatInputTime, formatTime, formatZonedTime, getTimeZone } from "../time.js";
 
 /**
- * `describeLoss` returns what the change ends or replaces, if anything. The user must confirm that.
- * The change fails unless the settings still have the displayed `version`.
+ * `describeLoss` returns what the change ends or replaces, if anything. The user must confirm that, and any effect on bills.
  * @type {(settings: LinkSettings, title: string, action: string, fields: Field[], describeLoss?: (input: FormInput) => string | false) => Child}
  */
 function createChangeForm({ version }, title, action, fields, describeLoss) {
@@ -27,12 +29,18 @@ function createChangeForm({ version }, title, action, fields, describeLoss) {
     const body = encodeJson({ action, name, links, bits_per_second });
     const loss = describeLoss?.(input);
     const period = `from ${texts.from ?? "now"} ${texts.to ? `to ${texts.to}` : "on"}`.replaceAll("T", " ");
-    return {
-      request: { path: "links/changes", method: "POST", parameters, body },
-      effect: loss && createNotice(`This ${loss}, ${period} (${getTimeZone()}).`, "warning"),
-    };
+    const { outcome, request } = await previewChange({ path: "links/changes", method: "POST", parameters, body });
+    const effect = [
+      loss && createNotice(`This ${loss}, ${period} (${getTimeZone()}).`, "warning"),
+      ...outcome.warnings.map((warning) => createNotice(warning, "warning")),
+      outcome.effects.length > 0 && [
+        createNotice("This changes bills.", "warning"),
+        createEffectTable(outcome.effects),
+      ],
+    ];
+    return { request, effect: effect.some(Boolean) && effect };
   };
-  return createForm({ action: title, fields, prepare });
+  return createForm({ action: title, fields, prepare, version });
 }
 
 /** @type {(settings: LinkSettings, input: FormInput) => string | false} */
@@ -75,7 +83,7 @@ function createHistoryTable({ history }, kind, valueTitle = "") {
       isText: true,
       render: (row) => (kind === "capacity" ? formatExactRate(row.capacity_bits_per_second) : row.links?.join(", ")),
     },
-    ...listEffectivePeriodColumns((time) => formatTime(time)),
+    ...listEffectivePeriodColumns((time) => formatZonedTime(time)),
   ]);
 }
 

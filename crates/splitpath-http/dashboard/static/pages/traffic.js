@@ -1,6 +1,6 @@
 // Traffic over time, by label, application, link or direction.
 
-import { fetchJson } from "../api.js";
+import { fetchJson, InvalidRequestError } from "../api.js";
 import { createChart, sumSeries } from "../chart.js";
 import { assignColors } from "../colors.js";
 import {
@@ -39,6 +39,8 @@ const MAX_PERIOD_COUNT = 800;
 
 /** @type {(parameters: Record<string, string>) => Promise<View>} */
 export async function loadTraffic({ label, application, link, direction, group_by = "label" }) {
+  if (!Object.hasOwn(DIMENSIONS, group_by))
+    throw new InvalidRequestError(`group_by must be one of ${Object.keys(DIMENSIONS).join(", ")}, got "${group_by}"`);
   const dimension = /** @type {Dimension} */ (group_by);
   const filters = { label, application, link, direction };
   /** @type {TrafficReport} */
