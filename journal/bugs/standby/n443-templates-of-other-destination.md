@@ -7,5 +7,4 @@
   If that is the standby's, data whose template came only from the position waits for the standby's own. The saved one applies when that wait times out, and is then in doubt.
 - **Cost.** Such a takeover holds the watermark until the next template, even if the ids are equal. A list of templates in collector 4.
 - **Test.** `faults/live/test_separate_destinations.py`.
-  Expected to fail: `test_standby_without_earlier_message_adds_no_bytes` in `faults/live/test_separate_destinations.py`.
-- **Still open.** A standby that has had no message of the domain before the last saved one uses the saved templates. Its input equals that of a standby with a common numbering that started after a gap, for which STBY-5 demands them.
+- **Later.** A standby without any message of the domain still used the saved templates. It now waits too, unless the profile declares shared ids: see [message ranges](../../design/message-ranges.md).

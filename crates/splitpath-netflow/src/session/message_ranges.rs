@@ -23,6 +23,8 @@ pub(super) struct MessageStart {
     /// See `SequenceTracker::find_common_number`.
     pub common_number: Option<u32>,
     pub clock_step_silence_ms: Option<u64>,
+    /// No earlier message of the session had flow records.
+    pub has_first_flows: bool,
 }
 
 impl Session {
@@ -54,6 +56,21 @@ impl Session {
             return self.report_range(&origin, None, context);
         }
         self.report_range(&origin, numbers, context);
+        if self.sequence.counts_own_records() {
+            self.report_first_numbers(context);
+        } else if start.has_first_flows && start.common_number.is_none() {
+            self.first_flow_message = Some(message);
+        }
+    }
+
+    /// The range of `first_flow_message` has started at its number, which has now proved to be the end of its own ones.
+    #[inline]
+    fn report_first_numbers(&mut self, context: &mut SessionContext) {
+        if let Some(first) = self.first_flow_message.take() {
+            let (numbers, destination) = (self.sequence.compute_numbers(first), &mut context.destination);
+            let range = MessageRange::from_message(destination.stream, numbers, first.time.unix_ms, <_>::default());
+            destination.output.finish_message(&range, true);
+        }
     }
 
     /// Follows each attempt to decode `set`, which is not in the queue. The other sets of its message are the last ones

@@ -107,6 +107,24 @@ async fn each_numbering_gives_one_chain_unless_a_message_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn parts_of_an_export_join_in_any_order() {
+    for convention in [Convention::Standard, Convention::WithoutOptions, Convention::OwnRecords] {
+        // Each part is a new session, which has to learn the numbering. Its templates precede its first message.
+        let messages = encode_export(convention);
+        let mut fixture = LiveFixture::new();
+        for (index, part) in [&messages[5..], &messages[1..5]].into_iter().enumerate() {
+            let sets = [&part[0][16..], &messages[0][16..]];
+            let length = (16 + sets[0].len() + sets[1].len()) as u16;
+            let first = [&[0, 10], &length.to_be_bytes(), &part[0][4..16], sets[1], sets[0]].concat();
+            let saved = save_messages(&[&[first], &part[1..]].concat(), Arc::default()).await;
+            assert_eq!(saved.list_saved_numbers().len(), 1, "{convention:?}, part {index}");
+            fixture.evidence.ranges.extend(saved.evidence.ranges);
+        }
+        assert_eq!(fixture.list_saved_numbers().len(), 1, "{convention:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn constant_numbers_are_an_assumption() {
     let fixture = save_messages(&encode_export(Convention::Constant), Arc::default()).await;
     assert_eq!(
