@@ -18,6 +18,7 @@ mod corrector;
 mod holder;
 mod holder_client;
 mod holder_history;
+mod join_budget;
 mod live_flows;
 mod load;
 mod node_client;
@@ -28,6 +29,7 @@ mod rule_history;
 mod rules;
 mod services;
 mod shared_results;
+mod spill_files;
 mod status;
 
 pub use breakdown::BreakdownQuery;
@@ -41,6 +43,7 @@ pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_s
 use services::Services;
 use splitpath_archive::Archive;
 use splitpath_control::Control;
+use splitpath_join::MemoryPool;
 use splitpath_runtime::{Environment, MemoryBudget, Router};
 use splitpath_storage::Storage;
 use std::sync::Arc;
@@ -67,9 +70,12 @@ impl Engine {
         let (alarms, holder_history, load, clock_samples) = Default::default();
         let report_version = tokio::sync::watch::Sender::new(environment.host.generate_random() / 2);
         let memory_budget = config.get_memory_budget(&*environment.host);
+        let (spill_files, delete_spill_files) = spill_files::SpillFiles::start(environment.clone(), storage.clone());
         let services = Arc::new(Services {
             relay: relay::Relay::start(environment.clone(), control.clone(), router),
             memory_budget,
+            memory_pool: MemoryPool::new(memory_budget.get_pool_bytes()),
+            spill_files,
             live_join_bytes: Default::default(),
             compiled_rules: Default::default(),
             key_filters: Default::default(),
@@ -89,6 +95,7 @@ impl Engine {
         rules::register_handlers(&services, router);
         live_flows::register_handler(services.clone(), router);
         let mut tasks = JoinSet::new();
+        tasks.spawn(delete_spill_files);
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));
         tasks.spawn(corrector::run_corrector(services.clone()));

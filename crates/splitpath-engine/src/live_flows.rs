@@ -1,5 +1,6 @@
 //! Loads stored live flows: checkpoints and patches, whole or for some keys.
 
+use crate::join_budget::JoinRole;
 use crate::services::{Services, spawn_task};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
-use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
+use splitpath_runtime::{Request, Router, WorkClass, define_rpc, get_limits};
 use splitpath_state::processing::{Part, Patch, Revision};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use tokio::sync::Semaphore;
 /// Two corrections can run at once.
 const CACHED_FILTER_COUNT: usize = 2;
 /// The parts of a checkpoint are on different nodes.
-const CONCURRENT_READ_COUNT: usize = 4;
+const MAX_CONCURRENT_READ_COUNT: usize = 4;
 const CONCURRENT_FILTERS_PER_HOLDER: usize = 4;
 /// After this long, the caller reads a part and filters it itself.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -107,6 +108,7 @@ pub(crate) fn has_same_content(left: &[BlobRef], right: &[BlobRef]) -> bool {
 pub(crate) struct FlowLoader<'a> {
     pub services: &'a Services,
     pub revision: Revision,
+    pub role: JoinRole,
     pub filter: Option<&'a StoredFilter>,
 }
 
@@ -136,7 +138,10 @@ impl FlowLoader<'_> {
                 Ok(vec![spawn_task(async move { storage.get_blob(&blob).await }).await??])
             }
         }));
-        let mut reads = stream::iter(reads).buffered(CONCURRENT_READ_COUNT);
+        // The other half is for the part that is being decompressed and restored.
+        let read_bytes = self.services.get_join_memory(self.role).pass_bytes / 2;
+        let read_count = (read_bytes / get_limits().target_page_bytes).clamp(1, MAX_CONCURRENT_READ_COUNT);
+        let mut reads = stream::iter(reads).buffered(read_count);
         while let Some(contents) = reads.try_next().await? {
             let restore = move || {
                 contents
@@ -145,6 +150,7 @@ impl FlowLoader<'_> {
                     .map(|()| joiner)
             };
             joiner = self.services.run_computation(self.revision, restore).await?;
+            self.services.check_join_quota(self.role, &joiner)?;
         }
         Ok(joiner)
     }
@@ -155,10 +161,9 @@ impl FlowLoader<'_> {
                 let keys = self.services.load_keys(&[part.blob]).await?;
                 let remove_keys = move || {
                     let keys = KeySet::from_iter(keys);
-                    joiner.retain_keys(|key| !keys.contains(key));
-                    joiner
+                    joiner.retain_keys(|key| !keys.contains(key)).map(|()| joiner)
                 };
-                joiner = self.services.run_computation(self.revision, remove_keys).await;
+                joiner = self.services.run_computation(self.revision, remove_keys).await?;
             }
             joiner = self.restore_parts(joiner, &patch.flows).await?;
         }

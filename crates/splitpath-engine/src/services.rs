@@ -5,13 +5,14 @@ use crate::holder_history::HolderHistory;
 use crate::load::OwnerLoad;
 use crate::protocol::StageProgress;
 use crate::relay::Relay;
+use crate::spill_files::SpillFiles;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_classify::RuleSet;
 use splitpath_control::{Control, ControlError};
-use splitpath_join::{ClockSamples, KeyFilter};
-use splitpath_record::{BlobRef, Digest, PartitionSet};
+use splitpath_join::{ClockSamples, KeyFilter, MemoryPool};
+use splitpath_record::{BlobRef, Digest};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_state::processing::{
     CorrectionChange, CorrectionKind, ProcessingCommand, Revision, TrackChange, find_hour_awaiting_withdrawal,
@@ -37,6 +38,8 @@ pub(crate) struct Services {
     /// The latest error of each activity that keeps failing.
     pub alarms: Mutex<BTreeMap<String, String>>,
     pub memory_budget: MemoryBudget,
+    pub memory_pool: Arc<MemoryPool>,
+    pub spill_files: Arc<SpillFiles>,
     /// The memory that the owner needs for live work.
     pub live_join_bytes: Mutex<usize>,
     pub compiled_rules: Mutex<BTreeMap<Digest, Weak<RuleSet>>>,
@@ -147,22 +150,6 @@ impl Services {
             WorkClass::Compute
         } else {
             WorkClass::Background
-        }
-    }
-
-    /// Returns the memory in which work of `work_class` must join `partitions`. One partition cannot be divided, so it
-    /// has no limit.
-    pub fn get_join_budget(&self, work_class: WorkClass, partitions: &PartitionSet) -> usize {
-        match work_class {
-            _ if partitions.len() <= 1 => usize::MAX,
-            WorkClass::Background => self.memory_budget.get_correction_bytes(*self.live_join_bytes.lock()),
-            _ => self.memory_budget.get_join_bytes(),
-        }
-    }
-
-    pub fn record_join_memory(&self, revision: Revision, size_bytes: usize) {
-        if self.get_work_class(revision) == WorkClass::Compute {
-            *self.live_join_bytes.lock() = size_bytes;
         }
     }
 

@@ -6,9 +6,10 @@
 
 use crate::flow::Flow;
 use crate::frame::IndexedFrame;
-use crate::label::ClassKey;
+use crate::label::{ClassKey, ClassTable};
 use crate::legacy::unpack_run_v1;
 use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
+use crate::spill::{Reservation, SpilledFrame, SpilledRun};
 use crate::{HeadRange, HeadVolumes, JoinError, Joiner, KeyHash, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,13 @@ enum SectionContent {
     Run(FlowRun),
     Frame(IndexedFrame),
     MeasuredHead(HeadRange, HeadVolumes),
+}
+
+/// The content of a section, before its part is encoded.
+enum SectionSource {
+    Memory(SectionContent),
+    SpilledRun(SpilledRun),
+    SpilledFrame(SpilledFrame),
 }
 
 impl SectionContent {
@@ -181,26 +189,53 @@ fn filter_run(run: &[u8], hash_seed: u64, is_selected: impl Fn(KeyHash) -> bool)
 /// Each part comes with the partitions of which it holds some state. Every partition of the joiner is in one or more
 /// parts: the last part also lists those without state.
 pub struct CheckpointParts {
-    header: Vec<u8>,
+    time_ms: u64,
+    hash_seed: u64,
+    classes: ClassTable,
     unlisted_partitions: PartitionSet,
-    sections: VecDeque<(PartitionSet, SectionContent)>,
+    sections: VecDeque<(PartitionSet, SectionSource)>,
+    /// For the copies of the fingerprints.
+    _reservation: Option<Reservation>,
 }
 
 impl Iterator for CheckpointParts {
-    type Item = (PartitionSet, Bytes);
+    /// After an error, the other parts are incomplete.
+    type Item = Result<(PartitionSet, Bytes), JoinError>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        self.encode_next_part().transpose()
+    }
+}
+
+impl CheckpointParts {
+    fn load_section(&mut self, source: SectionSource) -> Result<Option<SectionContent>, JoinError> {
+        Ok(match source {
+            SectionSource::Memory(content) => Some(content),
+            SectionSource::SpilledRun(run) => {
+                let flows = run.find_flows(&run.partitions, |_| true)?;
+                run.load_flows(&flows, &mut self.classes)?.map(SectionContent::Run)
+            }
+            SectionSource::SpilledFrame(frame) => frame
+                .load_frame(&frame.partitions, self.hash_seed)?
+                .map(SectionContent::Frame),
+        })
+    }
+
+    fn encode_next_part(&mut self) -> Result<Option<(PartitionSet, Bytes)>, JoinError> {
         let mut sections = Vec::new();
         let mut part_bytes = 0;
-        while let Some((partitions, content)) = self
+        while let Some((partitions, source)) = self
             .sections
             .pop_front_if(|_| part_bytes < get_limits().target_page_bytes)
         {
-            part_bytes += content.estimate_bytes(&partitions);
-            sections.push((partitions, content));
+            if let Some(content) = self.load_section(source)? {
+                part_bytes += content.estimate_bytes(&partitions);
+                sections.push((partitions, content));
+            }
         }
-        let mut output = Vec::with_capacity(self.header.len() + part_bytes);
-        output.extend_from_slice(&self.header);
+        let mut output = vec![FORMAT_VERSION];
+        append_value(&mut output, &(self.time_ms, self.classes.names()));
+        output.reserve_exact(part_bytes);
         sections
             .iter()
             .for_each(|(partitions, content)| content.write_section(partitions, &mut output));
@@ -213,15 +248,13 @@ impl Iterator for CheckpointParts {
             .iter()
             .for_each(|(partitions, _)| listed = listed.union(partitions));
         self.unlisted_partitions = self.unlisted_partitions.difference(&listed);
-        (!listed.is_empty()).then(|| (listed, output.into()))
+        Ok((!listed.is_empty()).then(|| (listed, output.into())))
     }
 }
 
 impl Joiner {
     /// Returns a snapshot of the state. Totals are not part of it.
     pub fn start_checkpoint(&self) -> CheckpointParts {
-        let mut header = vec![FORMAT_VERSION];
-        append_value(&mut header, &(self.time_ms, self.classes.names()));
         let runs = self.live_flows.values().flatten().map(|run| {
             (
                 self.partitions.intersection(&run.partitions.clone().into()),
@@ -238,20 +271,49 @@ impl Joiner {
                 SectionContent::MeasuredHead(head.clone(), *volumes),
             )
         });
-        let mut sections = Vec::from_iter(runs.chain(frames).chain(heads));
+        let resident = runs.chain(frames).chain(heads);
+        let mut sections =
+            Vec::from_iter(resident.map(|(partitions, content)| (partitions, SectionSource::Memory(content))));
+        for run in self.spilled_runs.values().flatten() {
+            sections.push((
+                self.partitions.intersection(&run.partitions),
+                SectionSource::SpilledRun(run.clone()),
+            ));
+        }
+        for frame in &self.spilled_frames {
+            sections.push((
+                frame.owned_partitions.clone(),
+                SectionSource::SpilledFrame(frame.clone()),
+            ));
+        }
         // If there are several parts, each gets few partitions. What the joiner frees soonest comes first, because the
         // snapshot keeps it in memory until its part is encoded. A reader accepts any order.
-        if self.memory_bytes() > get_limits().target_page_bytes {
-            sections.sort_by_key(|(partitions, content)| {
-                let is_long_lived = match content {
-                    SectionContent::Run(run) => Some(run.expiry_ms >= self.time_ms + SHORT_LIFETIME_MS),
+        if self.memory_bytes() + self.count_spilled_bytes() > get_limits().target_page_bytes {
+            sections.sort_by_key(|(partitions, source)| {
+                let is_long_lived = match source {
+                    SectionSource::Memory(SectionContent::Run(run)) => {
+                        Some(run.expiry_ms >= self.time_ms + SHORT_LIFETIME_MS)
+                    }
+                    SectionSource::SpilledRun(_) => Some(true),
                     _ => None,
                 };
-                (is_long_lived, partitions.iter().next())
+                let is_spilled = !matches!(source, SectionSource::Memory(_));
+                (is_spilled, is_long_lived, partitions.iter().next())
             });
         }
+        let copied_bytes = self
+            .live_flows
+            .values()
+            .flatten()
+            .map(|run| size_of_val(&run.fingerprints[..]));
         CheckpointParts {
-            header,
+            time_ms: self.time_ms,
+            hash_seed: self.hash_seed,
+            classes: self.classes.clone(),
+            _reservation: self
+                .memory
+                .as_ref()
+                .map(|memory| memory.pool.force_reserve(copied_bytes.sum())),
             unlisted_partitions: self.partitions.clone(),
             sections: sections.into(),
         }
@@ -304,6 +366,7 @@ impl Joiner {
                 }
             }
         }
+        self.limit_memory(0);
         Ok(())
     }
 

@@ -5,12 +5,16 @@
 
 use crate::boundary::MAX_REQUEST_DURATION_MS;
 use crate::flow::Flow;
-use crate::key::FlowKey;
+use crate::frame::IndexedFrame;
+use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
+use crate::label::ClassTable;
+use crate::live_flows::FlowRun;
 use crate::{JoinError, JoinInput, Joiner, KeyHash, KeySet, append_value, check_version};
 use splitpath_record::BlockReader;
 use splitpath_record::time::SLICE_MS;
 use splitpath_report::Totals;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(crate) const KEY_LIST_VERSION: u8 = 1;
@@ -20,8 +24,16 @@ pub const ENCODED_KEY_BYTES: usize = 6;
 pub struct JoinDifference {
     /// Without and with the change.
     pub joiners: [Joiner; 2],
-    /// The slice and the key of each record that only one joiner has, and that may not be joined yet.
-    pub changed_input: Vec<(u64, KeyHash)>,
+    pub changed_keys: ChangedKeys,
+}
+
+/// The keys of the records that only one joiner has, and that may not be joined yet.
+#[derive(Default)]
+pub struct ChangedKeys {
+    /// Shares its frames with that joiner.
+    input: JoinInput,
+    /// Each with its last slice.
+    patched_keys: Vec<(u64, KeyHash)>,
 }
 
 impl JoinDifference {
@@ -29,56 +41,87 @@ impl JoinDifference {
     pub fn new(mut old: Joiner) -> Result<Self, JoinError> {
         old.take_totals();
         let mut new = Joiner::new(old.settings, old.hash_seed, old.partitions.clone(), old.time_ms);
-        old.start_checkpoint().try_for_each(|(_, part)| new.restore(&part))?;
+        new.memory = old.memory.clone();
+        old.start_checkpoint().try_for_each(|part| new.restore(&part?.1))?;
         Ok(Self {
             joiners: [old, new],
-            changed_input: Vec::new(),
+            changed_keys: ChangedKeys::default(),
         })
     }
 
     /// Notes that the state of `keys` was replaced in one joiner, perhaps with other unjoined records.
     pub fn record_patched_keys(&mut self, keys: &[KeyHash]) {
         let slice_ms = self.joiners[0].time_ms.saturating_sub(SLICE_MS);
-        self.changed_input.extend(keys.iter().map(|&key| (slice_ms, key)));
+        self.changed_keys
+            .patched_keys
+            .extend(keys.iter().map(|&key| (slice_ms, key)));
     }
 
     /// Notes that only one joiner gets `input`.
     pub fn record_changed_input(&mut self, input: &JoinInput) {
-        let joined_until_ms = self.joiners[0].get_joined_until_ms();
-        self.changed_input.retain(|&(slice_ms, _)| slice_ms >= joined_until_ms);
-        self.changed_input.extend(input.iter_keys());
+        self.changed_keys = self.select_unjoined_changes();
+        self.changed_keys.input.append(input.clone());
     }
 
-    /// Returns the sorted keys for which equal further input could still give different totals.
-    pub fn list_differing_keys(&self) -> Vec<KeyHash> {
+    fn select_unjoined_changes(&self) -> ChangedKeys {
         let joined_until_ms = self.joiners[0].get_joined_until_ms();
-        let unjoined = self
-            .changed_input
+        let mut input = self.changed_keys.input.clone();
+        input.frames.retain(|frame| frame.slice_start_ms >= joined_until_ms);
+        input
+            .spilled_frames
+            .retain(|frame| frame.slice_start_ms >= joined_until_ms);
+        let patched_keys = self.changed_keys.patched_keys.iter().copied();
+        let patched_keys = patched_keys
+            .filter(|&(slice_ms, _)| slice_ms >= joined_until_ms)
+            .collect();
+        ChangedKeys { input, patched_keys }
+    }
+
+    /// Returns the sorted keys for which equal further input could still give different totals, or `None` if there are
+    /// more than `max_count`.
+    pub fn list_differing_keys(&self, max_count: usize) -> Result<Option<Vec<KeyHash>>, JoinError> {
+        let ChangedKeys { input, patched_keys } = self.select_unjoined_changes();
+        let mut keys = Vec::from_iter(patched_keys.into_iter().map(|(_, key)| key));
+        // A key can have many entries.
+        let max_length = max_count.saturating_mul(2);
+        let mut has_fitted = true;
+        input.visit_frames(self.joiners[0].hash_seed, |frame| {
+            if has_fitted {
+                keys.extend(frame.iter_hashes());
+                has_fitted = keys.len() <= max_length || sort_distinct_keys(&mut keys) <= max_count;
+            }
+        })?;
+        let groups = self
+            .joiners
             .iter()
-            .filter(|&&(slice_ms, _)| slice_ms >= joined_until_ms);
-        let mut keys: Vec<_> = unjoined.map(|&(_, key)| key).collect();
-        for &group in BTreeSet::from_iter(self.joiners.iter().flat_map(|joiner| joiner.live_flows.keys())) {
-            let mut digests = Vec::new();
-            self.joiners
+            .flat_map(|joiner| joiner.live_flows.keys().chain(joiner.spilled_runs.keys()));
+        for &group in BTreeSet::from_iter(groups) {
+            // The digests of a whole group of spilled flows may not fit into memory.
+            let is_spilled = self
+                .joiners
                 .iter()
-                .for_each(|joiner| joiner.append_flow_digests(group, &mut digests));
-            digests.sort_unstable();
-            keys.extend(
-                digests
-                    .chunk_by(PartialEq::eq)
-                    .filter(|equal| equal.len() == 1)
-                    .map(|unique| unique[0].0),
-            );
+                .any(|joiner| joiner.spilled_runs.contains_key(&group));
+            let width = if is_spilled { 1 } else { PARTITIONS_PER_GROUP };
+            for start in (group * PARTITIONS_PER_GROUP..(group + 1) * PARTITIONS_PER_GROUP).step_by(width.into()) {
+                if !has_fitted || keys.len() > max_length && sort_distinct_keys(&mut keys) > max_count {
+                    return Ok(None);
+                }
+                let mut digests = Vec::new();
+                for joiner in &self.joiners {
+                    joiner.append_flow_digests(start..start + width, &mut digests)?;
+                }
+                digests.sort_unstable();
+                let unique_digests = digests.chunk_by(PartialEq::eq).filter(|equal| equal.len() == 1);
+                keys.extend(unique_digests.map(|unique| unique[0].0));
+            }
         }
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+        Ok((sort_distinct_keys(&mut keys) <= max_count).then_some(keys))
     }
 
-    pub fn retain_keys(&mut self, keys: &KeySet) {
+    pub fn retain_keys(&mut self, keys: &KeySet) -> Result<(), JoinError> {
         self.joiners
             .iter_mut()
-            .for_each(|joiner| joiner.retain_keys(|key| keys.contains(key)));
+            .try_for_each(|joiner| joiner.retain_keys(|key| keys.contains(key)))
     }
 
     /// Returns the totals with the change minus those without it, since the last call.
@@ -90,47 +133,90 @@ impl JoinDifference {
     }
 }
 
+/// Sorts `keys`, removes the duplicates, and returns the remaining number.
+fn sort_distinct_keys(keys: &mut Vec<KeyHash>) -> usize {
+    keys.sort_unstable();
+    keys.dedup();
+    keys.len()
+}
+
 impl Joiner {
-    /// Appends, for each live flow of `group`, a digest of all that decides the effect of later records.
-    fn append_flow_digests(&self, group: u16, digests: &mut Vec<(KeyHash, u128)>) {
+    /// Appends the digests of the live flows of `partitions`, which lie in one group.
+    fn append_flow_digests(&self, partitions: Range<u16>, digests: &mut Vec<(KeyHash, u128)>) -> Result<(), JoinError> {
+        let group = partitions.start / PARTITIONS_PER_GROUP;
+        for run in self.live_flows.get(&group).into_iter().flatten() {
+            self.append_run_digests(run, &partitions, &self.classes, digests);
+        }
+        let mut classes = ClassTable::default();
+        for spilled in self.spilled_runs.get(&group).into_iter().flatten() {
+            let flows = spilled.find_flows(&partitions.clone().into(), |_| true)?;
+            if let Some(run) = spilled.load_flows(&flows, &mut classes)? {
+                self.append_run_digests(&run, &partitions, &classes, digests);
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends, for each flow of `partitions` in `run`, a digest of all that decides the effect of later records.
+    fn append_run_digests(
+        &self,
+        run: &FlowRun,
+        partitions: &Range<u16>,
+        classes: &ClassTable,
+        digests: &mut Vec<(KeyHash, u128)>,
+    ) {
         let joined_until_ms = self.get_joined_until_ms();
         let mut encoded = Vec::new();
-        for run in self.live_flows.get(&group).into_iter().flatten() {
-            for (index, hash) in run.iter_hashes() {
-                let (
-                    key,
-                    Flow {
-                        boundary,
-                        label,
-                        pending_join,
-                    },
-                ) = Flow::decode(run.flows.get_flow(index), run.slice_start_ms).expect("a joiner's flows are valid");
-                let expiry_ms = boundary.get_expiry_ms(&self.settings);
-                if expiry_ms < joined_until_ms {
-                    continue;
-                }
-                // How far earlier times are rounded up depends on how the slices were grouped.
-                let times_ms = [boundary.start_ms, boundary.side_end_ms[0], boundary.side_end_ms[1]]
-                    .map(|time_ms| time_ms.max(joined_until_ms.saturating_sub(MAX_REQUEST_DURATION_MS)));
-                let class = (&self.classes.names()[label.class_index()], label.get_outcomes());
-                let sides = (boundary.side_flags, boundary.name_digests);
-                encoded.clear();
-                append_value(
-                    &mut encoded,
-                    &(key.as_bytes(), expiry_ms, times_ms, sides, class, pending_join),
-                );
-                digests.push((hash, xxh3_128_with_seed(&encoded, self.hash_seed)));
+        for (index, hash) in run
+            .iter_hashes()
+            .filter(|(_, hash)| partitions.contains(&hash.partition))
+        {
+            let (key, flow) =
+                Flow::decode(run.flows.get_flow(index), run.slice_start_ms).expect("a joiner's flows are valid");
+            let Flow {
+                boundary,
+                label,
+                pending_join,
+            } = flow;
+            let expiry_ms = boundary.get_expiry_ms(&self.settings);
+            if expiry_ms < joined_until_ms {
+                continue;
             }
+            // How far earlier times are rounded up depends on how the slices were grouped.
+            let times_ms = [boundary.start_ms, boundary.side_end_ms[0], boundary.side_end_ms[1]]
+                .map(|time_ms| time_ms.max(joined_until_ms.saturating_sub(MAX_REQUEST_DURATION_MS)));
+            let class = (&classes.names()[label.class_index()], label.get_outcomes());
+            let sides = (boundary.side_flags, boundary.name_digests);
+            encoded.clear();
+            append_value(
+                &mut encoded,
+                &(key.as_bytes(), expiry_ms, times_ms, sides, class, pending_join),
+            );
+            digests.push((hash, xxh3_128_with_seed(&encoded, self.hash_seed)));
         }
     }
 }
 
 impl JoinInput {
+    /// Calls `visit_frame` with each frame, of which only one spilled frame is in memory at a time.
+    fn visit_frames(&self, hash_seed: u64, mut visit_frame: impl FnMut(&IndexedFrame)) -> Result<(), JoinError> {
+        self.frames.iter().for_each(&mut visit_frame);
+        for spilled in &self.spilled_frames {
+            spilled
+                .load_frame(&spilled.partitions, hash_seed)?
+                .iter()
+                .for_each(&mut visit_frame);
+        }
+        Ok(())
+    }
+
     /// Returns the start of the slice and the key of each entry.
-    pub fn iter_keys(&self) -> impl Iterator<Item = (u64, KeyHash)> {
-        self.frames
-            .iter()
-            .flat_map(|frame| frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
+    pub fn list_keys(&self, hash_seed: u64) -> Result<Vec<(u64, KeyHash)>, JoinError> {
+        let mut keys = Vec::new();
+        self.visit_frames(hash_seed, |frame| {
+            keys.extend(frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
+        })?;
+        Ok(keys)
     }
 }
 
@@ -145,8 +231,7 @@ pub fn list_block_keys<'a>(
             keys.push(FlowKey::encode(entry.protocol, &entry.endpoints, &mut [0; _]).compute_hash(hash_seed));
         })?;
     }
-    keys.sort_unstable();
-    keys.dedup();
+    sort_distinct_keys(&mut keys);
     Ok(keys)
 }
 

@@ -6,10 +6,11 @@ use crate::flow::Flow;
 use crate::frame::IndexedFrame;
 use crate::head_volumes::MeasuredHeads;
 use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
-use crate::label::{ClassTable, FIXED_CLASS_COUNT, Labeller, SlicePolicy};
+use crate::label::{ClassKey, ClassTable, FIXED_CLASS_COUNT, Labeller, SlicePolicy};
 use crate::live_flows::{FlowRun, RunBuilder};
 use crate::parallel::{choose_thread_count, map_in_parallel};
 use crate::slice_join::{MAX_TILE_ENTRY_COUNT, SliceJoin};
+use crate::spill::{JoinMemory, SpilledFrame, SpilledRun};
 use crate::tile_join::TileOutput;
 use crate::{JoinError, JoinInput, KeyHash};
 use bytes::Bytes;
@@ -18,12 +19,15 @@ use splitpath_record::{JoinSettings, PartitionSet};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Joins, labels and counts the records of a set of partitions.
 ///
 /// A slice is joined once the input of the following join window is known, so every flow is labelled when its first
 /// record is counted. At time T, the totals produced so far are those of exactly the records that start before
 /// T - [`JoinSettings::get_lookahead_ms`]. They depend neither on the chunking of the input nor on checkpoints.
+///
+/// After [`JoinError::UnreadableSpill`], the joiner must be discarded.
 pub struct Joiner {
     pub(crate) settings: JoinSettings,
     pub(crate) hash_seed: u64,
@@ -35,6 +39,15 @@ pub struct Joiner {
     /// The runs of each group of partitions.
     pub(crate) live_flows: BTreeMap<u16, Vec<FlowRun>>,
     pub(crate) classes: ClassTable,
+    /// `None`: the memory is unlimited.
+    pub(crate) memory: Option<JoinMemory>,
+    /// What `frames` and `live_flows` would also have with unlimited memory.
+    pub(crate) spilled_frames: Vec<SpilledFrame>,
+    pub(crate) spilled_runs: BTreeMap<u16, Vec<SpilledRun>>,
+    /// The copy of `classes` that the latest spilled runs share.
+    pub(crate) spilled_class_names: Arc<[ClassKey]>,
+    /// The size of the last input, which predicts that of the next.
+    pub(crate) last_input_bytes: usize,
     /// The number of classes that live flows had when `classes` was last compacted.
     used_class_count: usize,
     /// One for each thread.
@@ -55,10 +68,23 @@ impl Joiner {
             measured_heads: MeasuredHeads::default(),
             live_flows: BTreeMap::new(),
             classes: ClassTable::default(),
+            memory: None,
+            spilled_frames: Vec::new(),
+            spilled_runs: BTreeMap::new(),
+            spilled_class_names: Arc::default(),
+            last_input_bytes: 0,
             used_class_count: 0,
             labellers: Vec::new(),
             accumulator: Accumulator::default(),
             clock_samples: ClockSamples::default(),
+        }
+    }
+
+    /// Keeps the joiner's flows and frames within `memory`.
+    pub fn with_memory(self, memory: JoinMemory) -> Self {
+        Self {
+            memory: Some(memory),
+            ..self
         }
     }
 
@@ -83,18 +109,41 @@ impl Joiner {
 
     /// Returns the number of stored flows, including expired ones that are not yet freed.
     pub fn live_flow_count(&self) -> usize {
-        self.live_flows.values().flatten().map(FlowRun::flow_count).sum()
+        let spilled_count: usize = self.spilled_runs.values().flatten().map(|run| run.flow_count).sum();
+        spilled_count
+            + self
+                .live_flows
+                .values()
+                .flatten()
+                .map(FlowRun::flow_count)
+                .sum::<usize>()
     }
 
-    /// Returns the approximate size of the live flows and of the input that is not yet joined.
+    /// Returns the approximate size of the live flows and of the input that is not yet joined, unless spilled.
     pub fn memory_bytes(&self) -> usize {
         let flow_bytes: usize = self.live_flows.values().flatten().map(FlowRun::memory_bytes).sum();
         flow_bytes + self.frames.iter().map(IndexedFrame::memory_bytes).sum::<usize>()
     }
 
+    /// Returns about the size of what a checkpoint has beside [`memory_bytes`](Self::memory_bytes).
+    pub fn count_spilled_bytes(&self) -> usize {
+        let flow_bytes: usize = self
+            .spilled_runs
+            .values()
+            .flatten()
+            .map(SpilledRun::get_encoded_bytes)
+            .sum();
+        flow_bytes
+            + self
+                .spilled_frames
+                .iter()
+                .map(SpilledFrame::get_loaded_bytes)
+                .sum::<usize>()
+    }
+
     /// Takes all inputs of each of `slices`, by its start, and advances to the end of the last. Slices without records
-    /// may be skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`, in any order. An error
-    /// changes nothing.
+    /// may be skipped. Each input is a concatenation of frames from `ScatteredChunk::extract`, in any order. Invalid
+    /// input changes nothing.
     pub fn process_slices(&mut self, slices: BTreeMap<u64, Vec<Bytes>>, policy: &SlicePolicy) -> Result<(), JoinError> {
         let mut input = JoinInput::default();
         let mut end_ms = self.time_ms;
@@ -107,45 +156,58 @@ impl Joiner {
         self.process_input(input, end_ms, policy)
     }
 
-    /// Takes `input`, which has all records from the joiner's time to `end_ms`, and advances to `end_ms`. An error
-    /// changes nothing.
+    /// Takes `input`, which has all records from the joiner's time to `end_ms`, and advances to `end_ms`. Invalid
+    /// input changes nothing.
     pub fn process_input(&mut self, mut input: JoinInput, end_ms: u64, policy: &SlicePolicy) -> Result<(), JoinError> {
-        if let Some(frame) = input.frames.iter().find(|frame| frame.slice_start_ms < self.time_ms) {
+        if let Some(slice_start_ms) = find_first_slice_ms(&input.frames, &input.spilled_frames)
+            && slice_start_ms < self.time_ms
+        {
             return Err(JoinError::SliceOutOfOrder {
-                slice_start_ms: frame.slice_start_ms,
+                slice_start_ms,
                 time_ms: self.time_ms,
             });
         }
+        self.last_input_bytes = input.memory_bytes() + input.count_spilled_bytes();
+        (input.spilled_frames).retain_mut(|frame| frame.retain_partitions(&self.partitions));
+        self.spilled_frames.append(&mut input.spilled_frames);
         input
             .frames
             .retain_mut(|frame| frame.retain_partitions(&self.partitions));
         self.frames.append(&mut input.frames);
         self.measured_heads.append(input.measured_heads);
-        self.advance_to(end_ms, policy);
-        Ok(())
+        self.advance_to(end_ms, policy)
     }
 
     /// Declares that there is no further input before `time_ms`, which is rounded down to the start of a slice.
-    pub fn advance_to(&mut self, time_ms: u64, policy: &SlicePolicy) {
+    pub fn advance_to(&mut self, time_ms: u64, policy: &SlicePolicy) -> Result<(), JoinError> {
         let time_ms = align_down(time_ms, SLICE_MS);
         if time_ms <= self.time_ms {
-            return;
+            return Ok(());
         }
         self.time_ms = time_ms;
         let joined_until_ms = self.get_joined_until_ms();
         self.frames.sort_by_key(|frame| frame.slice_start_ms);
-        while let Some(&IndexedFrame { slice_start_ms, .. }) = self.frames.first()
+        while let Some(slice_start_ms) = find_first_slice_ms(&self.frames, &self.spilled_frames)
             && slice_start_ms < joined_until_ms
         {
             // The available slices of an interval are joined as one, which spreads the fixed cost of small slices.
             let slice_end_ms = joined_until_ms.min((slice_start_ms + 1).next_multiple_of(INTERVAL_MS));
-            self.join_slice(slice_start_ms..slice_end_ms, policy);
+            self.free_dead_spilled_runs(slice_start_ms);
+            if self.needs_passes(slice_end_ms) {
+                self.join_in_passes(slice_start_ms..slice_end_ms, policy)?;
+            } else {
+                let frames = std::mem::take(&mut self.frames);
+                self.frames = self.join_frames(frames, slice_start_ms..slice_end_ms, slice_end_ms, policy);
+                self.limit_memory(0);
+            }
         }
         self.measured_heads.0.retain(|head, _| head.until_ms > joined_until_ms);
         self.free_dead_flows(joined_until_ms);
         if self.classes.names().len() > 2 * (self.used_class_count + policy.rules.classes().len()) + FIXED_CLASS_COUNT {
             self.compact_classes();
         }
+        self.limit_memory(self.last_input_bytes);
+        Ok(())
     }
 
     /// Drops the classes that no live flow has, so that those of earlier rules do not accumulate.
@@ -168,6 +230,18 @@ impl Joiner {
         let flows = run.decode_flows().map(Some);
         self.import_flows(run.slice_start_ms..run.expiry_ms, flows, class_indexes, partitions)
             .expect("a joiner's flows are valid");
+    }
+
+    /// Resolves the names of the frames that a join until `slice_end_ms` reads, so that its passes can share them.
+    pub(crate) fn resolve_own_names(&mut self, slice_end_ms: u64, policy: &SlicePolicy) {
+        let hash_seed = self.hash_seed;
+        let end_ms = slice_end_ms + self.settings.get_lookahead_ms();
+        let thread_count = choose_thread_count(self.frames.iter().map(IndexedFrame::entry_count).sum(), 0);
+        let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
+        let frames = self.frames.iter_mut().filter(|frame| frame.slice_start_ms < end_ms);
+        map_in_parallel(labellers, frames, |labeller, frame| {
+            frame.resolve_names(hash_seed, Some(labeller))
+        });
     }
 
     /// Counts the entries of `slice_ms` in `frames`, which are sorted by slice. Changes no live flow.
@@ -223,13 +297,18 @@ impl Joiner {
         totals
     }
 
-    fn join_slice(&mut self, slice_ms: Range<u64>, policy: &SlicePolicy) {
+    /// Joins `slice_ms` of the sorted `frames`, and returns the later ones. Frees the runs that are dead at `free_at_ms`.
+    pub(crate) fn join_frames(
+        &mut self,
+        mut frames: Vec<IndexedFrame>,
+        slice_ms: Range<u64>,
+        free_at_ms: u64,
+        policy: &SlicePolicy,
+    ) -> Vec<IndexedFrame> {
         let slice_end_ms = slice_ms.end;
-        let mut frames = std::mem::take(&mut self.frames);
         let outputs = self.count_slice(&mut frames, slice_ms, policy);
         let joined_frames = frames.extract_if(.., |frame| frame.slice_start_ms < slice_end_ms);
         let threads = &mut vec![(); choose_thread_count(joined_frames.map(|frame| frame.entry_count()).sum(), 0)];
-        self.frames = frames;
         map_in_parallel(threads, self.live_flows.iter_mut(), |_, (group, runs)| {
             let later_outputs = outputs[outputs.partition_point(|(other, _)| other < group)..].iter();
             for (_, output) in later_outputs.take_while(|(other, _)| other == group) {
@@ -237,7 +316,7 @@ impl Joiner {
                     runs[run_index as usize].remove_flow(flow_index as usize);
                 }
             }
-            free_dead_runs(runs, slice_end_ms);
+            free_dead_runs(runs, free_at_ms);
         });
         for (group, mut output) in outputs {
             self.live_flows.entry(group).or_default().append(&mut output.new_runs);
@@ -245,6 +324,7 @@ impl Joiner {
                 self.clock_samples.add_flow(client_tap, server_tap, delay_ms);
             }
         }
+        frames
     }
 
     /// Returns the signed deltas produced since the last call.
@@ -267,6 +347,10 @@ impl Joiner {
         self.accumulator.add_totals(&other.take_totals());
         self.partitions = self.partitions.union(&other.partitions);
         self.frames.append(&mut other.frames);
+        self.spilled_frames.append(&mut other.spilled_frames);
+        for (group, mut runs) in other.spilled_runs {
+            self.spilled_runs.entry(group).or_default().append(&mut runs);
+        }
         self.measured_heads.append(other.measured_heads);
         let class_indexes = self.classes.import_names(other.classes.names());
         let has_same_classes = class_indexes.iter().copied().eq(0..class_indexes.len() as u32);
@@ -321,6 +405,11 @@ impl Joiner {
     pub fn retain(&mut self, partitions: &PartitionSet) {
         self.partitions = self.partitions.intersection(partitions);
         self.frames.retain_mut(|frame| frame.retain_partitions(partitions));
+        self.spilled_frames
+            .retain_mut(|frame| frame.retain_partitions(partitions));
+        for run in self.spilled_runs.values_mut().flatten() {
+            run.partitions = run.partitions.intersection(partitions);
+        }
         self.measured_heads
             .0
             .retain(|head, _| partitions.contains(head.hash.partition));
@@ -331,7 +420,7 @@ impl Joiner {
         self.free_dead_flows(self.get_joined_until_ms());
     }
 
-    /// Returns the key of each live flow and of each entry that is not yet joined.
+    /// Returns the key of each live flow and of each entry that is not yet joined, unless it is spilled.
     pub fn iter_keys(&self) -> impl Iterator<Item = KeyHash> {
         let flows = self
             .live_flows
@@ -343,7 +432,7 @@ impl Joiner {
     }
 
     /// Drops the live flows and the unjoined input of every key but those that are kept. Totals are unchanged.
-    pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
+    pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) -> Result<(), JoinError> {
         for frame in std::mem::take(&mut self.frames) {
             let kept = frame.select_entries(&self.partitions, &is_kept);
             self.frames
@@ -357,7 +446,10 @@ impl Joiner {
             .values_mut()
             .flatten()
             .for_each(|run| run.retain_flows(&is_kept));
+        self.retain_spilled_keys(is_kept)?;
         self.free_dead_flows(self.get_joined_until_ms());
+        self.limit_memory(0);
+        Ok(())
     }
 
     fn free_dead_flows(&mut self, joined_until_ms: u64) {
@@ -365,7 +457,20 @@ impl Joiner {
             free_dead_runs(runs, joined_until_ms);
             !runs.is_empty()
         });
+        self.free_dead_spilled_runs(joined_until_ms);
     }
+
+    fn free_dead_spilled_runs(&mut self, joined_until_ms: u64) {
+        self.spilled_runs.retain(|_, runs| {
+            runs.retain(|run| run.is_live_at(joined_until_ms));
+            !runs.is_empty()
+        });
+    }
+}
+
+fn find_first_slice_ms(frames: &[IndexedFrame], spilled_frames: &[SpilledFrame]) -> Option<u64> {
+    let spilled_ms = spilled_frames.iter().map(|frame| frame.slice_start_ms);
+    frames.iter().map(|frame| frame.slice_start_ms).chain(spilled_ms).min()
 }
 
 fn free_dead_runs(runs: &mut Vec<FlowRun>, joined_until_ms: u64) {

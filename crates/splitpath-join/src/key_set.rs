@@ -40,12 +40,16 @@ impl FromIterator<KeyHash> for KeySet {
             .collect();
         let word_count = (hashes.len() * FILTER_BITS_PER_KEY / 64).next_power_of_two().max(64);
         let mut filter = vec![0; word_count];
+        let mut has_keys = [false; PARTITION_COUNT as usize];
         for hash in &hashes {
+            has_keys[usize::from(hash.partition)] = true;
             filter[hash.fingerprint as usize / 64 % word_count] |= 1 << (hash.fingerprint % 64);
         }
         Self {
             filter,
-            partitions: hashes.iter().map(|hash| hash.partition).collect(),
+            partitions: (0..PARTITION_COUNT)
+                .filter(|&partition| has_keys[usize::from(partition)])
+                .collect(),
             hashes,
         }
     }

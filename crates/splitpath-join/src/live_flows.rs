@@ -5,9 +5,10 @@
 use crate::flow::Flow;
 use crate::key::{Fingerprint, FlowKey, KeyHash, PARTITIONS_PER_GROUP, get_index_in_group};
 use crate::key_set::KeySet;
+use crate::spill::Reservation;
 use splitpath_record::PartitionSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// The fingerprint of a flow that a later slice has continued or ended.
 pub(crate) const REMOVED: Fingerprint = 0;
@@ -16,11 +17,12 @@ pub(crate) const SHORT_LIFETIME_MS: u64 = 90_000;
 /// A run is rewritten when more than one in this many of its flows are removed.
 const COMPACTION_DIVISOR: usize = 3;
 
-#[derive(Clone, Default)]
 pub(crate) struct EncodedFlows {
     /// The start of each flow in `encoded`.
     pub offsets: Vec<u32>,
     pub encoded: Vec<u8>,
+    /// For the whole run. It is set after the join that has created the run.
+    pub reservation: OnceLock<Reservation>,
 }
 
 impl EncodedFlows {
@@ -160,7 +162,11 @@ impl FlowRun {
             offsets.extend(self.flows.offsets[span.clone()].iter().map(|offset| offset - distance));
             encoded.extend_from_slice(self.flows.get_flows(span.clone()));
         }
-        let flows = Arc::new(EncodedFlows { offsets, encoded });
+        let flows = Arc::new(EncodedFlows {
+            offsets,
+            encoded,
+            reservation: OnceLock::new(),
+        });
         Self {
             partitions: self.partitions.clone(),
             fingerprints,
@@ -238,6 +244,7 @@ impl RunBuilder {
             flows: Arc::new(EncodedFlows {
                 offsets: Vec::from_iter(self.flows.iter().map(|&(_, offset)| offset)),
                 encoded: self.encoded.clone(),
+                reservation: OnceLock::new(),
             }),
             removed_count: 0,
         };

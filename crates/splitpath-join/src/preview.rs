@@ -47,9 +47,13 @@ fn get_frame_address(frame: &IndexedFrame) -> usize {
 }
 
 impl Joiner {
-    /// Counts the step of the next slice, whose input so far is `input`. Returns `None` if that step counts nothing.
+    /// Counts the step of the next slice, whose input so far is `input`. Returns `None` if that step counts nothing,
+    /// or does not fit into memory.
     pub fn preview_step(&mut self, mut input: JoinInput, policy: &SlicePolicy) -> Option<StepPreview> {
         self.time_ms.checked_sub(self.settings.get_lookahead_ms())?;
+        if self.needs_passes(self.get_joined_until_ms() + SLICE_MS) || !input.spilled_frames.is_empty() {
+            return None;
+        }
         input.frames.retain(|frame| frame.slice_start_ms == self.time_ms);
         let own_count = self.frames.len();
         let mut frames = std::mem::take(&mut self.frames);
@@ -84,7 +88,7 @@ impl Joiner {
             && preview.partitions == self.partitions
             && Arc::ptr_eq(&preview.policy.rules, &policy.rules)
             && preview.policy.is_shed == policy.is_shed;
-        if !is_same_step {
+        if !is_same_step || self.has_spilled_state() || !input.spilled_frames.is_empty() {
             return None;
         }
         let mut dropped_frames = preview.frames.clone();
@@ -120,15 +124,19 @@ impl Joiner {
         })
     }
 
-    /// Returns what [`take_totals`](Self::take_totals) will return after `input` has been processed.
-    pub fn complete_totals(&mut self, mut partial: PartialTotals, input: &JoinInput) -> Totals {
+    /// Returns what [`take_totals`](Self::take_totals) will return after `input` has been processed, unless a
+    /// patch has caused a spill since `subtract_changes`.
+    pub fn complete_totals(&mut self, mut partial: PartialTotals, input: &JoinInput) -> Option<Totals> {
+        if self.has_spilled_state() {
+            return None;
+        }
         let own_heads = self.measured_heads.clone();
         self.measured_heads.append(input.measured_heads.clone());
         partial
             .totals
             .merge(&self.preview_keys(&partial.changed_keys, &input.frames, &partial.policy));
         self.measured_heads = own_heads;
-        partial.totals
+        Some(partial.totals)
     }
 
     /// Returns the keys for which a record of `lookahead` may lie in a head that a record of `slice` begins.

@@ -16,7 +16,26 @@ impl MemoryBudget {
         }
     }
 
-    /// The live flows and fetched records of live work.
+    /// The live flows and fetched records that stay in memory, of live work and corrections together.
+    pub fn get_pool_bytes(self) -> usize {
+        /// The program, one chunk that is being hashed, and the batches and blobs in transit. No budget scales these.
+        const FIXED_BYTES: usize = 160 << 20;
+        (self.total_bytes - self.get_pass_bytes())
+            .saturating_sub(FIXED_BYTES)
+            .clamp(self.total_bytes / 8, self.total_bytes / 2)
+    }
+
+    /// What live work allocates beside the pool while it joins some partitions, or loads a checkpoint.
+    pub fn get_pass_bytes(self) -> usize {
+        self.total_bytes / 8
+    }
+
+    /// The same for a correction.
+    pub fn get_correction_pass_bytes(self) -> usize {
+        self.total_bytes / 16
+    }
+
+    /// The pool, the passes and a correction's keys. Live work may use all of it while nothing can be spilled.
     pub fn get_join_bytes(self) -> usize {
         self.total_bytes / 4 * 3
     }

@@ -480,6 +480,10 @@ fn count_fault(cluster: &SimulatedCluster, kind: FaultKind) {
     world.count_event(&format!("{kind:?}"));
     if kind != RepairDisk {
         world.count_race("fault");
+        let mut files = cluster.nodes.iter().flat_map(|slot| slot.disk.list_files());
+        if files.any(|(path, _)| path.parent().is_some_and(|directory| directory.ends_with("spill"))) {
+            world.count_event("fault during a spill");
+        }
     }
 }
 

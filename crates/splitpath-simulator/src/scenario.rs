@@ -437,7 +437,7 @@ fn generate_engine_config(random: &mut Rng, features: ScenarioFeatures) -> Engin
         checkpoint_bytes: choose_value(random, &[2000, 10_000, 1 << 20]),
         checkpoint_interval_ms: choose_value(random, &[3000, 600_000]),
         chunk_bytes: choose_value(random, &[1000, 1 << 20]),
-        memory_budget_bytes: choose_value(random, &[None, None, None, Some(100_000)]),
+        memory_budget_bytes: choose_value(random, &[None, None, Some(8000), Some(100_000)]),
         scatter_cache_bytes: choose_value(random, &[4000, 1 << 20]),
         correction_interval_ms: choose_value(random, &[200, 2000]),
     }

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::thread;
 
 /// Each occurs in more than a twentieth of all seeds.
-const EXPECTED_EVENTS: [&str; 49] = [
+const EXPECTED_EVENTS: [&str; 50] = [
     "KillNode",
     "StopNode",
     "PowerLoss",
@@ -50,6 +50,7 @@ const EXPECTED_EVENTS: [&str; 49] = [
     "rule change",
     "log expiry",
     "fault during a correction",
+    "fault during a spill",
     "fault during unrestored shedding",
     "late records during a correction",
     "interrupted correction",

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use splitpath_runtime::WorkClass;
 use splitpath_state::ClusterState;
 use splitpath_state::streams::COPY_COUNT;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 /// A blob leaves this multiple of its size free, so that totals still fit once the large parts of a checkpoint do not.
@@ -17,12 +18,34 @@ impl Storage {
             .file_system_bytes
             .load(Ordering::Relaxed)
             .saturating_sub(self.config.reserve_bytes);
+        let budget_bytes = self.config.disk_budget_bytes.unwrap_or(u64::MAX);
         DiskUsage {
             log_bytes: self.log.get_disk_bytes(),
             blob_bytes: self.blob_store.get_disk_bytes(),
             checkpoint_bytes: self.checkpoint_bytes.load(Ordering::Relaxed),
-            capacity_bytes: usable_bytes.min(self.config.disk_budget_bytes.unwrap_or(u64::MAX)),
+            capacity_bytes: usable_bytes.min(budget_bytes.saturating_sub(self.spill_bytes.load(Ordering::Relaxed))),
         }
+    }
+
+    /// Returns the directory for the temporary files of flows that exceed the memory budget.
+    pub fn get_spill_directory(&self) -> PathBuf {
+        self.directory.join("spill")
+    }
+
+    /// Takes `size_bytes` for such a file from the capacity. Fails if the node would then refuse batches.
+    pub fn reserve_spill_space(&self, size_bytes: u64) -> Result<()> {
+        let mut usage = self.get_disk_usage();
+        usage.capacity_bytes = usage.capacity_bytes.saturating_sub(size_bytes);
+        ensure!(!usage.is_full(), usage.describe_full_disk());
+        self.spill_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let subtract_size = |total_bytes: u64| Some(total_bytes.saturating_sub(size_bytes));
+        _ = (self.file_system_bytes).fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_size);
+        Ok(())
+    }
+
+    /// Inverts `reserve_spill_space`. The next measurement of the file system finds the freed space.
+    pub fn release_spill_space(&self, size_bytes: u64) {
+        self.spill_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
     }
 
     pub(crate) fn record_checkpoint_size(&self, state: &ClusterState) {

@@ -79,6 +79,8 @@ pub struct SharedStorage {
     pub(crate) file_system_bytes: AtomicU64,
     /// See [`DiskUsage::checkpoint_bytes`].
     pub(crate) checkpoint_bytes: AtomicU64,
+    /// The size of the files in [`Storage::get_spill_directory`].
+    pub(crate) spill_bytes: AtomicU64,
     pub(crate) relay: Mutex<crate::blob_relay::RelayState>,
     pub(crate) is_disk_hung: AtomicBool,
     /// When the writers of recently active streams last sent a request to this node.
@@ -119,6 +121,7 @@ impl Storage {
             broadcast_blobs: Mutex::default(),
             file_system_bytes: AtomicU64::default(),
             checkpoint_bytes: AtomicU64::default(),
+            spill_bytes: AtomicU64::default(),
             relay: Mutex::default(),
             is_disk_hung: AtomicBool::default(),
             append_times: Mutex::default(),

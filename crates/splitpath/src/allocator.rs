@@ -8,6 +8,7 @@
 
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
+use std::ops::RangeInclusive;
 use std::ptr::{NonNull, null_mut};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
@@ -208,11 +209,50 @@ pub fn release_unused_memory() {
         resident_bytes = peak_bytes.max(resident_bytes);
         if peak_bytes < resident_bytes / 2 {
             resident_bytes = peak_bytes;
-            #[cfg(target_env = "gnu")]
-            // SAFETY: the function is thread-safe, and touches only free memory.
-            ALLOCATOR.try_use_heap(|| unsafe { libc::malloc_trim(0) });
+            trim_heap();
         }
     }
+}
+
+fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the function is thread-safe, and touches only free memory.
+    ALLOCATOR.try_use_heap(|| unsafe { libc::malloc_trim(0) });
+}
+
+/// Returns the free memory of both allocators to the system whenever the process nears `budget_bytes`. Returns only
+/// if the resident size is unknown.
+pub fn release_memory_near_budget(budget_bytes: usize) {
+    /// About the rate at which one thread touches fresh pages.
+    const GROWTH_BYTES_PER_MS: usize = 1 << 20;
+    const POLL_INTERVAL_MS: RangeInclusive<usize> = 25..=1000;
+    /// After a release, a smaller growth cannot have left much to release.
+    const MIN_GROWTH_BYTES: usize = 16 << 20;
+    let max_bytes = budget_bytes / 8 * 7;
+    let mut min_resident_bytes = 0;
+    while let Some(resident_bytes) = read_resident_bytes() {
+        min_resident_bytes = resident_bytes.min(min_resident_bytes);
+        if resident_bytes > max_bytes.max(min_resident_bytes + MIN_GROWTH_BYTES) {
+            trim_heap();
+            // SAFETY: the function is thread-safe, and touches only free memory.
+            unsafe { mimalloc::sys::mi_collect(true) };
+            min_resident_bytes = read_resident_bytes().unwrap_or_default();
+            tracing::debug!(
+                resident_bytes,
+                remaining_bytes = min_resident_bytes,
+                "released free memory"
+            );
+        }
+        let delay_ms = max_bytes.saturating_sub(resident_bytes) / GROWTH_BYTES_PER_MS;
+        let delay_ms = delay_ms.clamp(*POLL_INTERVAL_MS.start(), *POLL_INTERVAL_MS.end());
+        std::thread::sleep(Duration::from_millis(delay_ms as u64));
+    }
+}
+
+/// See proc_pid_statm(5).
+fn read_resident_bytes() -> Option<usize> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
 #[cfg(test)]

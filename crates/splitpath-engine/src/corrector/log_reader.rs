@@ -1,6 +1,7 @@
 //! Fetches the records of a stage's steps from their holders.
 
 use super::step_divider::{CorrectionStep, StageLog, StepDivider};
+use crate::join_budget::JoinRole;
 use crate::live_flows::StoredFilter;
 use crate::owner::{InputQuota, read_records};
 use crate::protocol::FetchRecords;
@@ -11,7 +12,6 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use splitpath_join::JoinInput;
 use splitpath_record::PartitionSet;
-use splitpath_runtime::WorkClass;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{BlockSelection, Correction, CorrectionStage};
 use std::ops::Range;
@@ -89,10 +89,6 @@ impl LogReader {
 }
 
 impl StageJob {
-    pub fn get_budget_bytes(&self) -> usize {
-        self.services.get_join_budget(WorkClass::Background, &self.partitions)
-    }
-
     async fn list_steps(&self, time_ms: Range<u64>, scope: &ReadScope) -> BoxStream<'_, CorrectionStep> {
         let steps = &self.planned_steps;
         // They start at another time if the checkpoint before the stage has changed since they were planned.
@@ -130,7 +126,7 @@ impl StageJob {
             }
             ReadScope::Keys(filter) => filter.as_ref().map_or(&[][..], |filter| &filter.key_lists),
         };
-        let quota = InputQuota::from_budget(self.get_budget_bytes());
+        let quota = InputQuota::default();
         let mut fetches = Vec::new();
         let read_lists = [&step.changed[0], &step.changed[1], &step.unchanged];
         for read in read_lists.into_iter().flatten() {
@@ -146,7 +142,13 @@ impl StageJob {
                 zone_holders: None,
                 key_lists: key_lists.to_vec(),
             };
-            fetches.push(read_records(&self.services, request, read.holder, &quota));
+            fetches.push(read_records(
+                &self.services,
+                request,
+                read.holder,
+                JoinRole::Corrector,
+                &quota,
+            ));
         }
         let mut inputs = try_join_all(fetches).await?.into_iter();
         let [removed, added, unchanged] = read_lists.map(|reads| {

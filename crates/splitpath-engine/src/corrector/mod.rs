@@ -6,7 +6,7 @@ mod step_divider;
 
 pub(crate) use step_divider::{CorrectionStep, StageLog, StepDivider};
 
-use crate::owner::QuotaExceeded;
+use crate::join_budget::QuotaExceeded;
 use crate::services::{Retry, Services};
 use anyhow::{Context, Result};
 use log_reader::StageJob;
@@ -126,11 +126,14 @@ impl Corrector {
             result = join_job(job, self.last_flows.take()) => result,
             Ok(_) = states.wait_for(is_obsolete) => return Ok(()),
         };
-        match result {
+        let result = async {
+            let (join, flows) = result?;
+            join.commit_difference(flows).await
+        };
+        match result.await {
             Err(error) if error.is::<QuotaExceeded>() => self.max_partition_count = partition_count.div_ceil(2),
             result => {
-                let (join, flows) = result?;
-                self.last_flows = Some(join.commit_difference(flows).await?);
+                self.last_flows = Some(result?);
                 // One hot key must not keep the passes over all other partitions small.
                 self.max_partition_count = self
                     .max_partition_count

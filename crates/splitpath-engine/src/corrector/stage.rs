@@ -1,14 +1,15 @@
 //! Joins one stage without and with a correction, and stores the difference.
 
 use super::log_reader::{FetchedStep, LogReader, ReadScope, StageJob};
+use crate::join_budget::{JoinRole, QuotaExceeded};
 use crate::live_flows::{FlowLoader, StoredFilter, has_same_content};
-use crate::owner::{QuotaExceeded, encode_totals, measure_heads};
+use crate::owner::{encode_totals, measure_heads};
 use crate::services::spawn_task;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
 use splitpath_join::{
-    ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinInput, Joiner, KeyHash, KeySet, SlicePolicy, encode_keys,
+    ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinError, Joiner, KeyHash, KeySet, SlicePolicy, encode_keys,
     filter_checkpoint,
 };
 use splitpath_record::time::format_time;
@@ -68,35 +69,38 @@ impl StageJoin {
         let keeps_all_keys = complete_filter.is_some();
         // The flows of expired records never meet the retained log.
         let needs_patch = !job.correction.is_expired();
-        let extract_result = move || {
+        let max_key_count = services.get_max_differing_key_count(&job.partitions);
+        let extract_result = move || -> Result<_> {
             let keys = if needs_patch {
-                difference.list_differing_keys()
+                let keys = difference.list_differing_keys(max_key_count)?;
+                keys.ok_or(QuotaExceeded(max_key_count * size_of::<KeyHash>()))?
             } else {
                 Vec::new()
             };
             let totals = encode_totals(&difference.take_totals());
             let key_set = KeySet::from_iter(keys.iter().copied());
             if !keeps_all_keys {
-                difference.retain_keys(&key_set);
+                difference.retain_keys(&key_set)?;
             }
-            (difference, keys, key_set, totals)
+            Ok((difference, keys, key_set, totals))
         };
-        let (difference, keys, key_set, totals) = services.run_computation(revision, extract_result).await;
+        let (difference, keys, key_set, totals) = services.run_computation(revision, extract_result).await?;
         let mut patch = Patch {
             keys: self.store_keys(&keys).await?,
             flows: Vec::new(),
         };
         if !patch.is_empty() {
-            let parts = difference.joiners[1].start_checkpoint().map(move |(partitions, part)| {
+            let parts = difference.joiners[1].start_checkpoint().map(move |part| {
+                let (partitions, part) = part?;
                 let selected = filter_checkpoint(&part, hash_seed, &partitions, |key| key_set.contains(key));
-                (partitions, selected.expect("a joiner's checkpoint is valid"))
+                Ok((partitions, selected?))
             });
             patch.flows = self.store_parts(parts).await?;
         }
         let totals = Vec::from_iter(
             totals
                 .into_iter()
-                .map(|content| (job.partitions.clone(), content.into())),
+                .map(|content| Ok((job.partitions.clone(), content.into()))),
         );
         let totals = self.store_parts(totals.into_iter()).await?;
         let commit = CorrectionChange::CommitStage {
@@ -161,30 +165,32 @@ impl StageJoin {
             Some(JoinedFlows { mut difference, .. }) if plan.changes_until_ms == plan.time_ms.start => {
                 complete_filter = None;
                 let retain_differing_keys = move || {
-                    difference.retain_keys(&KeySet::from_iter(patched_keys));
                     difference
+                        .retain_keys(&KeySet::from_iter(patched_keys))
+                        .map(|()| difference)
                 };
-                services.run_computation(revision, retain_differing_keys).await
+                services.run_computation(revision, retain_differing_keys).await?
             }
             unusable => {
                 drop(unusable);
                 let old = self.load_counted_state(&keys, filter.as_ref()).await?;
                 let JoinDifference {
                     joiners: [old, new],
-                    changed_input,
+                    changed_keys,
                 } = services
                     .run_computation(revision, move || JoinDifference::new(old))
                     .await?;
                 let new = FlowLoader {
                     services,
                     revision,
+                    role: JoinRole::Corrector,
                     filter: None,
                 }
                 .apply_patches(new, &patches)
                 .await?;
                 let mut difference = JoinDifference {
                     joiners: [old, new],
-                    changed_input,
+                    changed_keys,
                 };
                 difference.record_patched_keys(&patched_keys);
                 difference
@@ -201,25 +207,26 @@ impl StageJoin {
             difference = services.run_computation(revision, record_changes).await;
             let JoinDifference {
                 joiners: [old, new],
-                changed_input,
+                changed_keys,
             } = difference;
             let joiners = [
                 self.advance_joiner(old, &step, 0).await?,
                 self.advance_joiner(new, &step, 1).await?,
             ];
-            difference = JoinDifference { joiners, changed_input };
+            difference = JoinDifference { joiners, changed_keys };
             services
                 .stage_progress
                 .lock()
                 .insert(revision, (plan.time_ms.end, step.plan.completed_fraction));
             if plan.is_filtered
                 && (plan.changes_until_ms..plan.time_ms.end).contains(&step.plan.time_ms.end)
-                && difference.joiners[0].memory_bytes() <= MAX_COMPARED_BYTES
+                && difference.joiners[0].memory_bytes() + difference.joiners[0].count_spilled_bytes()
+                    <= MAX_COMPARED_BYTES
             {
-                let compare = move || (difference.list_differing_keys().is_empty(), difference);
-                let has_converged;
-                (has_converged, difference) = services.run_computation(revision, compare).await;
-                if has_converged {
+                let compare = move || (difference.list_differing_keys(0), difference);
+                let keys;
+                (keys, difference) = services.run_computation(revision, compare).await;
+                if keys?.is_some_and(|keys| keys.is_empty()) {
                     break;
                 }
             }
@@ -231,12 +238,10 @@ impl StageJoin {
     }
 
     fn create_joiner(&self, time_ms: u64) -> Joiner {
-        Joiner::new(
-            self.job.state.settings.join,
-            self.job.state.settings.hash_seed,
-            self.job.partitions.clone(),
-            time_ms,
-        )
+        let partitions = self.job.partitions.clone();
+        self.job
+            .services
+            .create_joiner(JoinRole::Corrector, partitions, time_ms)
     }
 
     async fn load_patched_keys(&self, patches: &[Arc<Patch>]) -> Result<Vec<KeyHash>> {
@@ -255,15 +260,22 @@ impl StageJoin {
         let mut reader = LogReader::start(&self.job, time_ms, scope);
         let mut keys = Vec::new();
         while let Some(step) = reader.read_step().await? {
-            let mut added = Vec::from_iter(
-                step.changed
-                    .iter()
-                    .chain([&step.unchanged])
-                    .flat_map(JoinInput::iter_keys),
+            let hash_seed = self.job.state.settings.hash_seed;
+            let list_step_keys = move || -> Result<_> {
+                let mut added = Vec::new();
+                for input in step.changed.iter().chain([&step.unchanged]) {
+                    added.append(&mut input.list_keys(hash_seed)?);
+                }
+                added.sort_unstable();
+                added.dedup();
+                Ok(added)
+            };
+            keys.extend(
+                self.job
+                    .services
+                    .run_computation(self.job.correction.revision, list_step_keys)
+                    .await?,
             );
-            added.sort_unstable();
-            added.dedup();
-            keys.extend(added);
         }
         Ok(keys)
     }
@@ -287,6 +299,7 @@ impl StageJoin {
             let loader = FlowLoader {
                 services: &job.services,
                 revision: job.correction.revision,
+                role: JoinRole::Corrector,
                 filter,
             };
             joiner = loader.restore_parts(joiner, &checkpoint.live_flows.parts).await?;
@@ -326,15 +339,12 @@ impl StageJoin {
         let reads = [&step.plan.unchanged[..], &step.plan.changed[side]].concat();
         let mut input = step.unchanged.clone();
         input.append(step.changed[side].clone());
-        let (mut joiner, input) = measure_heads(services, revision, (&reads, &step.plan.time_ms), joiner, input).await;
+        let (mut joiner, input) =
+            measure_heads(services, revision, (&reads, &step.plan.time_ms), joiner, input).await?;
         let join = move || joiner.process_input(input, end_ms, &policy).map(|()| joiner);
         let joiner = services.run_computation(revision, join).await?;
-        let max_bytes = self.job.get_budget_bytes() / 2;
-        if joiner.memory_bytes() > max_bytes {
-            Err(QuotaExceeded(max_bytes).into())
-        } else {
-            Ok(joiner)
-        }
+        services.check_join_quota(JoinRole::Corrector, &joiner)?;
+        Ok(joiner)
     }
 
     async fn store_filter(&mut self, keys: &[KeyHash]) -> Result<StoredFilter> {
@@ -357,7 +367,7 @@ impl StageJoin {
     async fn store_keys(&self, keys: &[KeyHash]) -> Result<Vec<Part>> {
         let encode_list = |keys: &[KeyHash]| {
             let partitions = (keys[0].partition..keys[keys.len() - 1].partition + 1).into();
-            (self.job.partitions.intersection(&partitions), encode_keys(keys).into())
+            Ok((self.job.partitions.intersection(&partitions), encode_keys(keys).into()))
         };
         let lists = Vec::from_iter(
             keys.chunks(get_limits().target_page_bytes / ENCODED_KEY_BYTES)
@@ -368,7 +378,7 @@ impl StageJoin {
 
     async fn store_parts(
         &self,
-        mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
+        mut contents: impl Iterator<Item = Result<(PartitionSet, Bytes), JoinError>> + Send + 'static,
     ) -> Result<Vec<Part>> {
         let services = &self.job.services;
         let revision = self.job.correction.revision;
@@ -382,7 +392,7 @@ impl StageJoin {
             (next, contents) = services
                 .run_computation(revision, move || (contents.next(), contents))
                 .await;
-            let Some((partitions, content)) = next else {
+            let Some((partitions, content)) = next.transpose()? else {
                 return Ok(parts);
             };
             let activity = format!("storing a result of correction {revision}");

@@ -1,39 +1,29 @@
-//! Keeps a worker within its share of the node's memory budget.
+//! Keeps a worker within its quota while the disk cannot take the excess.
 //!
-//! A worker whose partitions do not fit takes fewer at a time. It produces each output for those, drops them, and
+//! A worker whose partitions do not fit then takes fewer at a time. It produces each output for those, drops them, and
 //! loads the next ones from the last checkpoint. That repeats work, but the node makes progress instead of crashing.
 
+use crate::join_budget::QuotaExceeded;
 use splitpath_record::{PARTITION_COUNT, PartitionSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// The records that a step fetches exceed their quota.
-#[derive(Debug, thiserror::Error)]
-#[error("the input of a step exceeds {0} bytes of memory")]
-pub(crate) struct QuotaExceeded(pub usize);
-
-/// The memory for the input of one step.
+/// The memory that the input of one step takes.
+#[derive(Default)]
 pub(crate) struct InputQuota {
-    max_bytes: usize,
     used_bytes: AtomicUsize,
 }
 
 impl InputQuota {
-    pub fn from_budget(join_bytes: usize) -> Self {
+    /// Fails if the input then exceeds its share of `join_bytes`.
+    pub fn add_bytes(&self, size_bytes: usize, join_bytes: usize) -> Result<(), QuotaExceeded> {
         /// The joined step, its lookahead and the prefetched one.
         const HELD_STEP_COUNT: usize = 3;
-        Self {
-            max_bytes: join_bytes / HELD_STEP_COUNT,
-            used_bytes: AtomicUsize::new(0),
-        }
-    }
-
-    pub fn add_bytes(&self, size_bytes: usize) -> Result<(), QuotaExceeded> {
+        let max_bytes = join_bytes / HELD_STEP_COUNT;
         let used_bytes = self.used_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes;
-        if used_bytes > self.max_bytes {
-            Err(QuotaExceeded(self.max_bytes))
-        } else {
-            Ok(())
+        if used_bytes > max_bytes {
+            return Err(QuotaExceeded(max_bytes));
         }
+        Ok(())
     }
 }
 

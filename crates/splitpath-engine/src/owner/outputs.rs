@@ -1,11 +1,12 @@
 //! Stores and commits an owner's outputs, and loads live flows from a checkpoint.
 
 use crate::closing::is_report_due;
+use crate::join_budget::JoinRole;
 use crate::live_flows::FlowLoader;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use splitpath_join::Joiner;
+use splitpath_join::{JoinError, Joiner};
 use splitpath_record::PartitionSet;
 use splitpath_record::time::format_time;
 use splitpath_state::processing::{BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange};
@@ -36,13 +37,14 @@ pub(super) fn needs_compression(services: &Services, size_bytes: usize) -> bool 
     is_compressed
 }
 
-/// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected.
+/// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected, or at the
+/// first error of `contents`.
 pub(super) async fn commit_output(
     services: Arc<Services>,
     revision: Revision,
     output: OwnerOutput,
-    mut contents: impl Iterator<Item = (PartitionSet, Bytes)> + Send + 'static,
-) {
+    mut contents: impl Iterator<Item = Result<(PartitionSet, Bytes), JoinError>> + Send + 'static,
+) -> Result<(), JoinError> {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
     let purpose = BlobPurpose {
         revision,
@@ -64,7 +66,9 @@ pub(super) async fn commit_output(
             OutputKind::Totals => services.get_work_class(revision),
         };
         let (part, remaining) = services.environment.run_blocking(work_class, encode_part).await;
-        let Some((partitions, content)) = part else { break };
+        let Some((partitions, content)) = part.transpose()? else {
+            break;
+        };
         contents = remaining;
         if output.kind == OutputKind::LiveFlows && !parts.is_empty() && !has_backlog(&services, revision) {
             sleep((transfer_time * PAUSE_FACTOR).min(MAX_PAUSE)).await;
@@ -85,6 +89,7 @@ pub(super) async fn commit_output(
     _ = services
         .retry_until_success(activity, || services.change_track(revision, commit.clone()))
         .await;
+    Ok(())
 }
 
 /// Whether the plan of `revision` may be waiting for the checkpoint that is being stored.
@@ -102,11 +107,11 @@ pub(super) async fn load_live_flows(
     checkpoint: &Checkpoint,
     partitions: PartitionSet,
 ) -> Result<Joiner> {
-    let settings = services.control.get_state().settings.clone();
-    let joiner = Joiner::new(settings.join, settings.hash_seed, partitions, time_ms);
+    let joiner = services.create_joiner(JoinRole::Owner, partitions, time_ms);
     let restored = FlowLoader {
         services,
         revision,
+        role: JoinRole::Owner,
         filter: None,
     }
     .restore_parts(joiner, &checkpoint.live_flows.parts)

@@ -74,6 +74,10 @@ impl Shards {
         self.0.iter().map(|shard| shard.joiner.memory_bytes()).sum()
     }
 
+    pub fn has_spilled_state(&self) -> bool {
+        self.0.iter().any(|shard| shard.joiner.has_spilled_state())
+    }
+
     /// Drops the shards that have no partition of `task`.
     pub fn drop_other_shards(&mut self, task: &OwnerTask) {
         self.0

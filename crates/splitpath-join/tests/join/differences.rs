@@ -3,6 +3,7 @@
 use crate::harness::{
     END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapBlock, TestRecord, build_blocks, create_policy,
 };
+use crate::memory_store::{MemorySettings, limit_joiner};
 use crate::strategies::{generate_records, generate_settings, parse_endpoint};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -71,23 +72,32 @@ struct Case {
     other_rules_ms: [Range<u64>; 2],
     /// The live join has reached this time when the correction patches it. All changes are earlier.
     live_ms: u64,
+    memory: Option<MemorySettings>,
 }
 
 impl Case {
     /// Returns the totals of full replays without and with the change, after comparing the latter with a correction.
     fn check_correction(&self) -> [Totals; 2] {
         let create_joiner = |time_ms| Joiner::new(self.settings, HASH_SEED, PartitionSet::all(), time_ms);
+        let memory = self.memory.map(|settings| settings.create_memory().0);
+        let create_limited_joiner = |time_ms| limit_joiner(create_joiner(time_ms), memory.as_ref());
         let histories = [(&self.withdrawn, 0), (&self.late, 1)].map(|(records, index)| History {
             log: build_blocks(&[&self.kept[..], records].concat(), 5),
             other_rules_ms: self.other_rules_ms[index].clone(),
         });
         let [old, new] = &histories;
-        let mut live = create_joiner(START_MS);
+        let mut live = create_limited_joiner(START_MS);
         old.advance_joiner(&mut live, self.live_ms, None);
 
         let changes = build_blocks(&[&self.withdrawn[..], &self.late].concat(), 5);
-        let changed_input = read_input(&changes, 0..self.live_ms, None);
-        let changed_keys: Vec<_> = changed_input.iter_keys().map(|(_, key)| key).collect();
+        let mut changed_input = read_input(&changes, 0..self.live_ms, None);
+        memory.as_ref().inspect(|memory| changed_input.limit_memory(memory));
+        let changed_keys: Vec<_> = changed_input
+            .list_keys(HASH_SEED)
+            .unwrap()
+            .into_iter()
+            .map(|(_, key)| key)
+            .collect();
         let keys = (old.other_rules_ms == new.other_rules_ms).then_some(&changed_keys[..]);
         let start_ms = changes
             .keys()
@@ -96,9 +106,9 @@ impl Case {
             .map_or(START_MS, |&slice_ms| slice_ms);
         let mut search = GapSearch::new(&self.settings, &changed_keys, start_ms);
         while let Some((time_ms, keys)) = search.start_next_scan() {
-            search.finish_scan(read_input(&old.log, time_ms, Some(&keys)).iter_keys().collect());
+            search.finish_scan(read_input(&old.log, time_ms, Some(&keys)).list_keys(HASH_SEED).unwrap());
         }
-        let mut initial = create_joiner(search.get_start_ms().unwrap_or(start_ms));
+        let mut initial = create_limited_joiner(search.get_start_ms().unwrap_or(start_ms));
         old.advance_joiner(&mut initial, start_ms, keys);
 
         let mut difference = JoinDifference::new(initial).unwrap();
@@ -117,17 +127,21 @@ impl Case {
                 history.advance_joiner(joiner, time_ms, keys.as_deref());
             }
             // After the last change, only the flows that still differ are followed.
-            let differing = decode_keys(&encode_keys(&difference.list_differing_keys())).unwrap();
-            difference.retain_keys(&differing.iter().copied().collect());
+            let differing = decode_keys(&encode_keys(
+                &difference.list_differing_keys(usize::MAX).unwrap().unwrap(),
+            ))
+            .unwrap();
+            difference.retain_keys(&differing.iter().copied().collect()).unwrap();
             if differing.is_empty() || time_ms == self.live_ms {
                 break KeySet::from_iter(differing);
             }
             (time_ms, keys) = (self.live_ms.min(2 * time_ms - start_ms), Some(differing));
         };
         if !patched_keys.is_empty() {
-            live.retain_keys(|key| !patched_keys.contains(key));
+            live.retain_keys(|key| !patched_keys.contains(key)).unwrap();
             difference.joiners[1]
                 .start_checkpoint()
+                .map(Result::unwrap)
                 .for_each(|(_, part)| live.restore(&part).unwrap());
         }
         new.advance_joiner(&mut live, END_MS, None);
@@ -167,6 +181,9 @@ proptest! {
                 _ => case.kept.push((tap, *piece)),
             });
         }
+        case.check_correction();
+        let pool_bytes = 200 * usize::from(roles[0]);
+        case.memory = Some(MemorySettings { pool_bytes, pass_bytes: 500, refusal_period: 7 });
         case.check_correction();
     }
 }

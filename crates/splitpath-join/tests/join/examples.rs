@@ -127,13 +127,14 @@ fn flow_keeps_its_label_through_a_policy_change_and_a_checkpoint() {
     ] {
         let mut first_joiner = create_joiner(START_MS);
         process_records(&mut first_joiner, &create_halves(START_MS, 5000), first_policy);
-        first_joiner.advance_to(START_MS + 300_000, first_policy);
+        first_joiner.advance_to(START_MS + 300_000, first_policy).unwrap();
         let mut second_joiner = create_joiner(first_joiner.time_ms());
         first_joiner
             .start_checkpoint()
+            .map(Result::unwrap)
             .for_each(|(_, part)| second_joiner.restore(&part).unwrap());
         process_records(&mut second_joiner, &create_halves(START_MS + 400_000, 0), second_policy);
-        second_joiner.advance_to(END_MS, second_policy);
+        second_joiner.advance_to(END_MS, second_policy).unwrap();
         assert_eq!(
             get_rows(&first_joiner.take_totals()),
             [(START_MS, expected_label, 1100, 1)]
@@ -201,6 +202,7 @@ fn input_of_a_hot_key_does_not_grow_with_its_records() {
         &Vec::from_iter(build_blocks(&records, 20_000)),
         usize::MAX,
         512,
+        None,
     );
     assert!(
         input.memory_bytes() < 10_000,
@@ -232,7 +234,7 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
         joiner
     });
     let keys = std::sync::Arc::new(expected.iter_keys().collect::<KeyFilter>());
-    actual.retain_keys(|hash| keys.contains(hash));
+    actual.retain_keys(|hash| keys.contains(hash)).unwrap();
     assert_eq!(
         (actual.live_flow_count(), actual.memory_bytes()),
         (10, expected.memory_bytes())
@@ -252,7 +254,7 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
         .unwrap();
     [&mut expected, &mut actual]
         .into_iter()
-        .for_each(|joiner| joiner.advance_to(END_MS, &POLICY));
+        .for_each(|joiner| joiner.advance_to(END_MS, &POLICY).unwrap());
     assert_eq!(actual.take_totals(), expected.take_totals());
 }
 
@@ -274,7 +276,7 @@ fn clock_offsets_are_estimated_apart_from_the_reply_delay() {
     }
     let mut joiner = create_joiner(START_MS);
     process_records(&mut joiner, &records, &POLICY);
-    joiner.advance_to(END_MS, &POLICY);
+    joiner.advance_to(END_MS, &POLICY).unwrap();
     let estimates = joiner.clock_samples().estimate_offsets();
     assert_eq!(estimates.len(), offsets_ms.len());
     for (estimate, expected_ms) in estimates.iter().zip(offsets_ms) {
@@ -315,6 +317,7 @@ fn restored_joiner_keeps_only_the_input_of_its_own_partitions() {
     );
     owner
         .start_checkpoint()
+        .map(Result::unwrap)
         .for_each(|(_, part)| restored.restore(&part).unwrap());
     assert!((owner.memory_bytes() / 20..owner.memory_bytes() / 12).contains(&restored.memory_bytes()));
 }
@@ -332,9 +335,13 @@ fn classes_of_earlier_rules_are_dropped_unless_a_live_flow_has_them() {
         let short_flow = create_halves(start_ms, 0).map(|(tap, record)| (tap, Record { protocol, ..record }));
         let records = [short_flow[0], short_flow[1], client, server];
         process_records(&mut joiner, &records[..if index == 0 { 2 } else { 4 }], &policy);
-        joiner.advance_to(start_ms + 60_000, &policy);
+        joiner.advance_to(start_ms + 60_000, &policy).unwrap();
     }
-    let checkpoint_bytes: usize = joiner.start_checkpoint().map(|(_, part)| part.len()).sum();
+    let checkpoint_bytes: usize = joiner
+        .start_checkpoint()
+        .map(Result::unwrap)
+        .map(|(_, part)| part.len())
+        .sum();
     assert!(checkpoint_bytes < 6000, "{checkpoint_bytes}");
     let totals = joiner.take_totals();
     let labels = Vec::from_iter((0..50).map(format_label));

@@ -37,7 +37,7 @@ proptest! {
         for edit in edits {
             let mut joiner = create_joiner(START_MS);
             if joiner.process_slices([(slice_start_ms, vec![replace_byte(&frames[0], edit).into()])].into(), &POLICY).is_ok() {
-                joiner.advance_to(END_MS, &POLICY);
+                joiner.advance_to(END_MS, &POLICY).unwrap();
                 joiner.take_totals();
             }
         }
@@ -50,14 +50,14 @@ proptest! {
         records.iter_mut().for_each(|(_, record)| record.end_ms = record.end_ms.min(cut_ms));
         let mut writer = create_joiner(START_MS);
         process_records(&mut writer, &records, &POLICY);
-        for part in writer.start_checkpoint().flat_map(|(_, part)| [compress_checkpoint(&part), part]) {
+        for part in writer.start_checkpoint().map(Result::unwrap).flat_map(|(_, part)| [compress_checkpoint(&part), part]) {
             assert!(matches!(create_joiner(END_MS).restore(&part), Err(JoinError::TimeMismatch { .. })));
             prop_assert!(create_joiner(writer.time_ms()).restore(&part[..part.len() - 1]).is_err());
             for &edit in &edits {
                 let mut joiner = create_joiner(writer.time_ms());
                 if joiner.restore(&replace_byte(&part, edit)).is_ok() {
                     process_records(&mut joiner, &later_records, &POLICY);
-                    joiner.advance_to(END_MS, &POLICY);
+                    joiner.advance_to(END_MS, &POLICY).unwrap();
                     joiner.take_totals();
                 }
             }

@@ -33,7 +33,7 @@ proptest! {
     ) {
         let mut joiner = Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS);
         for (slice_ms, blocks) in build_blocks(&records, batch_size) {
-            joiner.advance_to(slice_ms, &POLICY);
+            joiner.advance_to(slice_ms, &POLICY).unwrap();
             let mut prefetched = JoinInput::default();
             let mut input = JoinInput::default();
             for ((tap, block), arrival) in blocks.iter().zip(arrivals.iter().cycle()) {
@@ -58,12 +58,12 @@ proptest! {
             let end_ms = slice_ms + SLICE_MS;
             let patched_keys = Vec::from_iter(joiner.iter_keys().take(has_patches.into()));
             let partial = joiner.subtract_changes(preview, &mut input, end_ms, &POLICY, patched_keys.clone());
-            joiner.retain_keys(|key| !patched_keys.contains(&key));
-            for (tap, heads) in joiner.list_unmeasured_heads(&input) {
+            joiner.retain_keys(|key| !patched_keys.contains(&key)).unwrap();
+            for (tap, heads) in joiner.list_unmeasured_heads(&input).unwrap() {
                 let tap_blocks = blocks.iter().filter(|block| block.0 == tap).map(|(_, block)| &block[..]);
                 input.add_volumes(&heads, &measure_heads(HASH_SEED, &heads, tap_blocks).unwrap());
             }
-            let actual = joiner.complete_totals(partial.unwrap(), &input);
+            let actual = joiner.complete_totals(partial.unwrap(), &input).unwrap();
             joiner.process_input(input, end_ms, &POLICY).unwrap();
             prop_assert_eq!(actual, joiner.take_totals());
         }

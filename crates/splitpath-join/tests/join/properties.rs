@@ -1,16 +1,22 @@
 //! The join equals the reference model under any chunking, ownership and checkpoints.
 
-use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, fetch_input, join_records};
+use crate::harness::{
+    END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, create_joiner, fetch_input, join_records,
+    process_records,
+};
+use crate::memory_store::{MemorySettings, generate_memory_settings, limit_joiner};
 use crate::strategies::{generate_hot_key, generate_records, generate_settings};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{Joiner, compress_checkpoint, filter_checkpoint};
+use splitpath_join::{JoinMemory, Joiner, compress_checkpoint, filter_checkpoint};
+use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What happens to the owners before a slice.
 #[derive(Clone, Copy, Debug)]
@@ -59,9 +65,13 @@ fn generate_steps() -> impl Strategy<Value = Vec<SliceStep>> {
     prop::collection::vec(step, 1..6)
 }
 
-fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettings) {
+fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettings, memory: Option<&JoinMemory>) {
     let time_ms = owners[0].time_ms();
-    let mut parts: Vec<_> = owners.iter().flat_map(Joiner::start_checkpoint).collect();
+    let mut parts: Vec<_> = owners
+        .iter()
+        .flat_map(Joiner::start_checkpoint)
+        .map(Result::unwrap)
+        .collect();
     for (_, part) in parts.iter_mut().step_by(2) {
         let compressed = compress_checkpoint(part);
         let filter_part = |part| filter_checkpoint(part, HASH_SEED, &PartitionSet::all(), |key| key.partition < 2000);
@@ -76,7 +86,7 @@ fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettin
             .is_all()
     );
     let restore_owner = |partitions: PartitionSet| {
-        let mut owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
+        let mut owner = limit_joiner(Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms), memory);
         parts
             .iter()
             .filter(|(covered, _)| !covered.is_disjoint(&partitions))
@@ -112,19 +122,23 @@ fn run_owners(
     settings: JoinSettings,
     batch_size: usize,
     steps: &[SliceStep],
+    memory: Option<&JoinMemory>,
 ) -> BTreeMap<u64, Totals> {
-    let mut owners = vec![Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS)];
+    let mut owners = vec![limit_joiner(
+        Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS),
+        memory,
+    )];
     let mut slices = build_blocks(records, batch_size);
     let mut totals = Totals::default();
     let mut history = BTreeMap::new();
     for step in steps.iter().cycle() {
         let start_ms = slices.keys().next().copied().unwrap_or(END_MS);
         for owner in &mut owners {
-            owner.advance_to(start_ms, &POLICY);
+            owner.advance_to(start_ms, &POLICY).unwrap();
             totals.merge(&owner.take_totals());
         }
         history.insert(start_ms, totals.clone());
-        apply_event(step.event, &mut owners, settings);
+        apply_event(step.event, &mut owners, settings, memory);
         if slices.is_empty() {
             break;
         }
@@ -133,12 +147,20 @@ fn run_owners(
             .collect();
         let end_ms = step_slices.last().unwrap().0 + SLICE_MS;
         for owner in &mut owners {
-            let input = fetch_input(owner, &step_slices, step.blocks_per_chunk, step.hot_key_entry_count);
+            let input = fetch_input(
+                owner,
+                &step_slices,
+                step.blocks_per_chunk,
+                step.hot_key_entry_count,
+                memory,
+            );
             owner.process_input(input, end_ms, &POLICY).unwrap();
         }
     }
     assert!(
-        owners.iter().all(|owner| owner.memory_bytes() == 0),
+        owners
+            .iter()
+            .all(|owner| owner.memory_bytes() == 0 && !owner.has_spilled_state()),
         "state remains after all timeouts"
     );
     history
@@ -160,9 +182,24 @@ proptest! {
     ) {
         let steps: Vec<_> = steps.into_iter().map(|step| SliceStep { hot_key_entry_count: 2, ..step }).collect();
         for records in hot_keys {
-            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps).pop_last().unwrap();
+            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None).pop_last().unwrap();
             prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
         }
+    }
+
+    #[test]
+    fn totals_at_every_time_are_independent_of_spilling(
+        records in prop_oneof![generate_records(), generate_hot_key()],
+        settings in generate_settings(),
+        batch_size in 1..40usize,
+        steps in generate_steps(),
+        memory_settings in generate_memory_settings(),
+    ) {
+        set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
+        let (memory, store) = memory_settings.create_memory();
+        let history = run_owners(&records, settings, batch_size, &steps, Some(&memory));
+        prop_assert_eq!(history, run_owners(&records, settings, batch_size, &steps, None));
+        prop_assert_eq!((memory.pool.get_reserved_bytes(), store.stored_bytes.load(Relaxed)), (0, 0));
     }
 
     #[test]
@@ -172,8 +209,8 @@ proptest! {
         batch_size in 1..40usize,
         steps in generate_steps(),
     ) {
-        let history = run_owners(&records, settings, batch_size, &steps);
-        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP]);
+        let history = run_owners(&records, settings, batch_size, &steps, None);
+        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP], None);
         let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
         for (time_ms, totals) in history {
             prop_assert_eq!(&totals, &plain_history[&time_ms]);
@@ -198,5 +235,16 @@ fn many_keys_equal_the_model() {
             records.push((tap, record));
         }
     }
-    assert!(join_records(&records) == compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
+    let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
+    assert!(join_records(&records) == expected);
+    set_thread_limits(Limits::DEFAULT.scale_down(64));
+    let memory_settings = MemorySettings {
+        pool_bytes: 200_000,
+        pass_bytes: 50_000,
+        refusal_period: 100,
+    };
+    let mut joiner = create_joiner(START_MS).with_memory(memory_settings.create_memory().0);
+    process_records(&mut joiner, &records, &POLICY);
+    joiner.advance_to(END_MS, &POLICY).unwrap();
+    assert!(joiner.take_totals() == expected);
 }

@@ -52,7 +52,7 @@ fn every_thread_count_gives_the_totals_of_the_reference_model() {
         let totals = pool.install(|| {
             let mut joiner = create_joiner(START_MS);
             process_records(&mut joiner, &records, &POLICY);
-            joiner.advance_to(END_MS, &POLICY);
+            joiner.advance_to(END_MS, &POLICY).unwrap();
             joiner.take_totals()
         });
         assert!(totals == expected, "{thread_count} threads give other totals");
@@ -83,7 +83,7 @@ fn frames_of_large_chunks_give_the_totals_of_the_reference_model() {
         });
         let mut joiner = create_joiner(START_MS);
         joiner.process_slices(slices.collect(), &POLICY).unwrap();
-        joiner.advance_to(END_MS, &POLICY);
+        joiner.advance_to(END_MS, &POLICY).unwrap();
         let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
         assert!(joiner.take_totals() == expected, "{name_count} names give other totals");
     }
@@ -119,6 +119,6 @@ fn block_that_overflows_a_scatter_buffer_continues_in_the_next() {
     assert_eq!(frames.len(), 2);
     let mut joiner = create_joiner(START_MS);
     joiner.process_slices([(START_MS, frames)].into(), &POLICY).unwrap();
-    joiner.advance_to(END_MS, &POLICY);
+    joiner.advance_to(END_MS, &POLICY).unwrap();
     assert!(joiner.take_totals() == compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
 }

@@ -72,6 +72,7 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
     append_example("totals", &joiner.take_totals().encode());
     joiner
         .start_checkpoint()
+        .map(Result::unwrap)
         .for_each(|(_, part)| append_example("checkpoint", &part));
     append_example("trace", &trace.finish().unwrap());
     examples

@@ -85,6 +85,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     accept_runtime.spawn(serve_requests(listener, credential.clone(), router.clone()));
     let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
     let node = Arc::new(Node::start(environment.clone(), config, &router).await?);
+    let budget_bytes = node.engine.memory_budget.total_bytes;
+    std::thread::Builder::new()
+        .name("allocator".to_owned())
+        .spawn(move || crate::allocator::release_memory_near_budget(budget_bytes))?;
     start_audit_replication(environment, node.control.clone(), &file.name, directory, &router);
     revocations.follow_cluster(node.control.clone());
     if let Some((listener, acceptor)) = http_listener {
