@@ -22,6 +22,7 @@ const IS_METERED: u64 = 1 << 50;
 const IS_DROPPED: u64 = 1 << 51;
 /// Set in the first word.
 const IS_REVERSE: u64 = 1 << 52;
+const HAS_MAX_INDEX: u64 = 1 << 53;
 
 /// Where a router metered packets (element 61): as they entered it, or as they left it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,12 +47,23 @@ pub struct Observation {
     /// The packets are the reverse half of a two-way record.
     #[serde(skip)]
     pub is_reverse: bool,
+    /// The ingress, and the egress, index has all bits of its field set.
+    #[serde(skip)]
+    pub has_max_index: [bool; 2],
 }
 
 impl Observation {
     /// Returns the fields that are not serialized.
     pub fn pack_flags(&self) -> u8 {
-        u8::from(self.is_dropped) | u8::from(self.is_reverse) << 1
+        u8::from(self.is_dropped)
+            | u8::from(self.is_reverse) << 1
+            | u8::from(self.has_max_index[0]) << 2
+            | u8::from(self.has_max_index[1]) << 3
+    }
+
+    /// Returns whether the ingress (0) or egress (1) index is one with which routers say that they do not know it.
+    pub fn has_unknown_index(&self, side: usize) -> bool {
+        [self.ingress_interface, self.egress_interface][side] == Some(0) || self.has_max_index[side]
     }
 
     /// Inverts `pack_flags`.
@@ -59,6 +71,7 @@ impl Observation {
         Self {
             is_dropped: flags & 1 != 0,
             is_reverse: flags & 2 != 0,
+            has_max_index: [flags & 4 != 0, flags & 8 != 0],
             ..self
         }
     }
@@ -105,7 +118,13 @@ impl RouterPath {
                 | (IS_METERED * u64::from(observation.metering_point == Some(point)))
                 | (IS_DROPPED * u64::from(observation.is_dropped))
         });
-        Self([ingress | (IS_REVERSE * u64::from(observation.is_reverse)), egress])
+        let [max_ingress, max_egress] = observation
+            .has_max_index
+            .map(|is_max| HAS_MAX_INDEX * u64::from(is_max));
+        Self([
+            ingress | max_ingress | (IS_REVERSE * u64::from(observation.is_reverse)),
+            egress | max_egress,
+        ])
     }
 
     pub fn to_observation(self, exporter: Option<Address>, domain: u32) -> Observation {
@@ -124,6 +143,7 @@ impl RouterPath {
             metering_point: metered_side.map(|side| [MeteringPoint::Ingress, MeteringPoint::Egress][side]),
             is_dropped: self.is_dropped(),
             is_reverse: self.0[0] & IS_REVERSE != 0,
+            has_max_index: self.0.map(|word| word & HAS_MAX_INDEX != 0),
         }
     }
 
@@ -151,6 +171,15 @@ impl RouterPath {
     }
 }
 
+/// Returns the values with all bits of the field `target` set. Another collector's row does not show the field's width.
+#[inline(always)]
+fn get_max_indexes(chunk: &RowChunk, target: Target) -> [u32; 2] {
+    match chunk.template.locations[target as usize].length {
+        length @ 1..=4 => [u32::MAX >> (32 - 8 * length); 2],
+        _ => [u16::MAX.into(), u32::MAX],
+    }
+}
+
 /// Sets the paths of the forward halves. Returns false, and sets nothing, if the template has no such fields.
 #[inline(always)]
 pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
@@ -172,6 +201,7 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
         chunk.read_values(IngressInterface, &mut indexes[0], u32::from_field),
         chunk.read_values(EgressInterface, &mut indexes[1], u32::from_field),
     ];
+    let max_indexes = [IngressInterface, EgressInterface].map(|target| get_max_indexes(chunk, target));
     let mut metered_sides = [u32::MAX; CHUNK_ROW_COUNT];
     chunk.read_values(MeteringPoint, &mut metered_sides, |field| {
         field.to_integer().min(2) as u32
@@ -185,7 +215,9 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
         let load_lanes = |column: &[u32; CHUNK_ROW_COUNT]| must_cast::<[u32; 4], i32x4>(column.as_chunks().0[index]);
         let pack_flags = |side: usize| {
             let is_metered = load_lanes(&metered_sides).simd_eq(i32x4::splat(side as i32));
+            let is_max = max_indexes[side].map(|max| load_lanes(&indexes[side]).simd_eq(i32x4::splat(max as i32)));
             is_metered & i32x4::splat((IS_METERED >> 32) as i32)
+                | (is_max[0] | is_max[1]) & i32x4::splat((HAS_MAX_INDEX >> 32) as i32)
                 | i32x4::splat((HAS_INDEX >> 32) as i32 * i32::from(has_indexes[side]))
         };
         let rows = i32x4::transpose([
@@ -218,7 +250,7 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     true
 }
 
-/// Replaces the parts of the reverse halves' `paths` that the rows state themselves. An interface of 0 states nothing.
+/// Replaces the parts of the reverse halves' `paths` that the rows state themselves. An unknown interface states nothing.
 #[inline(always)]
 pub(crate) fn read_reverse_paths(chunk: &RowChunk, paths: &mut [RouterPath]) {
     use Target::*;
@@ -227,8 +259,10 @@ pub(crate) fn read_reverse_paths(chunk: &RowChunk, paths: &mut [RouterPath]) {
         .enumerate()
     {
         chunk.read_column(target, paths, |field, path| {
-            if let index @ 1.. = field.to_integer() as u32 {
-                path.0[side] = path.0[side] & !u64::from(u32::MAX) | pack_index(index);
+            if let index @ 1.. = field.to_integer() as u32
+                && !get_max_indexes(chunk, target).contains(&index)
+            {
+                path.0[side] = path.0[side] & !(u64::from(u32::MAX) | HAS_MAX_INDEX) | pack_index(index);
             }
         });
     }

@@ -1,11 +1,15 @@
 //! The batch: the immutable unit that a tap saves on two nodes.
 
 use crate::block_info::BlockInfo;
-use crate::time::{INTERVAL_MS, SLICE_MS};
-use crate::{CoverageEvidence, DatedQuality, SourceQuality};
+use crate::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
+use crate::{CoverageEvidence, DatedQuality, SequenceSet, SourceQuality};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+
+/// These bound the size of `StreamTotals::gaps_ms`.
+const MIN_GAP_MS: u64 = HOUR_MS;
+const MAX_GAP_COUNT: usize = 8;
 
 /// A header and the concatenated blocks that it describes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,6 +47,9 @@ pub struct StreamTotals {
     pub late_block_count: u64,
     /// The longest distance from the start of a late block's slice to `time_ms.end` at that block.
     pub max_lateness_ms: u64,
+    /// Long parts of `time_ms` without any record, so that one with a wrong date does not widen the marks of a loss.
+    #[serde(with = "crate::since_v5")]
+    pub gaps_ms: SequenceSet,
 }
 
 impl StreamTotals {
@@ -56,7 +63,20 @@ impl StreamTotals {
         })
     }
 
+    fn update_gaps(&mut self, slice_ms: Range<u64>) {
+        let outer_gaps_ms = [slice_ms.end..self.time_ms.start, self.time_ms.end..slice_ms.start];
+        let is_long = |gap_ms: &Range<u64>| gap_ms.start + MIN_GAP_MS <= gap_ms.end;
+        if !self.time_ms.is_empty() && outer_gaps_ms.iter().any(is_long) || self.gaps_ms.contains(slice_ms.start) {
+            let remaining_ms = self.gaps_ms.difference(&slice_ms.into());
+            let gaps_ms = remaining_ms.ranges().iter().cloned().chain(outer_gaps_ms);
+            let mut gaps_ms = Vec::from_iter(gaps_ms.filter(is_long));
+            gaps_ms.sort_by_key(|gap_ms| gap_ms.end - gap_ms.start);
+            self.gaps_ms = gaps_ms.into_iter().rev().take(MAX_GAP_COUNT).collect();
+        }
+    }
+
     pub(crate) fn add_block(&mut self, block: &BlockInfo) {
+        self.update_gaps(block.slice_start_ms..block.slice_start_ms + SLICE_MS);
         let start_ms = if self.time_ms.is_empty() {
             block.slice_start_ms
         } else {

@@ -121,6 +121,10 @@ pub enum Assumption {
     },
     /// The messages have equal sequence numbers, and none is missing.
     Unnumbered,
+    /// Records are exported at least this long after their end, and their clock is right.
+    MinExportDelay {
+        seconds: u32,
+    },
     /// A record needed a message that its decoder had not read. No profile confirms this.
     Cold,
     StartJitter,
@@ -139,6 +143,7 @@ impl Assumption {
             Self::Counters(kind) => profile.counters == Some(kind),
             Self::MinActiveTimeout { seconds } => profile.active_timeout_ms >= Some(u64::from(seconds) * 1000),
             Self::Unnumbered => profile.numbering == Some(Numbering::None),
+            Self::MinExportDelay { seconds } => profile.export_delay_ms >= Some(u64::from(seconds) * 1000),
             Self::Cold => false,
             Self::StartJitter => profile.has_start_jitter == Some(true),
             Self::OneWay => profile.is_one_way == Some(true),

@@ -195,6 +195,7 @@ impl From<StreamTotalsV1> for StreamTotals {
             max_lateness_ms: time_ms.end - time_ms.start,
             byte_count,
             time_ms,
+            ..Self::default()
         }
     }
 }

@@ -13,12 +13,39 @@ const MAX_MARKED_DISTANCE_MS: u64 = 31 * DAY_MS;
 pub const MAX_LOSS_DURATION_MS: u64 = 366 * DAY_MS;
 /// Further ranges of one batch are merged with the last one.
 const MAX_BATCH_RANGE_COUNT: usize = 1 << 14;
-/// Smaller records are not checked, so that the check costs one comparison per record.
-pub(crate) const MIN_IMPOSSIBLE_BYTES: u64 = 1 << 24;
+/// Smaller records are not checked against the upper bounds, so that the check costs two comparisons per record.
+const MIN_OVERSIZED_BYTES: u64 = 1 << 24;
+/// An IPv4 header.
+const MIN_PACKET_BYTES: u64 = 20;
 /// Twice the largest packet that segmentation offload presents to a probe (Linux BIG TCP).
 const MAX_PACKET_BYTES: u128 = 1 << 20;
 /// 10 Tbit/s, several times the fastest Ethernet port.
 const MAX_FLOW_BYTES_PER_MS: u128 = 1_250_000_000;
+
+/// Returns whether `byte_count` cannot count `packet_count` whole IP packets. A piece of a record that was cut at an
+/// interval boundary can have one packet with any share of its bytes.
+#[inline(always)]
+pub fn is_below_ip_size(byte_count: u64, packet_count: u64) -> bool {
+    byte_count < packet_count.saturating_mul(MIN_PACKET_BYTES) && (packet_count > 1 || byte_count == 0)
+}
+
+/// Returns false for nearly all records that are real.
+#[inline(always)]
+pub(crate) fn may_be_impossible(byte_count: u64, packet_count: u64) -> bool {
+    (byte_count >= MIN_OVERSIZED_BYTES) | is_below_ip_size(byte_count, packet_count)
+}
+
+/// An estimate can count only the payload, so it has no lower bound.
+fn is_impossible(record: &Record) -> bool {
+    // Exporters round times to whole seconds.
+    let duration_ms = u128::from(record.end_ms - record.start_ms) + 1000;
+    let byte_count = u128::from(record.byte_count);
+    let packet_count = u128::from(record.packet_count);
+    let is_oversized = byte_count > duration_ms * MAX_FLOW_BYTES_PER_MS
+        || (packet_count > 0 && byte_count > packet_count * MAX_PACKET_BYTES);
+    is_oversized && record.byte_count >= MIN_OVERSIZED_BYTES
+        || is_below_ip_size(record.byte_count, record.packet_count) && !record.is_estimate
+}
 
 /// Counters of input that a tap could not count exactly. Of two cumulative values, the greater is the later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
@@ -288,30 +315,20 @@ impl BatchQuality {
         *self.dated.entry(key).or_default() += quality;
     }
 
-    /// Counts `record` in each of its intervals if it cannot be real. Takes a copy, so that the caller's record can
-    /// stay in registers.
-    #[cold]
-    #[inline(never)]
-    pub fn check_record(&mut self, record: Record) {
-        // Exporters round times to whole seconds.
-        let duration_ms = u128::from(record.end_ms - record.start_ms) + 1000;
-        let byte_count = u128::from(record.byte_count);
-        let packet_count = u128::from(record.packet_count);
-        if byte_count > duration_ms * MAX_FLOW_BYTES_PER_MS
-            || (packet_count > 0 && byte_count > packet_count * MAX_PACKET_BYTES)
-        {
-            record.cut_at_intervals(|piece| {
-                let quality = SourceQuality {
-                    impossible_records: 1,
-                    impossible_bytes: piece.byte_count.into(),
-                    ..SourceQuality::default()
-                };
-                self.add_dated(piece.start_ms..piece.start_ms, quality);
-            });
+    /// Counts `piece` if it is a part of a `record` that cannot be real.
+    #[inline(always)]
+    pub fn check_piece(&mut self, record: &Record, piece: &Record) {
+        if may_be_impossible(record.byte_count, record.packet_count) && is_impossible(record) {
+            let quality = SourceQuality {
+                impossible_records: 1,
+                impossible_bytes: piece.byte_count.into(),
+                ..SourceQuality::default()
+            };
+            self.add_dated(piece.start_ms..piece.start_ms, quality);
         }
     }
 
-    /// Undoes the calls of `check_record` for the current batch.
+    /// Undoes the calls of `check_piece` for the current batch.
     pub fn remove_impossible_records(&mut self) {
         self.dated.retain(|_, quality| {
             self.cumulative.impossible_records -= std::mem::take(&mut quality.impossible_records);
@@ -322,6 +339,11 @@ impl BatchQuality {
 
     /// Returns the counters of the batch that has `blocks`. The input has reached `watermark_ms`.
     pub fn finish_batch(&mut self, blocks: &[BlockInfo], watermark_ms: u64) -> Vec<DatedQuality> {
+        // The error of an impossible record has no bound.
+        let impossible = self.dated.iter().filter(|(_, quality)| quality.impossible_records > 0);
+        for time_ms in Vec::from_iter(impossible.map(|(&(start_ms, end_ms, _), _)| start_ms..end_ms)) {
+            self.add_dated(time_ms, SourceQuality::new_mark());
+        }
         // Input without a time belongs near its neighbours.
         let time_ms = match (blocks.first(), blocks.last()) {
             (Some(first), Some(last)) => {

@@ -18,6 +18,13 @@ pub(crate) const SERIES_SECTION: SectionKind = SectionKind::Cells(Dimensions::ne
 /// Indexed by the discriminant of a `Direction`.
 type DirectionBytes = [i128; 3];
 
+/// Returns the least bytes that the busier direction has in an interval, if they exceed `capacity` in bit/s.
+pub(crate) fn find_excess_bytes([unknown, inbound, outbound]: DirectionBytes, capacity: u64) -> Option<i128> {
+    // Bytes without a direction can be divided in any way.
+    let bytes = inbound.max(outbound).max((unknown + inbound + outbound) / 2);
+    (bytes * 8000 > i128::from(capacity) * i128::from(INTERVAL_MS)).then_some(bytes)
+}
+
 /// One link's traffic that an operator should check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImplausibleTraffic {
@@ -46,11 +53,9 @@ impl ImplausibleTraffic {
         capacities: &Timeline<u64>,
         intervals: impl Iterator<Item = (u64, DirectionBytes)>,
     ) -> Option<Self> {
-        let excesses = intervals.filter_map(|(start_ms, [unknown, inbound, outbound])| {
-            // Bytes without a direction can be divided in any way, so this is the least that the busier one carried.
-            let bytes = inbound.max(outbound).max((unknown + inbound + outbound) / 2);
-            let capacity = i128::from(*capacities.get_value(start_ms)?);
-            (bytes * 8000 > capacity * i128::from(INTERVAL_MS)).then_some((start_ms, (bytes, capacity)))
+        let excesses = intervals.filter_map(|(start_ms, bytes)| {
+            let capacity = *capacities.get_value(start_ms)?;
+            Some((start_ms, (find_excess_bytes(bytes, capacity)?, i128::from(capacity))))
         });
         let (starts_ms, loads): (Vec<_>, Vec<_>) = excesses.unzip();
         let (bytes, capacity) = loads.into_iter().max()?;
@@ -67,7 +72,7 @@ impl ImplausibleTraffic {
         let Range { start, end } = first_run[0]..first_run[0] + first_run.len() as u64 * INTERVAL_MS;
         let [from, to] = [start, end].map(format_time);
         let message = format!(
-            "link {link:?} has {cause} in {} from {from} on. The bytes count until they are withdrawn: \
+            "link {link:?} has {cause} in {} from {from} on. The bytes count, in partial intervals, until they are withdrawn: \
              `splitpath records withdraw --tap {} --from {from} --to {to} --reason TEXT`",
             format_quantity(starts_ms.len() as u64, "interval"),
             quote_argument(link),

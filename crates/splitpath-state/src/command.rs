@@ -14,6 +14,7 @@ const MAX_LINK_PERIOD_COUNT: usize = 1 << 18;
 
 /// A change of the [`ClusterState`]. Proposals are retried, so a command can be applied again at any later time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "few commands exist at a time")]
 pub enum Command {
     Initialize(settings::Initialization),
     /// Initializes the cluster with the snapshot of a converted state.

@@ -13,6 +13,7 @@ mod diagnostics;
 mod eligible;
 mod extra_delay;
 mod forwarded_input;
+mod future_records;
 mod lateness;
 mod ledger;
 mod loss_report;

@@ -5,6 +5,7 @@ use crate::cancellation::CancellationGate;
 use crate::checkpoint::CheckpointStore;
 use crate::extra_delay::{ExtraDelay, split_position};
 use crate::forwarded_input::take_forwarded_input;
+use crate::future_records::FutureRecordFilter;
 use crate::lateness::find_risen_lateness;
 use crate::ledger::RequestSlot;
 use crate::watermark::{WatermarkBound, check_final_watermark};
@@ -18,7 +19,7 @@ use splitpath_record::{
     AlarmKind, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
     TapDiagnostics,
 };
-use splitpath_runtime::{Environment, NEWEST_CLUSTER_VERSION, Worker};
+use splitpath_runtime::{Environment, Host, NEWEST_CLUSTER_VERSION, Worker};
 use splitpath_storage::protocol::SavedPrefix;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ struct SourceState {
     /// The batch has all its records, and waits for the source's check.
     is_batch_complete: bool,
     extra_delay: ExtraDelay,
+    future_records: FutureRecordFilter,
     /// By how much the cluster's clock has lowered the last watermark of a live source.
     clock_delay_ms: u64,
     cluster_version: u8,
@@ -99,6 +101,10 @@ impl SourceState {
                 self.builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
             }
         }
+        if is_complete {
+            let max_delay_ms = limits.watermark_bound.options.max_delay_ms;
+            (self.future_records).report_rejections(&mut self.builder, &mut progress, max_delay_ms);
+        }
         let batch = is_complete.then(|| self.finish_batch(&progress, limits));
         Ok((progress, batch))
     }
@@ -106,6 +112,7 @@ impl SourceState {
     fn get_diagnostics(&self) -> TapDiagnostics {
         let mut diagnostics = self.source.get_diagnostics();
         diagnostics.extra_delay_ms = self.extra_delay.get_delay_ms();
+        diagnostics.alarms.extend(self.future_records.get_alarm());
         if let minutes @ 1.. = self.clock_delay_ms / 60_000 {
             let message = format!(
                 "the cluster's clock, which is the median of the nodes' clocks, is {minutes} min behind this tap's \
@@ -142,6 +149,7 @@ impl SourceState {
         });
         if self.cluster_version < 5 {
             (batch.header.blocks.iter_mut()).for_each(|block| block.counters.bytes_without_packets = 0);
+            batch.header.totals.gaps_ms = SequenceSet::default();
         }
         if !is_final {
             self.extra_delay
@@ -153,6 +161,7 @@ impl SourceState {
 
 pub(crate) struct SourceReader {
     worker: Worker,
+    host: Arc<dyn Host>,
     input: Arc<parking_lot::Mutex<SourceState>>,
     requests: RequestSlot,
     /// The watermark and source position after the last batch.
@@ -183,6 +192,7 @@ impl SourceReader {
                 is_batch_complete: false,
                 builder: BatchBuilder::resume_after(&resume_point),
                 extra_delay: ExtraDelay::default(),
+                future_records: FutureRecordFilter::default(),
                 clock_delay_ms: 0,
                 cluster_version: 0,
             }
@@ -190,6 +200,7 @@ impl SourceReader {
         );
         let end = (resume_point.watermark_ms, resume_point.source_position);
         Self {
+            host: environment.host.clone(),
             worker: Worker::start_thread(environment, "source"),
             input,
             requests,
@@ -485,12 +496,17 @@ impl SourceReader {
                 is_live: config.is_live,
             };
             let clock = *self.clock.borrow();
+            let wall_time_ms = self.host.get_wall_time_ms();
             let sequence = self.sent_batch_count;
             let undecided_ms = undecided_ms.clone();
             let read_once = move |input: &mut SourceState| {
                 input.source.set_batch_sequence(sequence);
                 if let Some(clock) = clock {
                     input.source.set_cluster_time(clock.get_time_ms());
+                    if limits.is_live {
+                        let now_ms = clock.get_time_ms().max(wall_time_ms);
+                        input.future_records.set_time(now_ms, &mut input.builder);
+                    }
                 }
                 saved_position
                     .iter()

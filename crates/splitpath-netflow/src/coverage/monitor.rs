@@ -406,7 +406,7 @@ impl CoverageMonitor {
                 let message = format!(
                     "{key} gives 0 (unknown) as the ingress or egress interface of over {MAX_UNKNOWN_PERCENT}% of its \
                      bytes, so the link's intervals are partial; make it export both interfaces (Juniper: \
-                     nexthop-learning) and the forwarding status, or map interface 0 to a link of its own"
+                     nexthop-learning) and the forwarding status, or map that index (0, or all bits set) to a link of its own"
                 );
                 alarms.push((AlarmKind::AmbiguousInput, message));
             }

@@ -1,10 +1,13 @@
 //! Applies the rules to one chunk of rows in their order, and emits the result.
 
 use super::columns::{FlowColumns, Scale};
+use super::export_delay::SteadyDelay;
 use super::keys::read_keys;
 use super::lookups::HalfLookups;
+use super::non_ip_frames::find_non_ip_rows;
+use super::reverse_times::{has_reverse_times, read_reverse_times};
 use super::roles::read_flags_and_roles;
-use super::times::{are_times_valid, lacks_boot_time, mark_future_rows, read_times};
+use super::times::{are_times_valid, lacks_boot_time, lacks_times, mark_future_rows, read_times};
 use crate::continuation::InterimRules;
 use crate::counters::{CounterKind, CounterLayout};
 use crate::element::Target;
@@ -22,11 +25,14 @@ use fearless_simd::{Level, dispatch};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{
     Address, Assumption, DatedQuality, Direction, ExportStream, RecordColumns, RecordRun, RowSelection, SelectedRow,
-    SourceQuality, StatedAssumption,
+    SourceQuality, StatedAssumption, is_below_ip_size,
 };
 use std::cell::RefCell;
 use std::hint::select_unpredictable;
 use std::net::IpAddr;
+
+/// The presumed time from the end of a record to its export.
+const EXPORT_DELAY_MS: u64 = 60_000;
 
 thread_local! {
     static BUFFERS: RefCell<Box<(FlowColumns, HalfLookups)>> = RefCell::default();
@@ -112,7 +118,13 @@ impl FlowConverter<'_, '_> {
             if chunk.has_target(Target::FirewallEvent) || chunk.has_target(Target::NatEvent) {
                 return Ok(());
             }
-            let cause = "the template has no byte counter; name one with --field bytes=ID";
+            let cause = match chunk.has_target(Target::PacketSection) {
+                true => {
+                    "packet sections (elements 313 to 316) are not read; export flow records, or send sFlow through \
+                     sfcapd and nfdump -o json"
+                }
+                false => "the template has no byte counter; name one with --field bytes=ID",
+            };
             columns.rejections.reject_all(chunk.row_count(), cause);
             read_times(chunk, time, boot_ms, columns);
             return self.report_rejections(chunk, scales, &[], false, columns);
@@ -150,6 +162,9 @@ impl FlowConverter<'_, '_> {
         let has_paths = read_paths(chunk, &mut columns.paths);
         if is_two_way {
             columns.complete_reverse_halves(chunk, has_paths);
+            if has_reverse_times(chunk) {
+                read_reverse_times(chunk, time, boot_ms, columns);
+            }
             if has_paths {
                 read_reverse_paths(chunk, &mut columns.paths[CHUNK_ROW_COUNT..]);
             }
@@ -160,6 +175,9 @@ impl FlowConverter<'_, '_> {
 
         let mut selection = RowSelection::default();
         select_halves(chunk, is_two_way, &columns.records, &mut selection);
+        if let non_ip_bits @ 1.. = find_non_ip_rows(chunk) {
+            selection.retain_rows(|row| non_ip_bits >> (row.index() % CHUNK_ROW_COUNT) & 1 == 0);
+        }
         if !columns.rejections.0.is_empty() {
             selection.retain_rows(|row| !columns.rejections.0.contains_key(&(row.index() % CHUNK_ROW_COUNT)));
             self.report_rejections(chunk, scales, half_offsets, has_paths, columns)?;
@@ -228,6 +246,9 @@ impl FlowConverter<'_, '_> {
 
     fn emit_run(&mut self, run: &ExportedRun, chunk: &RowChunk) {
         self.profile.add_run(run, self.context.time.unix_ms);
+        if !self.context.is_collected {
+            self.check_run_times(run, chunk);
+        }
         let output = &mut *self.destination.output;
         if self.context.is_collected && self.destination.exporter.is_some()
             || !chunk.has_target(Target::ExporterAddress)
@@ -253,10 +274,55 @@ impl FlowConverter<'_, '_> {
         }
     }
 
+    #[inline(always)]
+    fn check_run_times(&mut self, run: &ExportedRun, chunk: &RowChunk) {
+        if lacks_times(chunk) {
+            self.report_undated_records(run);
+        } else if self.destination.exporter.is_some()
+            && let Some(delay) = (self.profile.export_delay).add_run(run.export_ms, run.summary.max_end_ms)
+        {
+            self.assume_export_delay(run, delay);
+        }
+    }
+
+    /// Marks the time in which the records of `run` are counted, and that which they can belong to.
+    #[cold]
+    fn report_undated_records(&mut self, run: &ExportedRun) {
+        let declared = self.destination.options.find_profile(run.stream, run.export_ms);
+        let timeout_ms = (declared.and_then(|profile| profile.active_timeout_ms)).or(self.context.active_timeout_ms);
+        let age_ms = timeout_ms.unwrap_or(EXPORT_DELAY_MS) + EXPORT_DELAY_MS;
+        self.destination.output.report_defect(&Defect {
+            kind: DefectKind::Loss(&SourceQuality::new_mark()),
+            cause: "records without a time are dated by their export; export the start and end, as elements 152 and 153",
+            content: &[],
+            time_ms: Some(run.summary.min_start_ms.min(run.export_ms.saturating_sub(age_ms))..run.export_ms + 1),
+        });
+    }
+
+    /// States that the records are late. If their clock is behind instead, both their own time and that of their export
+    /// have wrong bytes.
+    #[cold]
+    fn assume_export_delay(&mut self, run: &ExportedRun, delay: SteadyDelay) {
+        let value = Assumption::MinExportDelay { seconds: delay.seconds };
+        let span_ms = run.summary.max_end_ms - run.summary.min_start_ms + delay.duration_ms;
+        let ends_ms = [
+            (delay.duration_ms > 0).then_some(run.summary.max_end_ms),
+            delay.is_new.then_some(run.export_ms),
+        ];
+        for end_ms in ends_ms.into_iter().flatten() {
+            self.destination.output.state_assumption(StatedAssumption {
+                stream: run.stream,
+                export_time_ms: run.export_ms..=run.export_ms,
+                record_time_ms: end_ms.saturating_sub(span_ms + EXPORT_DELAY_MS)..end_ms + 1,
+                value,
+            });
+        }
+        self.destination.assume(value, run.export_ms);
+    }
+
     /// Marks the intervals that records of up to `duration_ms` belong to, if they were exported on time at `now_ms`.
     #[cold]
     fn report_future_records(&mut self, now_ms: u64, duration_ms: u64) {
-        const EXPORT_DELAY_MS: u64 = 60_000;
         self.destination.output.report_defect(&Defect {
             kind: DefectKind::Loss(&SourceQuality::new_mark()),
             cause: "records end long after their export and their arrival; correct the exporter's clocks",
@@ -277,7 +343,9 @@ impl FlowConverter<'_, '_> {
     ) -> Result<()> {
         let records = &columns.records;
         let export_ms = self.context.time.unix_ms;
-        for (index, cause) in std::mem::take(&mut columns.rejections.0) {
+        let non_ip_bits = find_non_ip_rows(chunk);
+        let rejections = std::mem::take(&mut columns.rejections.0).into_iter();
+        for (index, cause) in rejections.filter(|(index, _)| non_ip_bits >> index & 1 == 0) {
             if self.context.is_collected {
                 return Err(anyhow!(cause));
             }
@@ -383,6 +451,8 @@ fn scale_counters(scales: &[Scale], rows: &[SelectedRow], records: &mut RecordCo
         let Scale { sampling, is_estimate } = Scale::select_for_row(scales, index);
         records.byte_counts[index] = sampling.scale_count(records.byte_counts[index]) as u64;
         records.packet_counts[index] = sampling.scale_count(records.packet_counts[index]) as u64;
-        records.is_estimate[index] |= is_estimate | !sampling.is_exact();
+        // The batch takes an estimate for a payload counter, and would not report it.
+        let is_possible = !is_below_ip_size(records.byte_counts[index], records.packet_counts[index]);
+        records.is_estimate[index] |= (is_estimate | !sampling.is_exact()) & is_possible;
     }
 }

@@ -4,6 +4,7 @@
 //! So each step is a short loop over the whole chunk, in which those waits overlap. See journal/design/decoder-speed.md.
 
 use super::columns::FlowColumns;
+use super::reverse_times::has_reverse_times;
 use crate::continuation::{HalfLookup, InterimRules, may_be_interim, may_leave_open};
 use crate::counters::CounterKind;
 use crate::element::Target;
@@ -62,6 +63,10 @@ impl HalfLookups {
         let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals, lacks_predecessors);
         self.tracked_bits =
             filter.find_tracked_rows(&columns.records, open_bits, chunk.get_padded_row_count()) & row_bits;
+        // The filter has seen only the forward times.
+        if has_reverse_times(chunk) {
+            self.tracked_bits = row_bits;
+        }
         if self.tracked_bits != 0 {
             self.convert_tracked_rows(rules, chunk, rows, columns, table, profile);
         }

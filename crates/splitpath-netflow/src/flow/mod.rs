@@ -5,12 +5,16 @@
 
 mod columns;
 mod converter;
+mod export_delay;
 mod keys;
 mod lookups;
+mod non_ip_frames;
+mod reverse_times;
 mod roles;
 mod set;
 mod times;
 
 pub(crate) use columns::Scale;
 pub(crate) use converter::{FlowConverter, FlowDestination, SetContext};
+pub(crate) use export_delay::ExportDelayCheck;
 pub(crate) use set::FlowSet;

@@ -25,7 +25,7 @@ const END_TARGETS: [Target; 5] = [
 const NTP_EPOCH_OFFSET_SECONDS: u32 = 2_208_988_800;
 
 /// Exporters that see packets out of order, or read two clocks, can end a flow slightly before its start.
-const MAX_INVERSION_MS: u64 = 60_000;
+pub(super) const MAX_INVERSION_MS: u64 = 60_000;
 /// The clocks of a line card and of the exporting process can differ by less than this.
 const MAX_FUTURE_MS: u64 = 5 * 60_000;
 
@@ -144,6 +144,15 @@ pub(super) fn lacks_boot_time(chunk: &RowChunk, export: ExportTime, boot_ms: Opt
             .any(|&target| chunk.has_target(target))
 }
 
+/// Returns whether nothing but the export time dates the rows.
+#[inline(always)]
+pub(super) fn lacks_times(chunk: &RowChunk) -> bool {
+    use Target::*;
+    let others = [StartUptime, EndUptime, EventTime, EventNtp, EventSeconds];
+    let targets = [START_TARGETS, END_TARGETS, others];
+    !(targets.as_flattened().iter()).fold(false, |has_any, &target| has_any | chunk.has_target(target))
+}
+
 /// Makes estimates of the rows whose stated end is long after `now_ms`. Returns the longest duration of those.
 #[inline(always)]
 pub(super) fn mark_future_rows(chunk: &RowChunk, now_ms: u64, records: &mut RecordColumns) -> Option<u64> {
@@ -221,7 +230,7 @@ fn subtract_ages(chunk: &RowChunk, ends_ms: &[u64], starts_ms: &mut [u64]) -> bo
     has_starts
 }
 
-fn convert_ntp_time(timestamp: u64) -> u64 {
+pub(super) fn convert_ntp_time(timestamp: u64) -> u64 {
     let seconds = ((timestamp >> 32) as u32).wrapping_sub(NTP_EPOCH_OFFSET_SECONDS);
     // Exporters truncate the binary fraction, so it is rounded to microseconds before it is truncated here.
     let microseconds = (u64::from(timestamp as u32) * 1_000_000 + (1 << 31)) >> 32;

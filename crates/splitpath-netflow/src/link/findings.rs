@@ -111,7 +111,7 @@ impl LinkFindings {
             };
             // An unknown interface may be any link's.
             let indexes = [half.ingress_interface, half.egress_interface];
-            if (0..2).any(|side| sides[side].is_none() && indexes[side].unwrap_or(0) == 0) {
+            if (0..2).any(|side| sides[side].is_none() && (indexes[side].is_none() || half.has_unknown_index(side))) {
                 return false;
             }
             mappings.extend(sides.into_iter().flatten());

@@ -186,11 +186,11 @@ impl LinkOptions {
     fn from_sorted(mappings: Vec<InterfaceMapping>, selected_link: Option<String>) -> Self {
         // A record that lacks a field which a mapping of its index needs is rejected on every link.
         let is_relevant = |mapping: &&InterfaceMapping| mapping.link == selected_link || mapping.vlan.is_some();
-        // Index 0 stands for an unknown interface.
+        // Index 0 stands for an unknown interface, and so does one with all its bits set.
         let index_bits = mappings
             .iter()
             .filter(is_relevant)
-            .fold(1, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index));
+            .fold(1 | 1 << 63, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index));
         let encoded = postcard::to_vec(&(&mappings, &selected_link)).expect("mappings are serializable");
         Self {
             mappings,

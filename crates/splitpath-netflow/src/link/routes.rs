@@ -54,7 +54,8 @@ impl Route {
             observation.ingress_interface,
             observation.egress_interface.filter(|_| !observation.is_dropped),
         ];
-        let has_unknown_side = (0..2).any(|side| indexes[side] == Some(0) && mappings[side].is_none());
+        let has_unknown_side = (0..2)
+            .any(|side| indexes[side].is_some() && observation.has_unknown_index(side) && mappings[side].is_none());
         let class = match is_selected {
             [true, _] | [_, true] => RowClass::OnLink,
             _ if !options.has_interface(observation.exporter.map(Into::into)) => RowClass::Elsewhere,

@@ -193,11 +193,10 @@ impl BillingBasis {
         segments.collect()
     }
 
-    /// Whether both give the same charges if their links have the same samples. Capacities have no price.
+    /// Whether both give the same charges if their links have the same bytes. A capacity can make an interval partial.
     pub fn has_same_settings(&self, other: &Self) -> bool {
         let links = BilledLinks {
             version: self.links.version,
-            capacities: self.links.capacities.clone(),
             ..other.links.clone()
         };
         *self

@@ -217,7 +217,13 @@ async fn compute_issued_bill(
     let issues: Vec<_> = bill.issues.iter().chain(&pending).collect();
     let selected = issues.iter().find(|issue| issue.adjustment_number == adjustment_number);
     let selected = selected.ok_or_else(|| QueryError(format!("the bill has no adjustment {adjustment_number}")))?;
-    let evaluation = store.evaluate_basis(selected.basis.clone()).await?;
+    let mut evaluation = store.evaluate_basis(selected.basis.clone()).await?;
+    if evaluation.charges.samples_digest != selected.charges.samples_digest {
+        // Up to 0.4.0, traffic above a capacity left its interval measured.
+        let mut basis = selected.basis.clone();
+        basis.links.capacities.clear();
+        evaluation = store.evaluate_basis(basis).await?;
+    }
     ensure!(
         evaluation.charges.samples_digest == selected.charges.samples_digest,
         "the issued samples have digest {}, expected {}",

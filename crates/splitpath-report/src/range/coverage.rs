@@ -284,6 +284,13 @@ impl CoverageCollector {
         link.is_selected(index).then_some(index)
     }
 
+    /// Makes the interval `index` of `tap` partial.
+    pub fn mark_interval(&mut self, tap: TapId, index: usize) {
+        if let Some(link) = self.links.get_mut(&tap) {
+            link.flags[index].0 |= IntervalFlags::LOSS;
+        }
+    }
+
     pub fn iter_links(&self) -> impl Iterator<Item = (TapId, &LinkCoverage)> {
         self.links
             .iter()

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use super::coverage::CoverageCollector;
 use super::hour_samples::{HourSamples, SAMPLE_SECTIONS};
 use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
-use crate::plausibility::ImplausibleTraffic;
+use crate::plausibility::{ImplausibleTraffic, find_excess_bytes};
 use crate::{SectionKind, SectionReader, VersionHeader};
 
 /// Intervals times links: three years of 24 links.
@@ -178,6 +178,19 @@ impl SampleAggregator {
         }
     }
 
+    fn mark_capacity_excess(&mut self) {
+        let context = self.collector.context.clone();
+        for (&tap, series) in &self.links {
+            for (indexes, &capacity) in context.iter_periods(context.links.capacities.get(&context.taps[&tap].name)) {
+                for index in
+                    indexes.filter(|&index| find_excess_bytes(series.get_interval_bytes(index), capacity).is_some())
+                {
+                    self.collector.mark_interval(tap, index);
+                }
+            }
+        }
+    }
+
     fn is_over_limit(&self) -> bool {
         self.links.len() * self.collector.context.count_intervals() * (1 + usize::from(self.has_packets))
             > self.get_max_sample_count()
@@ -210,6 +223,7 @@ impl Aggregator for SampleAggregator {
                 self.get_max_sample_count()
             )));
         }
+        self.mark_capacity_excess();
         let mut coverage = self.collector.to_coverage();
         let context = &self.collector.context;
         let mut links = BTreeMap::new();

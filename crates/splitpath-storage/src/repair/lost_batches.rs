@@ -273,6 +273,7 @@ impl Storage {
         let mut times_ms = SequenceSet::default();
         for (range, sequences) in ranges.iter().zip(&parts) {
             let mut missing_ms = SequenceSet::from(range.get_missing_time_ms(&counted))
+                .difference(&range.totals.gaps_ms)
                 .union(&range.get_marked_time_ms(&counted).into());
             if range.marked_until_ms > 0 {
                 let announced_ms = state.streams.streams[&stream].announced_marks.find_marked_ms(sequences);
@@ -367,6 +368,7 @@ impl Storage {
             // Nothing is known about the last batches. Those of files are sent again.
             (totals.byte_count, totals.time_ms.end) = (u128::MAX, self.environment.host.get_wall_time_ms());
             totals.late_block_count += u64::from(totals.late_block_count > 0);
+            totals.gaps_ms = SequenceSet::default();
         }
         Ok(LostRange {
             sequences: sequences.clone(),
@@ -526,6 +528,7 @@ mod tests {
             time_ms: 10..60,
             late_block_count: 1,
             max_lateness_ms: 40,
+            ..StreamTotals::default()
         };
         let previous = BatchHeader {
             watermark_ms: 50,
@@ -537,7 +540,7 @@ mod tests {
                 byte_count,
                 time_ms: 10..90,
                 late_block_count,
-                ..before
+                ..before.clone()
             };
             let range = LostRange {
                 sequences: 3..7,
