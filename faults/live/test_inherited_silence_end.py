@@ -48,6 +48,13 @@ def send_input(cluster: Cluster, kind: str, exporters: list[Exporter], senders: 
         tap.stop_process()
 
 
+def retire_numbered_exports(cluster: Cluster, kinds: list[str]) -> None:
+    """Rows cannot prove that they continue an export, so that is silent until it is retired."""
+    if kinds == ["udp", "nfdump"]:
+        assert len(cluster.list_unproven("silence")) == len(ADDRESSES)
+        cluster.run_remedy("silence")
+
+
 @pytest.mark.parametrize("case", CASES)
 def test_returned_exporter_ends_inherited_silence(cluster: Cluster, case: str) -> None:
     """The kind of input changes at minute 40. From then on, both routers export everything."""
@@ -58,6 +65,7 @@ def test_returned_exporter_ends_inherited_silence(cluster: Cluster, case: str) -
     send_input(cluster, kinds[0], exporters, senders, range(SILENT_INDEXES.stop))
     send_input(cluster, kinds[1], exporters, senders, range(SILENT_INDEXES.stop, MESSAGE_COUNT))
     cluster.publish_hours()
+    retire_numbered_exports(cluster, kinds)
     samples = list_samples(cluster)
     assert samples[9:] == [(minute, "measured", INTERVAL_BYTES) for minute in (45, 50, 55)], str(samples)
 
@@ -72,6 +80,8 @@ def test_other_exporter_does_not_end_inherited_silence(cluster: Cluster, case: s
     send_input(cluster, kinds[0], exporters, senders, range(210))
     exporters[1].sequence += 1200
     send_input(cluster, kinds[1], exporters, senders, range(210, MESSAGE_COUNT))
+    assert_measured_intervals_exact(cluster)
+    retire_numbered_exports(cluster, kinds)
     assert_measured_intervals_exact(cluster)
     assert [coverage for _, coverage, _ in list_samples(cluster)[9:]] == ["measured"] * 3
 
@@ -96,4 +106,5 @@ def test_change_of_input_without_silence_leaves_no_mark(cluster: Cluster, kinds:
     for kind, indexes in zip(kinds.split("-"), [range(360, 500), range(500, 720)], strict=True):
         send_input(cluster, kind, exporters, senders, indexes)
     cluster.publish_hours(START + 2 * HOUR)
+    retire_numbered_exports(cluster, kinds.split("-"))
     assert cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)

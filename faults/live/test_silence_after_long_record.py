@@ -31,6 +31,12 @@ def test_hours_before_silence_stay_complete(cluster, case):
     cluster.export_datagrams(datagrams)
     cluster.publish_hours()
     assert not cluster.is_complete()
+    if case == "wrong-start":
+        # Without a declaration, the failed line card can have held further flows of that age.
+        assert not cluster.is_complete(start=FIRST_TIME, end=START - HOUR) and cluster.list_unproven("silence")
+        cluster.declare_exporter(active_timeout="60s")
+        cluster.wait_until_published()
+        assert not cluster.is_complete()
     samples = cluster.get_statement("a", "--samples", start=FIRST_TIME, end=START - HOUR)["samples"]
     marked_times = [sample["time"] for sample in samples if sample["coverage"] != "measured"]
     assert not marked_times, f"{len(marked_times)} of {len(samples)} intervals are not measured"

@@ -49,6 +49,11 @@ impl Archive {
         Ok(str::from_utf8(&content.with_context(|| format!("rules {digest} are unknown"))?)?.into())
     }
 
+    pub async fn load_links(&self, state: &ClusterState) -> Result<Arc<LinkSettings>> {
+        self.load_report_documents(state).await?;
+        Ok(self.get_links(state))
+    }
+
     /// Returns the link settings of `state`, which the catalog must have reached.
     pub fn get_links(&self, state: &ClusterState) -> Arc<LinkSettings> {
         self.find_links(state, state.links.get_version())

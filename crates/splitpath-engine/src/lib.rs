@@ -15,6 +15,7 @@ mod config;
 mod coordinator;
 mod copy_lists;
 mod corrector;
+mod exporters;
 mod holder;
 mod holder_client;
 mod holder_history;
@@ -37,6 +38,7 @@ pub use config::EngineConfig;
 #[doc(hidden)]
 pub use coordinator::benchmark::plan_reads;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
+pub use exporters::{GetLinkProof, LinkEvidence};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_status};
 

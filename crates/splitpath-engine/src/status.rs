@@ -56,6 +56,9 @@ pub struct TapProgress {
     pub last_change: Option<String>,
     /// By how much the tap's clock is ahead of the median tap's. `None` until it has seen enough split flows.
     pub clock_offset_ms: Option<i64>,
+    /// Why its messages do not prove some intervals complete.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub unproven: Vec<splitpath_proof::UnprovenInput>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,6 +78,7 @@ impl AlarmInput<'_> {
                     .map(|message| Alarm::new(AlarmKind::Processing, message.clone())),
             )
             .chain(self.iter_stalled_taps())
+            .chain(self.iter_unproven_input())
             .chain(self.iter_expiring_certificates(now_ms))
             .chain(self.iter_fencing_taps(now_ms))
             .chain(self.diagnostics.iter().flat_map(iter_input_alarms))
@@ -144,6 +145,20 @@ impl AlarmInput<'_> {
             };
             let cause = format!("{cause}, and reports wait for it; start it, or use `splitpath taps retire`");
             Some(Alarm::for_tap(AlarmKind::StalledTap, &tap.name, &cause))
+        })
+    }
+
+    fn iter_unproven_input(&self) -> impl Iterator<Item = Alarm> {
+        self.engine.taps.iter().flat_map(|tap| {
+            let ongoing = tap.unproven.iter().filter(|input| input.is_ongoing());
+            ongoing.map(|input| {
+                let kind = if input.is_silence() {
+                    AlarmKind::QuietExporter
+                } else {
+                    AlarmKind::AmbiguousInput
+                };
+                Alarm::for_tap(kind, &tap.name, &input.to_string())
+            })
         })
     }
 

@@ -80,6 +80,8 @@ pub struct TapStatus {
     pub extra_delay_seconds: u64,
     /// What the tap's running or recently finished processes have received.
     pub exporters: Vec<ExporterActivity>,
+    /// Why its messages do not prove some intervals complete, the most recent cause first.
+    pub unproven: Vec<splitpath_proof::UnprovenInput>,
 }
 
 pub fn count_standbys(diagnostics: &[DiagnosticsReport], tap: &str) -> usize {
@@ -144,6 +146,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .flat_map(|report| report.diagnostics.exporters.clone())
             .collect(),
         name: tap.name,
+        unproven: tap.unproven,
         source_quality: tap.source_quality,
         last_change: tap.last_change,
         clock_offset_ms: tap.clock_offset_ms,

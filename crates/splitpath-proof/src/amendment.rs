@@ -4,7 +4,7 @@ use crate::profile_keys::Setting;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{
-    ALL_TIME_MS, EffectiveDates, ExporterProfile, ExporterProfiles, SequenceSet, Timeline, select_profile,
+    ALL_TIME_MS, EffectiveDates, ExportStream, ExporterProfile, ExporterProfiles, SequenceSet, Timeline, select_profile,
 };
 use std::fmt;
 use std::net::IpAddr;
@@ -16,6 +16,22 @@ use std::str::FromStr;
 pub struct StreamPattern {
     pub address: Option<IpAddr>,
     pub domain: Option<u32>,
+}
+
+impl StreamPattern {
+    pub(crate) fn matches_stream(self, stream: ExportStream) -> bool {
+        self.address.is_none_or(|address| Some(address) == stream.exporter)
+            && self.domain.is_none_or(|domain| domain == stream.domain)
+    }
+}
+
+impl From<ExportStream> for StreamPattern {
+    fn from(stream: ExportStream) -> Self {
+        Self {
+            address: stream.exporter,
+            domain: crate::doubts::get_domain(stream),
+        }
+    }
 }
 
 impl FromStr for StreamPattern {
@@ -53,10 +69,7 @@ impl Amendment {
         timeline: &mut Timeline<ExporterProfiles>,
         dates: EffectiveDates,
     ) -> Result<Range<u64>> {
-        let has_earlier_value = (timeline.iter_periods(ALL_TIME_MS))
-            .filter_map(|(_, profiles)| select_profile(profiles, self.streams.address, self.streams.domain))
-            .any(|(_, profile)| self.replaces_value(profile));
-        let time_ms = dates.resolve_period(has_earlier_value)?;
+        let time_ms = dates.resolve_period(self.has_earlier_value(timeline))?;
         let mut periods = Vec::from_iter(
             (timeline.iter_periods(time_ms.clone())).map(|(period_ms, profiles)| (period_ms, profiles.clone())),
         );
@@ -68,6 +81,13 @@ impl Amendment {
             timeline.set_value(period_ms, profiles);
         }
         Ok(time_ms)
+    }
+
+    /// Whether it replaces a value at any time.
+    pub(crate) fn has_earlier_value(&self, timeline: &Timeline<ExporterProfiles>) -> bool {
+        (timeline.iter_periods(ALL_TIME_MS))
+            .filter_map(|(_, profiles)| select_profile(profiles, self.streams.address, self.streams.domain))
+            .any(|(_, profile)| self.replaces_value(profile))
     }
 
     /// Whether a setting gives a key of `profile` another value.
@@ -99,7 +119,9 @@ impl Amendment {
             address.is_none_or(|address| profile.addresses.contains(&address))
                 && domain.is_none_or(|domain| profile.domains.contains(&domain))
         };
-        if !profiles.values().any(is_selected) {
+        // Input that names no exporter needs a profile that is not ambiguous for it.
+        let is_ambiguous = self.streams == StreamPattern::default() && select_profile(profiles, None, None).is_none();
+        if is_ambiguous || !profiles.values().any(is_selected) {
             let mut profile =
                 select_profile(profiles, address, domain).map_or_else(Default::default, |found| found.1.clone());
             if let Some(address) = address {

@@ -1,9 +1,32 @@
 //! Decides which intervals the saved IPFIX and NetFlow messages prove complete. No I/O.
+//!
+//! A [`LinkProof`] takes a link's evidence and withdrawals in the order in which they were saved.
+//! [`LinkProof::find_unproven`] is the coverage function.
 
 mod amendment;
+mod compaction;
+mod coverage;
+mod doubts;
+mod finding;
+mod history;
+mod link_proof;
+mod matching;
 mod profile_file;
 mod profile_keys;
+mod proposal;
+mod remedy;
+mod run;
+#[cfg(test)]
+mod tests;
+mod withdrawal;
 
 pub use amendment::{Amendment, StreamPattern};
+pub use compaction::MAX_RUN_COUNT;
+pub use coverage::Conditions;
+pub use finding::{Cause, Finding, Rule, unite_marks};
+pub use history::RangeHistory;
+pub use link_proof::{BatchContext, LinkProof};
 pub use profile_file::{format_profiles, parse_profiles};
 pub use profile_keys::Setting;
+pub use proposal::Proposal;
+pub use remedy::UnprovenInput;

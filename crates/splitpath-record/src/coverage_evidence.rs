@@ -144,15 +144,20 @@ impl EvidenceBuilder {
             assumptions,
             closures,
         } = std::mem::take(self);
-        let chains = ranges
-            .values()
-            .flat_map(|ranges| ranges.chunk_by(MessageRange::is_continued_by));
         CoverageEvidence {
-            ranges: chains.flat_map(join_chain).collect(),
+            ranges: ranges.values().flat_map(|ranges| join_ranges(ranges)).collect(),
             assumptions: assumptions.into_values().flatten().collect(),
             closures,
         }
     }
+}
+
+/// Joins the neighbours in `ranges` that continue each other, as far as a withdrawal can tell.
+pub fn join_ranges(ranges: &[MessageRange]) -> Vec<MessageRange> {
+    ranges
+        .chunk_by(MessageRange::is_continued_by)
+        .flat_map(join_chain)
+        .collect()
 }
 
 /// Joins the consecutive ranges of `chain`, except before the first and after the last one with records in an interval.

@@ -158,7 +158,7 @@ pub type ExporterProfiles = BTreeMap<String, ExporterProfile>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Retirement {
     pub time_ms: u64,
-    /// `None` for any address.
+    /// `None` for the input that names no exporter.
     pub address: Option<IpAddr>,
     /// `None` for any domain.
     pub domain: Option<u32>,

@@ -36,6 +36,9 @@ pub struct HourContent {
     pub batches: Vec<BatchRange>,
     /// Sentences for readers, such as the retirement of a tap. A difference here alone makes no new version.
     pub notes: Vec<String>,
+    /// The partial intervals that the coordinator decides anew for each version. They are not in `source_quality`.
+    #[serde(skip)]
+    pub derived_marks: BTreeSet<(Interval, TapId)>,
 }
 
 /// Why an hour must not be published.
@@ -162,7 +165,21 @@ impl HourContent {
     /// Returns the entries of `source_quality` that a version states.
     pub(crate) fn list_defects(&self) -> BTreeMap<(Interval, TapId), SourceQuality> {
         let entries = self.source_quality.iter();
-        drop_defaults(&entries.map(|(key, sum)| (*key, sum.without_retractions())).collect())
+        let mut defects = drop_defaults(&entries.map(|(key, sum)| (*key, sum.without_retractions())).collect());
+        for key in self.list_added_marks() {
+            defects.entry(key).or_default().loss_marks = 1;
+        }
+        defects
+    }
+
+    /// Returns the derived marks of the intervals that have no other loss.
+    pub(crate) fn list_added_marks(&self) -> BTreeSet<(Interval, TapId)> {
+        let has_loss = |key| (self.source_quality.get(key)).is_some_and(|sum| sum.without_retractions().has_loss());
+        self.derived_marks
+            .iter()
+            .filter(|key| !has_loss(*key))
+            .copied()
+            .collect()
     }
 
     /// The taps with records, withdrawn records or a non-zero quality counter.

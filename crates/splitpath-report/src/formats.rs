@@ -7,7 +7,7 @@ use splitpath_record::{TapCounters, TapId};
 use crate::codec::{DecodeError, Versioned, decode_body};
 use crate::hour_report::HourSummary;
 use crate::legacy::{HourSummaryV2, HourSumsV2, VersionHeaderV2};
-use crate::version::{CellSection, OutcomeSection, TapCounterSection};
+use crate::version::{CellSection, DerivedMarkSection, OutcomeSection, TapCounterSection};
 use crate::{HourContent, Interval, Totals, VersionHeader};
 
 /// Of totals, and of the sections of a report that hold the same tables.
@@ -45,7 +45,10 @@ declare_formats! {
     BTreeMap<u64, HourContent>: SUMS_FORMAT_VERSION or 3 unless |hours| {
         (hours.values()).any(|hour| has_bytes_without_packets([&hour.tap_counters, &hour.withdrawn]))
     }, 2 => HourSumsV2;
-    VersionHeader: REPORT_FORMAT_VERSION or 3 unless |_| false, 2 => VersionHeaderV2;
+    DerivedMarkSection: REPORT_FORMAT_VERSION;
+    VersionHeader: REPORT_FORMAT_VERSION or 3 unless |header| {
+        header.find_section(crate::SectionKind::DerivedMarks).is_some()
+    }, 2 => VersionHeaderV2;
     HourSummary: REPORT_FORMAT_VERSION or 3 unless |_| false, 2 => HourSummaryV2;
     // The conversion of version 2 needs the hour, so `read_tap_counters` does it.
     TapCounterSection: REPORT_FORMAT_VERSION or 3 unless |(counters, _, withdrawn)| {

@@ -14,6 +14,8 @@ pub enum SectionKind {
     TapCounters,
     Outcomes,
     Cells(Dimensions),
+    /// The loss marks of `TapCounters` that no tap has saved. A version without any lacks this section.
+    DerivedMarks,
 }
 
 /// A byte range of a version's body.

@@ -19,6 +19,38 @@ use crate::{
 
 pub(crate) const LEGACY_FORMAT_VERSION: u8 = 2;
 
+#[derive(Serialize, Deserialize)]
+enum SectionKindV2 {
+    Summary,
+    TapCounters,
+    Outcomes,
+    Cells(Dimensions),
+}
+
+#[derive(Serialize, Deserialize)]
+struct SectionV2 {
+    kind: SectionKindV2,
+    offset: u64,
+    length: u64,
+    digest: Digest,
+}
+
+impl From<SectionV2> for Section {
+    fn from(old: SectionV2) -> Self {
+        Self {
+            kind: match old.kind {
+                SectionKindV2::Summary => SectionKind::Summary,
+                SectionKindV2::TapCounters => SectionKind::TapCounters,
+                SectionKindV2::Outcomes => SectionKind::Outcomes,
+                SectionKindV2::Cells(dimensions) => SectionKind::Cells(dimensions),
+            },
+            offset: old.offset,
+            length: old.length,
+            digest: old.digest,
+        }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct VersionHeaderV2 {
     hour_start_ms: u64,
@@ -29,7 +61,7 @@ pub(crate) struct VersionHeaderV2 {
     rules_digests: Vec<Digest>,
     notes: Vec<String>,
     source_quality: SourceQualityV1,
-    sections: Vec<Section>,
+    sections: Vec<SectionV2>,
 }
 
 #[derive(Deserialize)]
@@ -81,7 +113,7 @@ impl From<VersionHeaderV2> for VersionHeader {
             rules_digests: old.rules_digests,
             notes: old.notes,
             source_quality: old.source_quality.into(),
-            sections: old.sections,
+            sections: old.sections.into_iter().map(Into::into).collect(),
             stored_digest: None,
         }
     }
@@ -225,16 +257,19 @@ pub(crate) fn encode_empty_version(hour_start_ms: u64, version: u32) -> (Vec<u8>
     let mut sections = Vec::new();
     let mut body = Vec::new();
     for (kind, empty_collection_count) in [
-        (SectionKind::Summary, 3),
-        (SectionKind::TapCounters, 2),
-        (SectionKind::Outcomes, 2),
-        (SectionKind::Cells(Dimensions::ALL), 4),
+        (SectionKindV2::Summary, 3),
+        (SectionKindV2::TapCounters, 2),
+        (SectionKindV2::Outcomes, 2),
+        (SectionKindV2::Cells(Dimensions::ALL), 4),
     ] {
-        sections.push(Section::append_to(
-            &mut body,
+        let encoded = &[LEGACY_FORMAT_VERSION, 0, 0, 0, 0][..=empty_collection_count];
+        sections.push(SectionV2 {
             kind,
-            &[LEGACY_FORMAT_VERSION, 0, 0, 0, 0][..=empty_collection_count],
-        ));
+            offset: body.len() as u64,
+            length: encoded.len() as u64,
+            digest: Digest::from_content(encoded),
+        });
+        body.extend_from_slice(encoded);
     }
     let reason = "closed without records".to_owned();
     let header = VersionHeaderV2 {

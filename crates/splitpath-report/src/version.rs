@@ -1,6 +1,6 @@
 //! The stored form of one version of one hour: a header and independently readable sections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use splitpath_record::{SourceQuality, TapCounters, TapId};
 
@@ -26,6 +26,8 @@ pub(crate) type TapCounterSection = (
     ByTapInterval<TapCounters>,
 );
 
+pub(crate) type DerivedMarkSection = BTreeSet<(Interval, TapId)>;
+
 /// A version whose sections can be read one at a time.
 pub trait SectionReader {
     type Error: From<DecodeError>;
@@ -46,7 +48,14 @@ pub trait SectionReader {
     /// Reads everything that the version was made from.
     fn read_content(&self) -> Result<HourContent, Self::Error> {
         let summary: HourSummary = decode_section(self, SectionKind::Summary)?;
-        let (tap_counters, source_quality, withdrawn) = read_tap_counters(self)?;
+        let (tap_counters, mut source_quality, withdrawn) = read_tap_counters(self)?;
+        let derived_marks = match self.get_header().find_section(SectionKind::DerivedMarks) {
+            Some(_) => decode_section(self, SectionKind::DerivedMarks)?,
+            None => DerivedMarkSection::new(),
+        };
+        for key in &derived_marks {
+            source_quality.entry(*key).or_default().loss_marks = 0;
+        }
         let (_, outcomes): OutcomeSection = decode_section(self, SectionKind::Outcomes)?;
         let (mut tap_names, table): CellSection = decode_section(self, SectionKind::Cells(Dimensions::ALL))?;
         tap_names.extend(
@@ -61,7 +70,8 @@ pub trait SectionReader {
             totals: Totals::from_tables(table, outcomes)?,
             tap_names,
             tap_counters,
-            source_quality,
+            source_quality: drop_defaults(&source_quality),
+            derived_marks,
             withdrawn,
             rules_digests: header.rules_digests.clone(),
             batches: summary.batches.into_iter().map(|(_, range)| range).collect(),
@@ -141,6 +151,9 @@ impl ReportVersion {
             drop_defaults(&content.withdrawn),
         );
         version.append_section(SectionKind::TapCounters, &tap_counters);
+        if let Some(marks) = Some(content.list_added_marks()).filter(|marks| !marks.is_empty()) {
+            version.append_section(SectionKind::DerivedMarks, &marks);
+        }
         version.append_section(
             SectionKind::Outcomes,
             &(tap_names.clone(), content.totals.to_outcome_table()),
@@ -171,6 +184,7 @@ impl ReportVersion {
         let is_equal = |kind| find_digest(&self.header, kind) == find_digest(other, kind);
         is_equal(SectionKind::Cells(Dimensions::ALL))
             && is_equal(SectionKind::Outcomes)
+            && is_equal(SectionKind::DerivedMarks)
             && (is_equal(SectionKind::TapCounters)
                 || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))
     }

@@ -25,6 +25,7 @@ impl ClusterState {
         self.history_checksum = 0;
         self.processing.remove_work_details();
         self.billing.documents = Arc::default();
+        self.proof = Default::default();
         self.requests.remove_responses();
         self.documents.pending = Arc::default();
         self.links.history = Arc::new(self.links.history.back().cloned().into_iter().collect());

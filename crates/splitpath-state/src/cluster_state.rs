@@ -33,6 +33,8 @@ pub struct ClusterState {
     pub documents: documents::DocumentsState,
     #[serde(with = "splitpath_record::since_v4")]
     pub requests: requests::RequestLog,
+    #[serde(with = "splitpath_record::since_v5")]
+    pub proof: super::proof::ProofState,
 }
 
 impl ClusterState {

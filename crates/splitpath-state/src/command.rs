@@ -41,6 +41,7 @@ pub enum Command {
         recorded_ms: u64,
         wall_time_ms: u64,
     },
+    Proof(super::proof::ProofCommand),
 }
 
 impl Command {
@@ -51,6 +52,7 @@ impl Command {
             Self::Request(_) | Self::Streams(streams::StreamsCommand::AnnounceMarks { .. }) => 4,
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
+            Self::Proof(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
@@ -144,6 +146,9 @@ impl ClusterState {
                     processing::replay_legacy_log(self);
                     self.report_legacy_losses();
                 }
+                if self.cluster_version < 5 && version >= 5 {
+                    self.start_proofs();
+                }
                 self.cluster_version = self.cluster_version.max(version);
                 Ok(())
             }
@@ -168,6 +173,7 @@ impl ClusterState {
                 self.correct_recovery_time(recorded_ms, wall_time_ms);
                 Ok(())
             }
+            Command::Proof(command) => self.apply_proof_command(command),
             Command::Archive(command) => self.archive.apply_command(command),
             Command::Credentials(command) => self.credentials.apply_command(command),
             Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),

@@ -22,6 +22,7 @@ pub mod legacy;
 pub mod links;
 pub mod membership;
 pub mod processing;
+pub mod proof;
 pub mod recovery;
 mod rejection;
 pub mod requests;

@@ -5,6 +5,7 @@ mod capacity;
 mod clock;
 mod clock_offsets;
 mod corrections;
+mod derived_marks;
 mod inventories;
 mod late_arrival;
 mod legacy_defects;
@@ -14,6 +15,7 @@ mod overload;
 mod planner;
 mod polling;
 mod prefetch_pace;
+mod proof;
 mod publisher;
 mod reads;
 mod reduction;
@@ -26,6 +28,7 @@ mod tap_loads;
 mod throttle;
 pub(crate) mod withdrawal;
 
+use crate::exporters::GetLinkProof;
 use crate::protocol::ListCopies;
 use crate::rules::GetDryRun;
 use crate::services::Services;
@@ -43,6 +46,7 @@ struct Coordinator {
     /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a
     /// long one.
     publication_lock: Mutex<()>,
+    proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
     owner_clock_offsets: parking_lot::Mutex<Vec<ClockOffset>>,
 }
@@ -53,6 +57,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         services,
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
+        proofs: Default::default(),
         clock: Default::default(),
         owner_clock_offsets: Default::default(),
     });
@@ -65,6 +70,8 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<ListCopies>| std::future::ready(handle.list_copies(request.header)));
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<GetLinkProof>| handle.clone().serve_link_proof(request.header));
     async move {
         let control = &coordinator.services.control;
         control.wait_until_ready().await;
@@ -99,7 +106,7 @@ impl Coordinator {
             tracks,
             self.run_scheduler(),
             self.drive_corrections(),
-            self.publish_losses(),
+            join3(self.publish_losses(), self.track_proofs(), self.publish_derived_marks()),
             join3(self.track_tap_loads(), self.track_clock_offsets(), self.follow_clock()),
         )
         .await;

@@ -93,7 +93,15 @@ impl Coordinator {
                 .and_then(|plan| plan.step.as_ref())
                 .map(|(step, _)| step.time_ms.clone());
             let next_pass_at = started_at + PASS_INTERVAL_PER_MEMBER * state.membership.members.len() as u32;
+            // A narrower floor releases batches that no earlier plan has.
+            let released = (plan.as_ref()).and_then(|plan| state.processing.find_narrower_floor(&plan.position));
             drop(state);
+            if let Some(position) = released {
+                let batch_counts = position
+                    .iter()
+                    .map(|(&stream, position)| (stream, position.batch_count));
+                self.save_proofs(batch_counts.collect()).await;
+            }
             if let Some(plan) = plan {
                 if self
                     .services

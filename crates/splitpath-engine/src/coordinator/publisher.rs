@@ -1,6 +1,7 @@
 //! Sums the commits of complete spans, and publishes the hours that they close.
 
 use super::Coordinator;
+use super::derived_marks::{DerivedMarks, find_unsettled_hours};
 use super::losses::mark_losses;
 use super::open_sums::OpenSums;
 use super::reduction::sum_totals;
@@ -104,12 +105,13 @@ impl Coordinator {
             find_closing_hours(state, span).map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
         let prepare_publication = async {
             let (closed_sums, hours_ms) = closing?;
+            let marks = self.save_proofs(Default::default()).await;
             let mut draft = services
                 .archive
                 .begin_publication(state, CLOSING_REASON, hours_ms.end)
                 .await
                 .ok()?;
-            let hours = complete_hours(services, state, closed_sums.await.ok()?, hours_ms)
+            let hours = complete_hours(services, state, &marks, closed_sums.await.ok()?, hours_ms)
                 .await
                 .ok()?;
             draft.add_hours(hours).await.ok()?;
@@ -143,6 +145,7 @@ impl Coordinator {
 
     async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
         let started_at = Instant::now();
+        let marks = self.save_proofs(Default::default()).await;
         let processing = &state.processing;
         let excess_ms = processing
             .losses
@@ -164,7 +167,7 @@ impl Coordinator {
             .await?;
         for hours_ms in divide_hours(&processing.live, hours_ms.clone()) {
             draft
-                .add_hours(load_closed_hours(&self.services, state, &processing.live, hours_ms).await?)
+                .add_hours(load_closed_hours(&self.services, state, &marks, hours_ms).await?)
                 .await?;
         }
         let built_at = Instant::now();
@@ -211,6 +214,7 @@ fn may_lack_blocks(hour: &HourContent, late: &LateBlocks) -> bool {
 pub(super) fn describe_hour(
     archive: &Archive,
     state: &ClusterState,
+    marks: &DerivedMarks,
     counted: &[LateBlocks],
     mut hour: HourContent,
 ) -> HourContent {
@@ -229,6 +233,10 @@ pub(super) fn describe_hour(
         push_unique(&mut hour.notes, &note);
     }
     mark_losses(archive, state, &mut hour);
+    let hour_start_ms = hour.hour_start_ms;
+    marks.update_hour(&mut hour, |tap| {
+        find_unsettled_hours(state, tap, counted).contains(hour_start_ms)
+    });
     super::withdrawal::add_withdrawal_notes(state, &mut hour);
     hour.tap_names = state
         .streams
@@ -257,12 +265,13 @@ fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
 async fn load_closed_hours(
     services: &Services,
     state: &ClusterState,
-    track: &Track,
+    marks: &DerivedMarks,
     hours_ms: Range<u64>,
 ) -> Result<Vec<HourContent>> {
+    let track = &state.processing.live;
     let closed = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end);
     let sums = HourSums::load_blobs(services, closed.map_or(&[], |closed| &closed.sums)).await?;
-    complete_hours(services, state, sums, hours_ms).await
+    complete_hours(services, state, marks, sums, hours_ms).await
 }
 
 /// Returns the hours that can be published as soon as `span` is summed, unless any hour waits for something else.
@@ -302,6 +311,7 @@ async fn keep_published_marks(services: &Services, hours: &mut HourSums, hour_st
 async fn complete_hours(
     services: &Services,
     state: &ClusterState,
+    marks: &DerivedMarks,
     mut hours: HourSums,
     hours_ms: Range<u64>,
 ) -> Result<Vec<HourContent>> {
@@ -327,6 +337,6 @@ async fn complete_hours(
         .0
         .into_values()
         .filter(|hour| !has_only_neighbour_note(hour) || noted_hours_ms.contains(&hour.hour_start_ms))
-        .map(|hour| describe_hour(&services.archive, state, &[], hour))
+        .map(|hour| describe_hour(&services.archive, state, marks, &[], hour))
         .collect())
 }

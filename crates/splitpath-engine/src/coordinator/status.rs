@@ -39,6 +39,7 @@ impl Coordinator {
         let live = &state.processing.live;
         let inventories = self.inventories.borrow();
         let offsets = self.get_clock_offsets();
+        let proofs = self.proofs.summary.borrow();
         let taps = state.streams.taps.iter().map(|(tap_id, tap)| TapProgress {
             name: tap.name.clone(),
             watermark_ms: saved.watermarks_ms[tap_id],
@@ -48,6 +49,7 @@ impl Coordinator {
                 .iter()
                 .find(|offset| offset.tap == *tap_id)
                 .map(|offset| offset.offset_ms),
+            unproven: (proofs.links.get(tap_id)).map_or_else(Vec::new, |link| link.explanations.clone()),
             last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories
                 .advances
@@ -77,6 +79,7 @@ impl Coordinator {
             is_caught_up: state.archive.published_until_ms >= get_closed_until_ms(ready_until_ms, &state.settings.join)
                 && !has_pending_changes(&state)
                 && correction.is_none()
+                && proofs.is_caught_up(&state)
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
             alarms: alarms

@@ -50,7 +50,6 @@ impl Holder {
 impl Services {
     /// Returns the end of a prefix of `sequences`, and its evidence. Skipped batches have none. Waits for as long as
     /// the first batch is unavailable, and returns `None` if the stream has expired.
-    #[allow(dead_code)]
     pub(crate) async fn fetch_evidence(
         &self,
         stream: StreamId,

@@ -64,7 +64,12 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     (
         "report",
         "report/src/formats.rs#REPORT_FORMAT_VERSION;",
-        &["#VersionHeader;", "#HourSummary;", "#TapCounterSection;"],
+        &[
+            "#VersionHeader;",
+            "#HourSummary;",
+            "#TapCounterSection;",
+            "#DerivedMarkSection;",
+        ],
     ),
     (
         "revocation-list",

@@ -1,10 +1,14 @@
 //! `splitpath exporters`: what an operator declares about the exporters of a link.
 
 use super::links::change_settings;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
-use splitpath_proof::{Amendment, Setting, StreamPattern, format_profiles, parse_profiles};
-use splitpath_record::{ALL_TIME_MS, ExporterProfiles};
+use splitpath_engine::{GetLinkProof, LinkEvidence};
+use splitpath_proof::{Amendment, Proposal, Setting, StreamPattern, format_profiles, parse_profiles};
+use splitpath_record::time::format_time;
+use splitpath_record::{ALL_TIME_MS, ExporterProfiles, Retirement};
+use splitpath_report::range::parse_utc_time;
 use splitpath_report::{DateParameters, EffectivePeriod};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -35,17 +39,35 @@ pub struct SetArguments {
     dates: DateParameters,
 }
 
+#[derive(clap::Args)]
+pub struct RetireArguments {
+    #[command(flatten)]
+    target: LinkArguments,
+    /// A router, one of its observation domains, or a domain of any router or of files that name none
+    #[arg(value_name = "[ADDRESS][/DOMAIN]")]
+    streams: StreamPattern,
+    /// When it stopped carrying the link. The time since its last message stays partial [default: that message]
+    #[arg(long, value_name = "TIME", value_parser = parse_utc_time)]
+    at: Option<u64>,
+}
+
 #[derive(clap::Subcommand)]
 pub enum ExporterCommand {
     /// Print the declared profiles with their dates
     Show(LinkArguments),
+    /// Propose profiles from the saved input, as a file for `set`. Check them against the routers first
+    Detect(LinkArguments),
     /// Declare how the input of a link is to be read. This lifts the past marks of records that were read that way
     Set(SetArguments),
+    /// Declare that an exporter no longer carries a link, so that its silence is no loss
+    Retire(RetireArguments),
 }
 
 pub async fn run_command(command: ExporterCommand) -> Result<()> {
     match command {
         ExporterCommand::Show(target) => print_profiles(target).await,
+        ExporterCommand::Detect(target) => print_proposal(target).await,
+        ExporterCommand::Retire(arguments) => retire_exporter(arguments).await,
         ExporterCommand::Set(arguments) => set_profiles(arguments).await,
     }
 }
@@ -60,7 +82,68 @@ async fn print_profiles(LinkArguments { cluster, link }: LinkArguments) -> Resul
         let tables = format_profiles(profiles, |_| Vec::new());
         writeln!(output, "# Applies {}.\n{tables}", EffectivePeriod::from(time_ms))?;
     }
+    for Retirement {
+        time_ms,
+        address,
+        domain,
+    } in exporters.retirements
+    {
+        writeln!(
+            output,
+            "# {} is retired at {}.",
+            StreamPattern { address, domain },
+            format_time(time_ms)
+        )?;
+    }
     Ok(())
+}
+
+async fn fetch_evidence(client: &ControlClient, link: &str) -> Result<LinkEvidence> {
+    let state = client.fetch_state().await?;
+    ensure!(
+        state.cluster_version >= 5,
+        "this needs cluster version 5; run `splitpath nodes finish-upgrade` first"
+    );
+    let request = GetLinkProof {
+        tap: state.streams.require_tap(link)?,
+        is_forwarded: false,
+    };
+    Ok(client.call_any(&request, 2 * GetLinkProof::TIMEOUT).await?)
+}
+
+async fn print_proposal(LinkArguments { cluster, link }: LinkArguments) -> Result<()> {
+    let client = cluster.connect()?;
+    let LinkEvidence { proof, findings } = fetch_evidence(&client, &link).await?;
+    let settings = splitpath_archive::fetch_links(&client).await?;
+    let declared = (settings.exporters.get(&link)).and_then(|exporters| exporters.profiles.get_value(u64::MAX));
+    let Proposal { profiles, comments } = proof.propose_profiles(declared.cloned().unwrap_or_default(), &findings)?;
+    let tables = format_profiles(&profiles, |name| comments.get(name).cloned().unwrap_or_default());
+    let header = "# How the saved input was read. Compare it with the routers' configuration before `exporters set`.";
+    Ok(write!(io::stdout(), "{header}\n{tables}")?)
+}
+
+async fn retire_exporter(arguments: RetireArguments) -> Result<()> {
+    let LinkArguments { cluster, link } = arguments.target;
+    let client = cluster.connect()?;
+    let LinkEvidence { proof, findings } = fetch_evidence(&client, &link).await?;
+    let retirements = proof.create_retirements(arguments.streams, arguments.at, &findings)?;
+    change_settings(&client, &DateParameters::default(), None, |settings, _| {
+        settings
+            .exporters
+            .entry(link)
+            .or_default()
+            .retirements
+            .extend(&retirements);
+        let periods = retirements.iter().map(
+            |&Retirement {
+                 time_ms,
+                 address,
+                 domain,
+             }| { (StreamPattern { address, domain }.to_string(), time_ms..u64::MAX) },
+        );
+        Ok(periods.collect())
+    })
+    .await
 }
 
 fn read_profiles(path: &Path) -> Result<ExporterProfiles> {

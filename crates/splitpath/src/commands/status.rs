@@ -163,6 +163,10 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
         }
+        // The others are alarms.
+        for input in tap.unproven.iter().filter(|input| !input.is_ongoing()) {
+            write!(output, "Tap {:?}: {}", tap.name, format_line(&input.to_string()))?;
+        }
     }
     writeln!(output, "Copies: {}", status.replication)?;
     if let Some(zones) = &status.zones {

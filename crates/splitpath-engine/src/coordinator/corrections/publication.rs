@@ -4,6 +4,7 @@ use super::changed_input::ChangedInput;
 use super::differences::{DifferenceReader, HourDifferences, sum_counters};
 use super::progress::get_completed_fraction;
 use crate::coordinator::Coordinator;
+use crate::coordinator::derived_marks::DerivedMarks;
 use crate::coordinator::losses::HourLosses;
 use crate::coordinator::publisher::{INCOMPLETE_NOTE, NEIGHBOUR_NOTE, describe_hour};
 use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique, split_last_addend};
@@ -40,6 +41,7 @@ struct SumsEditor<'a> {
     corrected_state: &'a ClusterState,
     correction: &'a Correction,
     changes: &'a ChangedInput,
+    marks: &'a DerivedMarks,
     draft: PublicationDraft<'a>,
     replacements: Vec<(SumsLocation, StoredSums)>,
 }
@@ -47,6 +49,7 @@ struct SumsEditor<'a> {
 impl Coordinator {
     pub(super) async fn publish_correction(&self, revision: u64, changes: &ChangedInput) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
+        let marks = &self.save_proofs(Default::default()).await;
         let services = &*self.services;
         let state = &self.services.control.get_state();
         let started_at = Instant::now();
@@ -66,6 +69,7 @@ impl Coordinator {
             corrected_state: &corrected_state,
             correction,
             changes,
+            marks,
             draft,
             replacements: Vec::new(),
         };
@@ -382,7 +386,7 @@ impl SumsEditor<'_> {
             let [losses, remaining] = self.compare_losses(hour_start_ms);
             losses.remove_lifted(&remaining, &self.changes.kept, &mut hour);
             let counted = self.correction.get_late_blocks();
-            let hour = describe_hour(&self.services.archive, self.corrected_state, counted, hour);
+            let hour = describe_hour(&self.services.archive, self.corrected_state, self.marks, counted, hour);
             let [is_incomplete, is_neighbour] = list_compared_notes(&hour);
             if (was_incomplete && !is_incomplete) || (is_neighbour && !was_neighbour) {
                 self.draft.add_noted_hour(hour).await?;

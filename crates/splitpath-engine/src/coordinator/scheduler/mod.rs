@@ -16,6 +16,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the floor waits for the proofs to store the evidence of its batches. One that is unavailable leaves a gap.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Coordinator {
     pub(super) async fn run_scheduler(&self) {
@@ -39,6 +41,7 @@ impl Coordinator {
                             conditions.excess_bytes,
                             "advancing the retention floor"
                         );
+                        _ = tokio::time::timeout(EVIDENCE_TIMEOUT, self.save_proofs(Default::default())).await;
                     }
                     ProcessingCommand::StartCorrection(scope) => tracing::info!(?scope, "starting a correction"),
                     _ => {}

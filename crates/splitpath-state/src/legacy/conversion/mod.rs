@@ -16,6 +16,7 @@ impl From<ClusterStateV1> for ClusterState {
         let archive = crate::ArchiveState::from(old.archive);
         let streams = old.streams.into();
         let mut state = Self {
+            proof: Default::default(),
             restores: Default::default(),
             version: old.version,
             history_checksum: old.history_checksum,

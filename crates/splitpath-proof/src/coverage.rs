@@ -1,0 +1,377 @@
+//! The coverage function: the intervals that a link's evidence and declarations leave unproven.
+
+use crate::doubts::align_to_intervals;
+use crate::matching::{Matching, Succession};
+use crate::run::{Ending, MAX_REORDER_MS, Run, may_be_same_domain};
+use crate::{Cause, Finding, LinkProof, Rule};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
+use splitpath_record::{ALL_TIME_MS, Assumption, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// Streams whose first or last messages are within this time of each other began or ended together.
+pub(crate) const BOUNDARY_TOLERANCE_MS: u64 = 2 * INTERVAL_MS;
+/// Exporters begin a numbering with 0 or 1.
+const MAX_INITIAL_NUMBER: u32 = 1;
+/// Applies to a profile that declares only the active timeout.
+const DEFAULT_EXPORT_DELAY_MS: u64 = 60_000;
+
+/// All that the result depends on, beside the evidence.
+#[derive(Clone, Copy)]
+pub struct Conditions<'a> {
+    pub exporters: &'a LinkExporters,
+    /// No record before this time is awaited. A stream whose last message precedes it is silent.
+    pub watermark_ms: u64,
+    /// An earlier release has saved the link's messages before this time, without ranges. Its own marks apply there.
+    pub ranges_from_ms: u64,
+    /// Empty, except in tests that show the need for a rule.
+    pub disabled_rules: &'a [Rule],
+}
+
+/// The state of one evaluation.
+pub(crate) struct Evaluation<'a> {
+    proof: &'a LinkProof,
+    conditions: Conditions<'a>,
+    pub matching: Matching<'a>,
+    /// The greatest observed age of each stream that has had a record of the link.
+    max_ages_ms: BTreeMap<ExportStream, u64>,
+    /// The ends to which a retirement applies, with its time.
+    retired_ends: BTreeMap<usize, u64>,
+    findings: BTreeMap<(ExportStream, Cause), Finding>,
+}
+
+impl LinkProof {
+    /// Returns what is unproven, with one finding for each stream and cause.
+    pub fn find_unproven(&self, conditions: Conditions) -> Vec<Finding> {
+        let mut evaluation = Evaluation::new(self, conditions);
+        evaluation.mark_gaps();
+        evaluation.mark_open_ends();
+        evaluation.mark_late_starts();
+        evaluation.mark_missing_messages();
+        for (stream, cause, marks_ms, export_time_ms) in self.doubts.list_unconfirmed(conditions.exporters) {
+            evaluation.add_finding(stream, cause, marks_ms, export_time_ms.get_bounds());
+        }
+        evaluation.findings.into_values().collect()
+    }
+
+    /// Returns the least watermark above `watermark_ms` at which the result can differ without further evidence.
+    pub fn find_next_change_ms(&self, watermark_ms: u64) -> u64 {
+        let times_ms = self.runs.iter().flat_map(|run| [run.first_ms, run.last_ms + 1]);
+        times_ms
+            .filter(|&time_ms| time_ms > watermark_ms)
+            .min()
+            .unwrap_or(u64::MAX)
+    }
+}
+
+/// Whether `retirement` names the exporter and the domain of `stream`. A stream without an address can be any exporter's.
+fn names_stream(retirement: &Retirement, stream: ExportStream) -> bool {
+    retirement.domain.is_none_or(|domain| domain == stream.domain)
+        && stream
+            .exporter
+            .is_none_or(|address| Some(address) == retirement.address)
+}
+
+impl<'a> Evaluation<'a> {
+    pub fn new(proof: &'a LinkProof, conditions: Conditions<'a>) -> Self {
+        let orders_declared = !conditions.disabled_rules.contains(&Rule::DeclaredOrder);
+        let matching = Matching::new(&proof.runs, conditions.exporters, orders_declared);
+        let mut max_ages_ms = BTreeMap::new();
+        for run in proof.runs.iter().filter(|run| run.record_time_ms.is_some()) {
+            let max_age_ms = max_ages_ms.entry(run.stream).or_default();
+            *max_age_ms = run.max_age_ms.max(*max_age_ms);
+        }
+        Self {
+            retired_ends: find_retired_ends(&matching, conditions.exporters),
+            proof,
+            conditions,
+            matching,
+            max_ages_ms,
+            findings: BTreeMap::new(),
+        }
+    }
+
+    fn add_finding(
+        &mut self,
+        stream: ExportStream,
+        cause: Cause,
+        mut marks_ms: SequenceSet,
+        export_time_ms: Range<u64>,
+    ) {
+        let rule = match cause {
+            Cause::Gap | Cause::Restart => Rule::Gap,
+            Cause::Silence => Rule::OpenEnd,
+            Cause::Overlap => Rule::DeclaredOrder,
+            Cause::LateStart => Rule::DeclaredStart,
+            Cause::Withdrawn => Rule::Withdrawal,
+            Cause::Duplicate => Rule::Duplicate,
+            Cause::Assumption(Assumption::Cold) => Rule::Cold,
+            Cause::Assumption(_) => Rule::Assumption,
+        };
+        // Text that replaces withdrawn records has no numbers. Only a silent stream then marks it.
+        if matches!(
+            cause,
+            Cause::Gap | Cause::Restart | Cause::Overlap | Cause::LateStart | Cause::Withdrawn
+        ) {
+            marks_ms = marks_ms.difference(&self.proof.unnumbered_ms);
+        }
+        if !marks_ms.is_empty() && !self.conditions.disabled_rules.contains(&rule) {
+            let finding = self.findings.entry((stream, cause)).or_insert(Finding {
+                stream,
+                cause,
+                marks_ms: SequenceSet::default(),
+                export_time_ms,
+            });
+            (marks_ms.ranges().iter()).for_each(|time_ms| finding.marks_ms.insert_range(time_ms.clone()));
+        }
+    }
+
+    fn find_observed_age_ms(&self, stream: ExportStream) -> Option<u64> {
+        let ages_ms = self
+            .max_ages_ms
+            .iter()
+            .filter(|(other, _)| may_be_same_domain(**other, stream));
+        ages_ms.map(|(_, &age_ms)| age_ms).max()
+    }
+
+    /// Returns the longest time from the start of a record of the run `index` to its export.
+    fn get_max_age_ms(&self, index: usize) -> u64 {
+        let declared_ms = self.matching.profiles[index].and_then(|profile| {
+            Some(profile.active_timeout_ms? + profile.export_delay_ms.unwrap_or(DEFAULT_EXPORT_DELAY_MS))
+        });
+        (declared_ms.or_else(|| self.find_observed_age_ms(self.matching.runs[index].stream)))
+            .filter(|_| !self.conditions.disabled_rules.contains(&Rule::MaxAge))
+            .unwrap_or(0)
+    }
+
+    /// Returns the intervals that lack records if the run `end` lacks its messages up to `until_ms`.
+    fn mark_after_end(&self, end: usize, until_ms: u64) -> SequenceSet {
+        let run = &self.matching.runs[end];
+        let until_ms = match self.retired_ends.get(&end) {
+            _ if run.ending == Ending::Retired || run.last_ms < self.conditions.ranges_from_ms => {
+                return SequenceSet::default();
+            }
+            Some(&retired_ms) if retired_ms <= run.last_ms + MAX_REORDER_MS => return SequenceSet::default(),
+            Some(&retired_ms) => until_ms.min(retired_ms),
+            None => until_ms,
+        };
+        align_to_intervals(run.last_ms.saturating_sub(self.get_max_age_ms(end))..until_ms.max(run.last_ms + 1))
+    }
+
+    /// Returns the intervals that lack records because of the relation of the runs `end` and `start`.
+    pub fn find_pair_marks(&self, (end, start, succession): (usize, usize, Succession)) -> SequenceSet {
+        let [end_run, start_run] = [end, start].map(|index| &self.matching.runs[index]);
+        let profile = self.matching.profiles[start];
+        let is_expected = match profile.and_then(|profile| profile.numbering) {
+            Some(Numbering::None) => true,
+            Some(Numbering::PerFile) => {
+                let period_ms = profile.and_then(|profile| profile.file_period_ms).unwrap_or(u64::MAX);
+                start_run.first_number <= MAX_INITIAL_NUMBER
+                    && start_run.first_ms.saturating_sub(end_run.last_ms) < period_ms
+            }
+            _ => false,
+        };
+        match (succession, self.matching.step_silences_ms[start]) {
+            (Succession::Join, _) => SequenceSet::default(),
+            _ if is_expected => SequenceSet::default(),
+            // The enclosing run may have joined two numberings across one of its silences.
+            (Succession::Overlap, _) => {
+                let reach_ms = self.get_max_age_ms(end) + end_run.max_silence_ms;
+                let last_ms = start_run.last_ms.min(end_run.last_ms);
+                align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..last_ms + end_run.max_silence_ms + 1)
+            }
+            (Succession::Gap, None) => self.mark_after_end(end, start_run.first_ms + 1),
+            (Succession::Gap, Some(silence_ms)) => {
+                let reach_ms = silence_ms.saturating_add(self.get_max_age_ms(end));
+                let before_ms = align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..start_run.first_ms + 1);
+                let after_ms = self.mark_after_end(end, end_run.last_ms.saturating_add(silence_ms));
+                if after_ms.is_empty() {
+                    after_ms
+                } else {
+                    after_ms.union(&before_ms)
+                }
+            }
+        }
+    }
+
+    fn mark_gaps(&mut self) {
+        for pair @ (end, start, succession) in self.matching.pairs.clone() {
+            let cause = match succession {
+                Succession::Overlap => Cause::Overlap,
+                _ if self.matching.runs[start].first_number <= MAX_INITIAL_NUMBER => Cause::Restart,
+                _ => Cause::Gap,
+            };
+            let run = &self.matching.runs[end];
+            self.add_finding(
+                run.stream,
+                cause,
+                self.find_pair_marks(pair),
+                run.last_ms..run.last_ms + 1,
+            );
+        }
+    }
+
+    /// Returns the intervals that lack records because no run follows `end`.
+    pub fn find_open_marks(&self, end: usize, link_last_ms: u64) -> SequenceSet {
+        let run = &self.matching.runs[end];
+        let closed_until_ms = self.proof.closed_until_ms;
+        let is_closed = (run.ending == Ending::Closed || run.ending == Ending::Open && run.last_ms < closed_until_ms)
+            && link_last_ms <= run.last_ms + BOUNDARY_TOLERANCE_MS;
+        let needs_end = self.matching.declared[end].is_some() || self.find_observed_age_ms(run.stream).is_some();
+        match needs_end && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
+            true => self.mark_after_end(end, MAX_TIME_MS),
+            false => SequenceSet::default(),
+        }
+    }
+
+    /// Returns the export time of the link's last message. A run from the future may be that of a wrong clock.
+    pub fn find_link_last_ms(&self) -> u64 {
+        let runs = self
+            .matching
+            .runs
+            .iter()
+            .filter(|run| run.first_ms <= self.conditions.watermark_ms);
+        runs.map(|run| run.last_ms).max().unwrap_or(0)
+    }
+
+    fn mark_open_ends(&mut self) {
+        let link_last_ms = self.find_link_last_ms();
+        for end in (0..self.matching.runs.len()).rev() {
+            if !self.matching.has_successor[end] {
+                let Run { stream, last_ms, .. } = self.matching.runs[end];
+                self.add_finding(
+                    stream,
+                    Cause::Silence,
+                    self.find_open_marks(end, link_last_ms),
+                    last_ms..last_ms + 1,
+                );
+            }
+        }
+    }
+
+    /// Marks the time from the start date of each declared stream to its first message.
+    fn mark_late_starts(&mut self) {
+        let exporters = self.conditions.exporters;
+        let mut declared_ms = BTreeMap::<_, SequenceSet>::new();
+        for (period_ms, profiles) in exporters.profiles.iter_periods(ALL_TIME_MS) {
+            for profile in profiles.values() {
+                for &domain in &profile.domains {
+                    let key = (&profile.addresses, domain);
+                    declared_ms.entry(key).or_default().insert_range(period_ms.clone());
+                }
+            }
+        }
+        let link_first_ms = self
+            .matching
+            .runs
+            .iter()
+            .find_map(|run| run.record_time_ms.as_ref().map(|_| run.first_ms));
+        for ((addresses, domain), periods_ms) in declared_ms {
+            let stream = ExportStream {
+                exporter: addresses.first().copied(),
+                version: 0,
+                domain,
+            };
+            for period_ms in periods_ms.ranges() {
+                let is_of_stream = |&index: &usize| {
+                    let Run { stream, last_ms, .. } = self.matching.runs[index];
+                    let has_address = stream
+                        .exporter
+                        .map(|address| addresses.is_empty() || addresses.contains(&address));
+                    stream.domain == domain
+                        && has_address.unwrap_or(true)
+                        && (last_ms >= period_ms.start
+                            || !self.matching.has_successor[index] && !self.retired_ends.contains_key(&index))
+                };
+                let first = (0..self.matching.runs.len()).find(is_of_stream);
+                let first_ms = first.map_or(u64::MAX, |index| self.matching.runs[index].first_ms);
+                // The first flows are exported up to their age after the start. Without a date, the link's first
+                // message is the start.
+                let start_ms = period_ms.start.max(self.conditions.ranges_from_ms);
+                let expected_ms = match period_ms.start <= self.conditions.ranges_from_ms {
+                    true => link_first_ms.map_or(u64::MAX, |time_ms| time_ms.max(start_ms) + BOUNDARY_TOLERANCE_MS),
+                    false => start_ms + first.map_or(0, |index| self.get_max_age_ms(index)).max(MAX_REORDER_MS),
+                };
+                let retirements = exporters.retirements.iter().filter(|retirement| {
+                    retirement.domain.is_none_or(|retired| retired == domain)
+                        && retirement
+                            .address
+                            .is_none_or(|address| addresses.is_empty() || addresses.contains(&address))
+                });
+                let retired_ms = retirements
+                    .map(|retirement| retirement.time_ms)
+                    .find(|&time_ms| time_ms >= period_ms.start);
+                if first_ms > expected_ms {
+                    let end_ms = first_ms
+                        .saturating_add(1)
+                        .min(period_ms.end)
+                        .min(retired_ms.unwrap_or(u64::MAX));
+                    let export_time_ms = period_ms.start..first_ms.min(period_ms.end);
+                    self.add_finding(
+                        stream,
+                        Cause::LateStart,
+                        align_to_intervals(start_ms..end_ms),
+                        export_time_ms,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Marks the withdrawn intervals that have records again, but not those of all withdrawn messages.
+    fn mark_missing_messages(&mut self) {
+        let mut replaced_ms = SequenceSet::default();
+        for withdrawal in self.proof.withdrawals.iter().rev() {
+            for run in &withdrawal.missing {
+                let mut retirements = self.conditions.exporters.retirements.iter();
+                let retirement = retirements.find(|retirement| {
+                    names_stream(retirement, run.stream) && withdrawal.time_ms.contains(&retirement.time_ms)
+                });
+                let retired_ms = retirement.map_or(0..0, |retirement| {
+                    retirement.time_ms.next_multiple_of(INTERVAL_MS)..u64::MAX
+                });
+                let marks_ms = withdrawal
+                    .find_marks(run)
+                    .difference(&replaced_ms)
+                    .difference(&retired_ms.into());
+                self.add_finding(run.stream, Cause::Withdrawn, marks_ms, withdrawal.time_ms.clone());
+            }
+            replaced_ms.insert_range(withdrawal.time_ms.clone());
+        }
+    }
+}
+
+/// Gives each retirement the nearest end in each of its domains. A stream that has continued past it has none.
+fn find_retired_ends(matching: &Matching, exporters: &LinkExporters) -> BTreeMap<usize, u64> {
+    let next_starts_ms = BTreeMap::from_iter(matching.pairs.iter().map(|&(end, start, succession)| {
+        (
+            end,
+            if succession == Succession::Gap {
+                matching.runs[start].first_ms
+            } else {
+                0
+            },
+        )
+    }));
+    let mut retired_ends = BTreeMap::new();
+    for retirement in &exporters.retirements {
+        let mut ends = Vec::from_iter((0..matching.runs.len()).filter(|end| {
+            let run = &matching.runs[*end];
+            names_stream(retirement, run.stream)
+                && run.last_ms <= retirement.time_ms + BOUNDARY_TOLERANCE_MS
+                && next_starts_ms
+                    .get(end)
+                    .map_or(!matching.has_successor[*end], |&start_ms| retirement.time_ms < start_ms)
+        }));
+        ends.sort_by_key(|&end| matching.runs[end].last_ms.abs_diff(retirement.time_ms));
+        let mut streams = BTreeSet::new();
+        for end in ends
+            .into_iter()
+            .filter(|&end| streams.insert(matching.runs[end].stream))
+        {
+            // The earliest retirement of an end counts.
+            retired_ends.entry(end).or_insert(retirement.time_ms);
+        }
+    }
+    retired_ends
+}

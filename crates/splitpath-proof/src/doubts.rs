@@ -1,0 +1,127 @@
+//! The record times that are unproven for another reason than a gap between two runs.
+
+use crate::Cause;
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, align_down};
+use splitpath_record::{ExportStream, LinkExporters, SequenceSet, StatedAssumption, select_profile};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Beyond this, the shortest times between the ranges of one doubt are marked too.
+const MAX_RANGE_COUNT: usize = 1024;
+
+/// Returns the whole intervals that `time_ms` overlaps.
+pub(crate) fn align_to_intervals(time_ms: Range<u64>) -> SequenceSet {
+    SequenceSet::from(time_ms.start..time_ms.end.min(MAX_TIME_MS)).align_ranges(INTERVAL_MS)
+}
+
+/// The whole intervals to which one cause applies for one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub record_time_ms: SequenceSet,
+    /// Only for an assumption.
+    pub export_time_ms: SequenceSet,
+    /// The furthest that a record's interval is before, and after, an interval in which it needs a confirmation.
+    max_lag_ms: u64,
+    max_lead_ms: u64,
+}
+
+impl Doubt {
+    fn merge_doubt(&mut self, other: Self) {
+        self.record_time_ms = self.record_time_ms.union(&other.record_time_ms);
+        self.export_time_ms = self.export_time_ms.union(&other.export_time_ms);
+        self.max_lag_ms = self.max_lag_ms.max(other.max_lag_ms);
+        self.max_lead_ms = self.max_lead_ms.max(other.max_lead_ms);
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubts(pub BTreeMap<(ExportStream, Cause), Doubt>);
+
+/// Returns the observation domain of `stream`, unless it is the rows of another collector.
+pub(crate) fn get_domain(stream: ExportStream) -> Option<u32> {
+    (stream.version != 0).then_some(stream.domain)
+}
+
+impl Doubts {
+    pub fn add_marks(&mut self, stream: ExportStream, cause: Cause, record_time_ms: &SequenceSet) {
+        let doubt = self.0.entry((stream, cause)).or_default();
+        doubt.record_time_ms = doubt.record_time_ms.union(record_time_ms);
+    }
+
+    pub fn add_assumption(&mut self, stated: &StatedAssumption) {
+        let (first_ms, last_ms) = (*stated.export_time_ms.start(), *stated.export_time_ms.end());
+        let record_time_ms = align_to_intervals(stated.record_time_ms.clone());
+        let bounds_ms = record_time_ms.get_bounds();
+        if !bounds_ms.is_empty() {
+            let key = (stated.stream, Cause::Assumption(stated.value));
+            self.0.entry(key).or_default().merge_doubt(Doubt {
+                record_time_ms,
+                export_time_ms: align_to_intervals(first_ms..last_ms.saturating_add(1)),
+                max_lag_ms: align_down(last_ms, INTERVAL_MS).saturating_sub(bounds_ms.start),
+                max_lead_ms: (bounds_ms.end - INTERVAL_MS).saturating_sub(align_down(first_ms, INTERVAL_MS)),
+            });
+        }
+    }
+
+    pub fn merge_doubts(&mut self, other: Self) {
+        for (key, doubt) in other.0 {
+            self.0.entry(key).or_default().merge_doubt(doubt);
+        }
+    }
+
+    /// Removes and returns the marks in `time_ms`, except those of gaps: a resent file can have the same gaps.
+    pub fn take_withdrawn(&mut self, time_ms: &SequenceSet) -> Self {
+        let mut taken = Self::default();
+        for (key, doubt) in self.0.iter_mut().filter(|(key, _)| key.1 != Cause::Gap) {
+            let record_time_ms = doubt.record_time_ms.intersection(time_ms);
+            doubt.record_time_ms = doubt.record_time_ms.difference(time_ms);
+            taken.0.insert(
+                *key,
+                Doubt {
+                    record_time_ms,
+                    ..doubt.clone()
+                },
+            );
+        }
+        taken.compact_sets();
+        self.compact_sets();
+        taken
+    }
+
+    /// Drops the doubts without marks, and bounds the size of the others.
+    pub fn compact_sets(&mut self) {
+        self.0.retain(|_, doubt| !doubt.record_time_ms.is_empty());
+        for doubt in self.0.values_mut() {
+            for time_ms in [&mut doubt.record_time_ms, &mut doubt.export_time_ms] {
+                if time_ms.ranges().len() > MAX_RANGE_COUNT {
+                    *time_ms = time_ms.limit_range_count(MAX_RANGE_COUNT);
+                }
+            }
+        }
+    }
+
+    /// Returns the marks that `exporters` do not lift, each with the export time that lacks a confirmation.
+    pub fn list_unconfirmed<'a>(
+        &'a self,
+        exporters: &'a LinkExporters,
+    ) -> impl Iterator<Item = (ExportStream, Cause, SequenceSet, SequenceSet)> {
+        self.0.iter().map(|(&(stream, cause), doubt)| {
+            let Cause::Assumption(assumption) = cause else {
+                return (stream, cause, doubt.record_time_ms.clone(), SequenceSet::default());
+            };
+            let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
+            let confirmed = periods.filter(|(_, profiles)| {
+                select_profile(profiles, stream.exporter, get_domain(stream))
+                    .is_some_and(|(_, profile)| assumption.is_confirmed_by(profile))
+            });
+            let unconfirmed_ms =
+                (doubt.export_time_ms).difference(&confirmed.map(|(period_ms, _)| period_ms).collect());
+            let reached_ms = (unconfirmed_ms.ranges().iter())
+                .map(|time_ms| time_ms.start.saturating_sub(doubt.max_lag_ms)..time_ms.end + doubt.max_lead_ms);
+            let marks_ms = doubt.record_time_ms.intersection(&reached_ms.collect());
+            let needed_ms = marks_ms.widen_ranges(doubt.max_lag_ms.max(doubt.max_lead_ms));
+            (stream, cause, marks_ms, unconfirmed_ms.intersection(&needed_ms))
+        })
+    }
+}

@@ -1,0 +1,290 @@
+//! All that a link's saved evidence says, in a size that does not depend on the length of its history.
+
+use crate::doubts::{Doubts, align_to_intervals};
+use crate::history::RangeHistory;
+use crate::run::{Ending, MAX_COMPARABLE_COUNT, Run, insert_run, may_be_same_domain};
+use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
+use crate::{Cause, StreamPattern};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{Closure, ContentDigest, CoverageEvidence, ExportStream, MessageRange, SequenceSet};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkProof {
+    /// Each saved message is in one of them. A healthy stream has one.
+    pub(crate) runs: Vec<Run>,
+    pub(crate) doubts: Doubts,
+    /// Oldest first. One is dropped once it has no effect.
+    pub(crate) withdrawals: Vec<Withdrawal>,
+    /// A superset of the intervals that were ever withdrawn.
+    pub(crate) withdrawn_ms: SequenceSet,
+    /// The withdrawn intervals for which no message has had records since. Text needs no proof.
+    pub(crate) unnumbered_ms: SequenceSet,
+    /// The greatest watermark that `--until` has set.
+    pub(crate) closed_until_ms: u64,
+}
+
+/// The place of a batch among the other changes of its link.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchContext {
+    /// The withdrawals from this index on came after the batch.
+    pub withdrawal_count: u64,
+    /// At least the batch's watermark, and at most the link's current one.
+    pub watermark_ms: u64,
+}
+
+impl LinkProof {
+    /// Returns the export times whose ranges [`add_evidence`](Self::add_evidence) needs in its `history`.
+    pub fn list_overlapped_times(&self, evidence: &CoverageEvidence) -> SequenceSet {
+        let parts = evidence.ranges.iter().map(Run::from);
+        let overlapping = parts.filter(|part| self.runs.iter().any(|run| run.may_share_message(part)));
+        overlapping.map(|part| part.first_ms..part.last_ms + 1).collect()
+    }
+
+    /// Adds the evidence of one batch. Returns the ranges that it has added to `history`, which later calls can need.
+    pub fn add_evidence(
+        &mut self,
+        evidence: &CoverageEvidence,
+        context: BatchContext,
+        history: &mut RangeHistory,
+    ) -> RangeHistory {
+        let mut doubts = Doubts::default();
+        let mut added = RangeHistory::default();
+        evidence
+            .assumptions
+            .iter()
+            .for_each(|stated| doubts.add_assumption(stated));
+        let ranges = || evidence.ranges.iter().filter(|range| range.stream.version != 0);
+        // Only the first and the last message of a range have a digest, so one match stands for its neighbours too.
+        let has_saved_message = |range: &&MessageRange| {
+            let is_shared =
+                |digest: &ContentDigest| *digest != ContentDigest::default() && range.digests.contains(digest);
+            (self.list_saved_overlaps(&Run::from(*range), history)).any(|saved| saved.digests.iter().any(is_shared))
+                && range.record_time_ms.is_some()
+        };
+        let repeated_streams = BTreeSet::from_iter(ranges().filter(has_saved_message).map(|range| range.stream));
+        for range in ranges() {
+            let is_repeated = repeated_streams.contains(&range.stream);
+            let is_resent = self.add_range(range, is_repeated, context.withdrawal_count, history, &mut doubts);
+            let range = MessageRange {
+                is_resent,
+                ..range.clone()
+            };
+            history.insert_range(range.clone());
+            added.insert_range(range);
+        }
+        for withdrawal in
+            (self.withdrawals.iter_mut()).filter(|withdrawal| withdrawal.index >= context.withdrawal_count)
+        {
+            let taken = doubts.take_withdrawn(&withdrawal.time_ms.clone().into());
+            if let Some(removed) = &mut withdrawal.removed {
+                removed.doubts.merge_doubts(taken);
+            }
+        }
+        self.doubts.merge_doubts(doubts);
+        for &closure in &evidence.closures {
+            self.apply_closure(closure, context.watermark_ms);
+        }
+        added
+    }
+
+    /// Returns the ranges of `history` that can have a message of `part`, unless a withdrawal has removed their run.
+    fn list_saved_overlaps<'a>(
+        &'a self,
+        part: &'a Run,
+        history: &'a RangeHistory,
+    ) -> impl Iterator<Item = &'a MessageRange> {
+        let runs = Vec::from_iter(self.runs.iter().filter(|run| run.may_share_message(part)));
+        let ranges = (!runs.is_empty()).then(|| history.list_overlapping(part));
+        (ranges.into_iter().flatten())
+            .filter(move |range| runs.iter().any(|run| run.may_share_message(&Run::from(*range))))
+    }
+
+    /// `is_repeated`: other ranges of its stream and batch have a message that was saved before.
+    ///
+    /// Returns whether it repeats input that is not known here, such as that of a stream which is read later.
+    fn add_range(
+        &mut self,
+        range: &MessageRange,
+        is_repeated: bool,
+        withdrawal_count: u64,
+        history: &RangeHistory,
+        doubts: &mut Doubts,
+    ) -> bool {
+        let mut part = Run::from(range);
+        let record_time_ms = align_to_intervals(part.record_time_ms.clone().unwrap_or_default());
+        let (mut is_restoring, mut is_replacing) = (false, false);
+        let mut numbered_ms = record_time_ms.clone();
+        for withdrawal in &mut self.withdrawals {
+            if withdrawal.index < withdrawal_count {
+                is_restoring |= withdrawal.restore_messages(&part);
+                is_replacing |=
+                    withdrawal.has_records(&part) && withdrawal.missing.iter().any(|run| run.is_concurrent(&part));
+            } else if withdrawal.has_records(&part) {
+                withdrawal.add_missing(part.clone());
+                numbered_ms = numbered_ms.difference(&withdrawal.time_ms.clone().into());
+            }
+        }
+        let is_resent = part.is_resent
+            || is_restoring
+            || self.list_saved_overlaps(&part, history).any(|saved| saved.is_resent)
+            || !numbered_ms.is_disjoint(&self.unnumbered_ms);
+        let pieces = match is_resent || is_repeated || part.record_time_ms.is_none() {
+            true => self.subtract_saved(&part, history),
+            false => None,
+        };
+        if pieces.is_some() && is_repeated && !is_resent {
+            doubts.add_marks(part.stream, Cause::Duplicate, &record_time_ms);
+        }
+        let is_enclosing =
+            |run: &Run| run.is_concurrent(&part) && run.first_ms < part.first_ms && part.last_ms < run.last_ms;
+        let has_saved_records = part.is_resent && part.record_time_ms.is_some() && self.runs.iter().any(is_enclosing);
+        if pieces.is_none() && !is_restoring && !is_repeated && (is_replacing || has_saved_records) {
+            part.copy_time_ms = Some(part.first_ms..part.last_ms + 1);
+        }
+        self.add_later_range(&part, withdrawal_count);
+        part.is_resent &= record_time_ms.is_disjoint(&self.withdrawn_ms);
+        self.unnumbered_ms = self.unnumbered_ms.difference(&numbered_ms);
+        let lacks_original = part.is_resent && pieces.is_none();
+        for piece in pieces.unwrap_or_else(|| vec![part]) {
+            insert_run(&mut self.runs, piece);
+        }
+        lacks_original
+    }
+
+    /// Returns the parts of `part` that no saved range has, or `None` if that is all of it.
+    fn subtract_saved(&self, part: &Run, history: &RangeHistory) -> Option<Vec<Run>> {
+        // A range that continues a run lacks the messages that another router has sent with the same numbers.
+        let is_continuation = (self.runs.iter())
+            .any(|run| run.stream == part.stream && run.has_next_number(part) && run.may_precede(part));
+        let is_of_later_run = |saved: &Run| {
+            (self.runs.iter())
+                .any(|run| run.may_share_message(saved) && run.first_ms >= part.first_ms && run.get_offset(part) < 0)
+        };
+        let saved = (self.list_saved_overlaps(part, history).map(Run::from))
+            .filter(|saved| saved.number_count.max(part.number_count) < MAX_COMPARABLE_COUNT)
+            .filter(|saved| !is_continuation || is_of_later_run(saved));
+        let saved = Vec::from_iter(saved);
+        (!saved.is_empty()).then(|| saved.iter().fold(vec![part.clone()], subtract_from_all))
+    }
+
+    /// Tells the withdrawals before `withdrawal_count` about `part`, and lifts the permanent marks that it replaces.
+    fn add_later_range(&mut self, part: &Run, withdrawal_count: u64) {
+        if self.withdrawals.is_empty() {
+            return;
+        }
+        let max_age_ms = self.find_max_age_ms(part.stream).max(part.max_age_ms);
+        for withdrawal in (self.withdrawals.iter_mut()).filter(|withdrawal| withdrawal.index < withdrawal_count) {
+            if widen_to_export_time(&withdrawal.time_ms, max_age_ms).contains(&part.first_ms) {
+                insert_run(&mut withdrawal.later, part.clone());
+                let gaps = (self.doubts.0.iter_mut())
+                    .filter(|(key, _)| key.1 == Cause::Gap && may_be_same_domain(key.0, part.stream));
+                for ((stream, _), doubt) in gaps {
+                    let resent_ms = withdrawal.find_resent_intervals(*stream, max_age_ms);
+                    doubt.record_time_ms = doubt.record_time_ms.difference(&resent_ms);
+                }
+            }
+        }
+    }
+
+    /// Returns the greatest age of a record of the domain of `stream`.
+    pub(crate) fn find_max_age_ms(&self, stream: ExportStream) -> u64 {
+        let runs = self.runs.iter().filter(|run| may_be_same_domain(run.stream, stream));
+        runs.map(|run| run.max_age_ms).max().unwrap_or(0)
+    }
+
+    /// Returns the streams that `pattern` selects, each with the export time of its last message.
+    pub(crate) fn list_last_messages(&self, pattern: StreamPattern) -> BTreeMap<ExportStream, u64> {
+        let mut times_ms = BTreeMap::new();
+        for run in self.runs.iter().filter(|run| pattern.matches_stream(run.stream)) {
+            let last_ms = times_ms.entry(run.stream).or_default();
+            *last_ms = run.last_ms.max(*last_ms);
+        }
+        times_ms
+    }
+
+    pub fn apply_closure(&mut self, closure: Closure, watermark_ms: u64) {
+        let mut replace_endings = |old: Ending, new: Ending| {
+            (self.runs.iter_mut().filter(|run| run.ending == old)).for_each(|run| run.ending = new);
+        };
+        match closure {
+            Closure::Stop => replace_endings(Ending::Live, Ending::Open),
+            Closure::Until => {
+                replace_endings(Ending::Open, Ending::Closed);
+                self.closed_until_ms = self.closed_until_ms.max(watermark_ms);
+            }
+            Closure::Retired { address, domain } => {
+                for (stream, last_ms) in self.list_last_messages(StreamPattern { address, domain }) {
+                    let runs = self
+                        .runs
+                        .iter_mut()
+                        .filter(|run| (run.stream, run.last_ms) == (stream, last_ms));
+                    runs.for_each(|run| run.ending = Ending::Retired);
+                }
+            }
+        }
+    }
+
+    /// Returns the export times whose ranges [`withdraw_records`](Self::withdraw_records) needs in its `history`.
+    pub fn list_withdrawn_times(&self, time_ms: &Range<u64>) -> SequenceSet {
+        let times_ms = self.runs.iter().filter_map(|run| {
+            let record_time_ms = run.record_time_ms.clone()?;
+            let Range { start, end } = widen_to_export_time(time_ms, run.max_age_ms);
+            let lead_ms = record_time_ms.end.saturating_sub(run.last_ms);
+            (record_time_ms.start < time_ms.end && time_ms.start < record_time_ms.end)
+                .then(|| start.saturating_sub(lead_ms).max(run.first_ms)..end.min(run.last_ms + 1))
+        });
+        times_ms.collect()
+    }
+
+    /// Takes back the records of the whole intervals `time_ms`. It can be cancelled until it is confirmed.
+    pub fn withdraw_records(&mut self, index: u64, time_ms: Range<u64>, history: &RangeHistory) {
+        let export_time_ms = self.list_withdrawn_times(&time_ms).get_bounds();
+        let withdrawn_ms = SequenceSet::from(time_ms.clone());
+        let mut withdrawal = Withdrawal {
+            index,
+            time_ms,
+            ..Withdrawal::default()
+        };
+        // A run that has no other records can be that of another link's router, and then never returns.
+        let runs = Vec::from_iter(self.runs.extract_if(.., |run| withdrawal.has_all_records(run)));
+        withdrawal.add_withdrawn_ranges(&self.runs, history, export_time_ms);
+        withdrawal.removed = Some(Removed {
+            runs,
+            doubts: self.doubts.take_withdrawn(&withdrawn_ms),
+            numbered_ms: withdrawn_ms.difference(&self.unnumbered_ms),
+        });
+        self.withdrawn_ms = self.withdrawn_ms.union(&withdrawn_ms);
+        self.unnumbered_ms = self.unnumbered_ms.union(&withdrawn_ms);
+        self.withdrawals.push(withdrawal);
+    }
+
+    /// Returns the indexes of the withdrawals that are neither confirmed nor cancelled.
+    pub fn list_unconfirmed_withdrawals(&self) -> Vec<u64> {
+        let unconfirmed = self
+            .withdrawals
+            .iter()
+            .filter(|withdrawal| withdrawal.removed.is_some());
+        unconfirmed.map(|withdrawal| withdrawal.index).collect()
+    }
+
+    /// States that the withdrawal `index` can no longer be cancelled.
+    pub fn confirm_withdrawal(&mut self, index: u64) {
+        let selected = self
+            .withdrawals
+            .iter_mut()
+            .filter(|withdrawal| withdrawal.index == index);
+        selected.for_each(|withdrawal| withdrawal.removed = None);
+    }
+
+    /// Undoes the unconfirmed withdrawal `index`, which is the link's last one.
+    pub fn cancel_withdrawal(&mut self, index: u64) {
+        let cancelled = Vec::from_iter(self.withdrawals.extract_if(.., |withdrawal| withdrawal.index == index));
+        for removed in cancelled.into_iter().filter_map(|withdrawal| withdrawal.removed) {
+            removed.runs.into_iter().for_each(|run| insert_run(&mut self.runs, run));
+            self.doubts.merge_doubts(removed.doubts);
+            self.unnumbered_ms = self.unnumbered_ms.difference(&removed.numbered_ms);
+        }
+    }
+}

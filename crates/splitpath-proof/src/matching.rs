@@ -1,0 +1,211 @@
+//! Decides which run follows which. An end whose successor does not continue its numbers is a gap.
+
+use crate::doubts::get_domain;
+use crate::run::{MAX_REORDER_MS, Run, may_be_same_domain};
+use splitpath_record::{ExporterProfile, LinkExporters, select_profile};
+use std::collections::BTreeMap;
+
+/// The name of a declared exporter, and one of its domains.
+pub(crate) type DeclaredStream<'a> = (&'a str, u32);
+
+/// How the start of a run relates to the end of an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Succession {
+    /// The numbers continue.
+    Join,
+    Gap,
+    /// A declared stream has two numberings at one time.
+    Overlap,
+}
+
+/// A link's runs in the order of their starts, with their relations. All vectors have the same indexes.
+pub(crate) struct Matching<'a> {
+    pub runs: Vec<Run>,
+    pub profiles: Vec<Option<&'a ExporterProfile>>,
+    pub declared: Vec<Option<DeclaredStream<'a>>>,
+    /// The end, the start and their relation.
+    pub pairs: Vec<(usize, usize, Succession)>,
+    pub has_successor: Vec<bool>,
+    has_predecessor: Vec<bool>,
+    /// For a start after a step of the clock: the longest real time since the last message that had the right date.
+    pub step_silences_ms: Vec<Option<u64>>,
+}
+
+impl<'a> Matching<'a> {
+    /// With `orders_declared`, the runs of a declared stream must follow each other in the order of their times.
+    pub fn new(runs: &[Run], exporters: &'a LinkExporters, orders_declared: bool) -> Self {
+        let runs = merge_copies(runs);
+        let selected = Vec::from_iter(runs.iter().map(|run| {
+            [run.last_ms, run.first_ms].into_iter().find_map(|time_ms| {
+                select_profile(
+                    exporters.profiles.get_value(time_ms)?,
+                    run.stream.exporter,
+                    get_domain(run.stream),
+                )
+            })
+        }));
+        let declared = runs.iter().zip(&selected).map(|(run, selected)| {
+            let (name, profile) = (*selected)?;
+            (profile.domains.contains(&run.stream.domain)).then_some((name.as_str(), run.stream.domain))
+        });
+        let mut matching = Self {
+            declared: declared.collect(),
+            profiles: selected.iter().map(|found| found.map(|(_, profile)| profile)).collect(),
+            pairs: Vec::new(),
+            has_successor: vec![false; runs.len()],
+            has_predecessor: vec![false; runs.len()],
+            step_silences_ms: runs.iter().map(|run| run.clock_step_silence_ms).collect(),
+            runs,
+        };
+        matching.join_clock_steps();
+        if orders_declared {
+            matching.order_declared_streams();
+        }
+        // An undeclared stream can share its address or domain with another one, so each end needs a start of its own.
+        matching.match_remaining(Succession::Join, |end, start| {
+            end.has_next_number(start) && end.may_precede(start)
+        });
+        let is_before = |end: &Run, start: &Run| end.may_precede(start) && end.first_ms <= start.first_ms;
+        matching.match_remaining(Succession::Gap, |end, start| {
+            end.stream == start.stream && is_before(end, start)
+        });
+        matching.match_remaining(Succession::Gap, |end, start| {
+            may_be_same_domain(end.stream, start.stream) && is_before(end, start)
+        });
+        matching.match_remaining(Succession::Gap, |end, start| {
+            may_be_same_domain(end.stream, start.stream)
+                && start.clock_step_silence_ms.is_some()
+                && start.first_ms < end.last_ms
+        });
+        matching
+    }
+
+    fn add_pair(&mut self, end: usize, start: usize, succession: Succession) {
+        self.pairs.push((end, start, succession));
+        self.has_successor[end] = true;
+        self.has_predecessor[start] = true;
+    }
+
+    /// Joins the numbers on both sides of each step. If the clock was wrong since a reboot, the start after the step
+    /// also ends the gap that began with that reboot, so it stays available.
+    fn join_clock_steps(&mut self) {
+        let mut predecessors = BTreeMap::new();
+        for start in (0..self.runs.len()).filter(|&start| self.runs[start].clock_step_silence_ms.is_some()) {
+            let is_predecessor = |&end: &usize| {
+                let [end_run, start_run] = [&self.runs[end], &self.runs[start]];
+                end != start
+                    && !self.has_successor[end]
+                    && end_run.stream == start_run.stream
+                    && end_run.has_next_number(start_run)
+            };
+            if let Some(end) = (0..self.runs.len()).rfind(is_predecessor) {
+                self.has_successor[end] = true;
+                predecessors.insert(start, end);
+            }
+        }
+        for &start in predecessors.keys() {
+            let chain = std::iter::successors(Some(start), |index| predecessors.get(index).copied());
+            let durations_ms = chain.take(predecessors.len() + 1).map(|index| {
+                let run = &self.runs[index];
+                Some(run.clock_step_silence_ms? + if index == start { 0 } else { run.last_ms - run.first_ms })
+            });
+            self.step_silences_ms[start] = durations_ms.sum();
+        }
+    }
+
+    fn order_declared_streams(&mut self) {
+        let mut latest_ends = BTreeMap::new();
+        for start in 0..self.runs.len() {
+            let Some(stream) = self.declared[start] else {
+                continue;
+            };
+            let key = (stream, self.runs[start].stream.version);
+            let Some(end) = latest_ends.insert(key, start).filter(|&end| !self.has_successor[end]) else {
+                continue;
+            };
+            let [end_run, start_run] = [&self.runs[end], &self.runs[start]];
+            if end_run.last_ms <= start_run.first_ms + MAX_REORDER_MS && end_run.last_ms <= start_run.last_ms {
+                let is_join = end_run.has_next_number(start_run);
+                self.add_pair(end, start, if is_join { Succession::Join } else { Succession::Gap });
+            } else if start_run.last_ms < end_run.last_ms {
+                self.pairs.push((end, start, Succession::Overlap));
+                (self.has_predecessor[start], self.has_successor[start]) = (true, true);
+                latest_ends.insert(key, end);
+            } else {
+                self.add_pair(end, start, Succession::Overlap);
+            }
+        }
+    }
+
+    /// Gives each free start the latest free end of its domain that `is_successor` accepts.
+    fn match_remaining(&mut self, succession: Succession, is_successor: impl Fn(&Run, &Run) -> bool) {
+        let mut free_ends = BTreeMap::<u32, Vec<usize>>::new();
+        for end in (0..self.runs.len()).filter(|&end| !self.has_successor[end]) {
+            free_ends.entry(self.runs[end].stream.domain).or_default().push(end);
+        }
+        for start in 0..self.runs.len() {
+            let Some(ends) = free_ends
+                .get_mut(&self.runs[start].stream.domain)
+                .filter(|_| !self.has_predecessor[start])
+            else {
+                continue;
+            };
+            let is_candidate = |&(_, &end): &(usize, &usize)| {
+                let is_same_exporter = self.declared[end]
+                    .zip(self.declared[start])
+                    .is_none_or(|(left, right)| left == right);
+                let is_reversed = start < end && self.runs[start].first_ms == self.runs[end].first_ms;
+                end != start && !is_reversed && is_same_exporter && is_successor(&self.runs[end], &self.runs[start])
+            };
+            let candidates = ends.iter().enumerate().filter(is_candidate);
+            if let Some((position, &end)) = candidates.max_by_key(|&(_, &end)| self.runs[end].last_ms) {
+                ends.remove(position);
+                self.add_pair(end, start, succession);
+            }
+        }
+    }
+}
+
+/// Returns `runs` in the order of their starts, with each copy and the runs whose records it has as one.
+fn merge_copies(runs: &[Run]) -> Vec<Run> {
+    let (mut copies, mut merged): (Vec<_>, Vec<_>) = runs.iter().cloned().partition(|run| run.copy_time_ms.is_some());
+    let get_order = |run: &Run| (run.first_ms, run.last_ms, run.stream, run.first_number);
+    copies.sort_by_key(get_order);
+    for mut copy in copies {
+        merged.sort_by_key(get_order);
+        let copy_time_ms = copy.copy_time_ms.clone().unwrap_or_default();
+        let (stream, mut previous_last_ms) = (copy.stream, 0);
+        // The originals follow each other. A concurrent run is another router's.
+        let is_original = |run: &mut Run| {
+            let is_original = may_be_same_domain(run.stream, stream)
+                && (run.first_ms < copy_time_ms.end && copy_time_ms.start <= run.last_ms)
+                && previous_last_ms <= run.first_ms + MAX_REORDER_MS;
+            previous_last_ms = if is_original { run.last_ms } else { previous_last_ms };
+            is_original
+        };
+        for original in Vec::from_iter(merged.extract_if(.., is_original)) {
+            let first = if original.first_ms <= copy.first_ms + MAX_REORDER_MS {
+                &original
+            } else {
+                &copy
+            };
+            let last = if copy.last_ms <= original.last_ms + MAX_REORDER_MS {
+                &original
+            } else {
+                &copy
+            };
+            let mut union = Run {
+                first_number: first.first_number,
+                number_count: last.get_next_number().wrapping_sub(first.first_number).into(),
+                clock_step_silence_ms: first.clock_step_silence_ms,
+                ..last.clone()
+            };
+            union.merge_content(original);
+            union.merge_content(copy);
+            copy = union;
+        }
+        merged.push(copy);
+    }
+    merged.sort_by_key(get_order);
+    merged
+}

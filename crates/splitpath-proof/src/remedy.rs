@@ -1,0 +1,356 @@
+//! Explains findings to an operator, each with the command that settles it.
+
+use crate::coverage::BOUNDARY_TOLERANCE_MS;
+use crate::doubts::get_domain;
+use crate::profile_keys::{METER_KEYS, format_duration};
+use crate::{Amendment, Cause, Finding, LinkProof, Setting, StreamPattern};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS, format_time};
+use splitpath_record::{Assumption, LinkExporters, Meter, Numbering};
+use std::ops::Range;
+
+/// One cause of partial intervals, as `status` shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnprovenInput {
+    /// A stable name, such as `gap` or `meter`.
+    pub cause: String,
+    /// As `exporters retire` takes it. Empty for rows that name no exporter.
+    pub exporter: String,
+    /// The bounds of the marked intervals. `None` if there is none.
+    pub from: Option<String>,
+    pub to: Option<String>,
+    /// Says when `command` is right, and what to do otherwise.
+    pub description: String,
+    pub command: String,
+}
+
+impl UnprovenInput {
+    pub fn is_silence(&self) -> bool {
+        matches!(self.cause.as_str(), "silence" | "late_start")
+    }
+
+    /// Whether further input will be partial too, until an operator acts.
+    pub fn is_ongoing(&self) -> bool {
+        !["gap", "restart", "overlap", "withdrawn", "duplicate", "cold"].contains(&self.cause.as_str())
+            && (self.cause != "late_start" || self.to.is_none())
+    }
+}
+
+impl std::fmt::Display for UnprovenInput {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("intervals")?;
+        self.from
+            .iter()
+            .try_for_each(|time| write!(formatter, " from {time}"))?;
+        self.to.iter().try_for_each(|time| write!(formatter, " to {time}"))?;
+        write!(formatter, " are partial: {}: `{}`", self.description, self.command)
+    }
+}
+
+/// Quotes `text` for a POSIX shell.
+fn quote_argument(text: &str) -> String {
+    match text
+        .chars()
+        .all(|character| character.is_ascii_alphanumeric() || "-_./:".contains(character))
+    {
+        true => text.to_owned(),
+        false => format!("'{}'", text.replace('\'', r"'\''")),
+    }
+}
+
+/// Returns the name of `assumption`, and what the decoder has assumed.
+fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
+    let (name, text) = match assumption {
+        Assumption::Meter { .. } => (
+            "meter",
+            "may meter the link's packets twice, and one reading was chosen",
+        ),
+        Assumption::SamplingInterval(interval) => {
+            return (
+                "sampling_interval",
+                format!("was read with the unconfirmed sampling interval {interval}"),
+            );
+        }
+        Assumption::Counters(kind) => {
+            return ("counters", format!("has ambiguous counters, which were read as {kind}"));
+        }
+        Assumption::MinActiveTimeout { .. } => {
+            ("active_timeout", "has running totals, and announces no active timeout")
+        }
+        Assumption::MinExportDelay { .. } => (
+            "export_delay",
+            "has records that were taken for late ones, not for those of a wrong clock",
+        ),
+        Assumption::Unnumbered => ("numbering", "has sequence numbers that cannot show a loss"),
+        Assumption::Cold => (
+            "cold",
+            "has records that depend on messages which their decoder had not read",
+        ),
+        Assumption::StartJitter => (
+            "has_start_jitter",
+            "has rows that were taken for one flow although their starts differ",
+        ),
+        Assumption::OneWay => ("is_one_way", "has rows that would not show reverse counters or events"),
+    };
+    (name, text.to_owned())
+}
+
+/// Returns settings that confirm all `assumptions`, or `None` if two of them contradict each other.
+pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> {
+    let choose_meter = |compatible: u8| {
+        let meters = [Meter::Either, Meter::Ingress, Meter::Egress, Meter::Both];
+        (meters.into_iter().find(|meter| compatible & meter.to_bit() != 0)).map(|meter| meter.to_string())
+    };
+    let mut compatibles = [[u8::MAX; 2]; 2];
+    let mut settings = Vec::<Setting>::new();
+    let mut assumptions = assumptions.to_vec();
+    // The greatest of several minimums comes first.
+    assumptions.sort_by(|left, right| right.cmp(left));
+    for assumption in assumptions {
+        let (setting, is_minimum) = match assumption {
+            Assumption::Meter {
+                is_outbound,
+                is_ipv6,
+                compatible,
+            } => {
+                compatibles[usize::from(is_outbound)][usize::from(is_ipv6)] &= compatible;
+                continue;
+            }
+            Assumption::SamplingInterval(interval) => (Setting::new("sampling_interval", interval), false),
+            Assumption::Counters(kind) => (Setting::new("counters", kind.to_string()), false),
+            Assumption::MinActiveTimeout { seconds } => (Setting::new("active_timeout", format_seconds(seconds)), true),
+            Assumption::MinExportDelay { seconds } => (Setting::new("export_delay", format_seconds(seconds)), true),
+            Assumption::Unnumbered => (Setting::new("numbering", Numbering::None.to_string()), false),
+            Assumption::Cold => return None,
+            Assumption::StartJitter => (Setting::new("has_start_jitter", true), false),
+            Assumption::OneWay => (Setting::new("is_one_way", true), false),
+        };
+        match settings.iter().find(|other| other.key == setting.key) {
+            None => settings.push(setting),
+            Some(other) if is_minimum || *other == setting => {}
+            Some(_) => return None,
+        }
+    }
+    let compatibles = compatibles.as_flattened();
+    match compatibles.iter().fold(u8::MAX, |all, compatible| all & compatible) {
+        u8::MAX => {}
+        // A choice that ignores one meter is proposed only where it was made.
+        all if all & Meter::Either.to_bit() != 0 => settings.push(Setting::new("meter", choose_meter(all)?)),
+        _ => {
+            for (key, &compatible) in METER_KEYS
+                .as_flattened()
+                .iter()
+                .zip(compatibles)
+                .filter(|(_, bits)| **bits != u8::MAX)
+            {
+                settings.push(Setting::new(key, choose_meter(compatible)?));
+            }
+        }
+    }
+    Some(settings)
+}
+
+fn format_seconds(seconds: u32) -> toml::Value {
+    format_duration(u64::from(seconds.max(1)) * 1000)
+}
+
+/// Writes the commands for the findings of one link.
+struct CommandWriter<'a> {
+    link: String,
+    exporters: &'a LinkExporters,
+    findings: &'a [Finding],
+    /// The export time of the link's last message or row.
+    last_ms: u64,
+}
+
+impl CommandWriter<'_> {
+    fn format_set(&self, amendment: &Amendment, time_ms: Range<u64>) -> String {
+        let mut command = format!("splitpath exporters set --link {}", self.link);
+        if amendment.streams != StreamPattern::default() {
+            command += &format!(" --exporter {}", amendment.streams);
+        }
+        for (option, time_ms) in [("from", time_ms.start), ("to", time_ms.end)] {
+            if (1..MAX_TIME_MS).contains(&time_ms) {
+                command += &format!(" --{option} {}", format_time(time_ms));
+            }
+        }
+        amendment
+            .settings
+            .iter()
+            .fold(command, |command, setting| format!("{command} --value {setting}"))
+    }
+
+    fn format_withdrawal(&self, finding: &Finding) -> String {
+        let Range { start, end } = finding.marks_ms.ranges().last().cloned().unwrap_or_default();
+        let [from, to] = [start, end].map(format_time);
+        format!(
+            "splitpath records withdraw --tap {} --from {from} --to {to} --reason resend",
+            self.link
+        )
+    }
+
+    /// A declared rate overrides the announced ones, so it is limited to the time of its doubt.
+    fn has_ended(&self, finding: &Finding) -> bool {
+        matches!(finding.cause, Cause::Assumption(Assumption::SamplingInterval(_)))
+            && finding.export_time_ms.end + BOUNDARY_TOLERANCE_MS < self.last_ms
+    }
+
+    /// Returns one command for all assumptions about the exporter of `finding`, or else one for `finding` alone.
+    fn format_confirmation(&self, finding: &Finding) -> Option<String> {
+        let get_assumption = |finding: &Finding| match finding.cause {
+            Cause::Assumption(assumption) if assumption != Assumption::Cold => Some(assumption),
+            _ => None,
+        };
+        let address = finding.stream.exporter;
+        let of_exporter = self.findings.iter().filter(|other| other.stream.exporter == address);
+        let group =
+            Vec::from_iter(of_exporter.filter(|other| get_assumption(other).is_some() && !self.has_ended(other)));
+        let assumptions = Vec::from_iter(group.iter().filter_map(|other| get_assumption(other)));
+        if let Some(settings) = find_settings(&assumptions).filter(|_| !self.has_ended(finding)) {
+            let streams = StreamPattern { address, domain: None };
+            let amendment = Amendment { streams, settings };
+            let is_dated = amendment.has_earlier_value(&self.exporters.profiles)
+                || (assumptions.iter()).any(|assumption| matches!(assumption, Assumption::SamplingInterval(_)));
+            let from_ms = group
+                .iter()
+                .map(|other| other.export_time_ms.start)
+                .min()
+                .filter(|_| is_dated);
+            return Some(self.format_set(&amendment, from_ms.unwrap_or(0)..u64::MAX));
+        }
+        let has_other_domain = (group.iter()).any(|other| other.stream.domain != finding.stream.domain);
+        let amendment = Amendment {
+            streams: StreamPattern {
+                address,
+                domain: get_domain(finding.stream).filter(|_| has_other_domain),
+            },
+            settings: find_settings(&[get_assumption(finding)?])?,
+        };
+        let Range { start, end } = finding.export_time_ms;
+        let is_replaced = (group.iter()).any(|other| other.stream == finding.stream && other.export_time_ms.end > end);
+        Some(self.format_set(
+            &amendment,
+            start..if self.has_ended(finding) || is_replaced {
+                end
+            } else {
+                u64::MAX
+            },
+        ))
+    }
+
+    fn explain_finding(&self, finding: &Finding) -> UnprovenInput {
+        let pattern = match finding.cause {
+            Cause::LateStart => StreamPattern {
+                address: finding.stream.exporter,
+                domain: Some(finding.stream.domain),
+            },
+            _ => StreamPattern::from(finding.stream),
+        };
+        let retirement = format!("splitpath exporters retire --link {} {pattern}", self.link);
+        let Range { start, end } = finding.marks_ms.get_bounds();
+        let first_time = format_time(finding.export_time_ms.start);
+        let (cause, text, command) = match finding.cause {
+            Cause::Gap => (
+                "gap",
+                "lacks messages. Send the files that have them. If another collector has the same records, withdraw these and send its files".into(),
+                self.format_withdrawal(finding),
+            ),
+            Cause::Restart => {
+                let amendment = Amendment {
+                    streams: StreamPattern { domain: None, ..pattern },
+                    settings: vec![Setting::new("numbering", Numbering::PerFile.to_string())],
+                };
+                let text = "began its sequence numbers again, so messages can be missing. If each file or run is numbered separately, declare that";
+                ("restart", text.into(), self.format_set(&amendment, 0..u64::MAX))
+            }
+            Cause::Silence => (
+                "silence",
+                format!("has no message after {first_time}. Send its later input or, if it no longer carries the link, retire it"),
+                retirement,
+            ),
+            Cause::Overlap => (
+                "overlap",
+                "has two numberings at one time. If they are two routers, declare each with its address; otherwise withdraw the records and send them again".into(),
+                self.format_withdrawal(finding),
+            ),
+            Cause::LateStart => (
+                "late_start",
+                "is declared, but has no messages of that time. Send them or, if it did not carry the link, retire it".into(),
+                format!("{retirement} --at {}", format_time(start.max(MIN_TIME_MS))),
+            ),
+            Cause::Withdrawn => (
+                "withdrawn",
+                "has withdrawn messages that were not sent again. Send them or, if they were not this link's, retire it".into(),
+                format!("{retirement} --at {}", format_time(finding.export_time_ms.start.max(MIN_TIME_MS))),
+            ),
+            Cause::Duplicate => (
+                "duplicate",
+                "has messages that were saved twice. Withdraw the records and send them once".into(),
+                self.format_withdrawal(finding),
+            ),
+            Cause::Assumption(assumption) => {
+                let (cause, text) = describe_assumption(assumption);
+                match self.format_confirmation(finding) {
+                    Some(command) => (cause, format!("{text}. If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again"), command),
+                    None => (cause, format!("{text}. Withdraw the records, and send their files in order"), self.format_withdrawal(finding)),
+                }
+            }
+        };
+        let exporter = pattern.to_string();
+        let subject = if exporter.is_empty() {
+            "the input".to_owned()
+        } else {
+            format!("exporter {exporter}")
+        };
+        UnprovenInput {
+            cause: cause.to_owned(),
+            from: (start > 0).then(|| format_time(start)),
+            to: (end < MAX_TIME_MS).then(|| format_time(end)),
+            description: format!("{subject} {text}"),
+            exporter,
+            command,
+        }
+    }
+}
+
+impl LinkProof {
+    /// Explains the `max_count` most recent of `findings`, which are those of `link`.
+    pub fn explain_findings(
+        &self,
+        link: &str,
+        exporters: &LinkExporters,
+        findings: &[Finding],
+        max_count: usize,
+    ) -> Vec<UnprovenInput> {
+        let doubted_ms = self
+            .doubts
+            .0
+            .values()
+            .map(|doubt| doubt.export_time_ms.get_bounds().end);
+        let writer = CommandWriter {
+            link: quote_argument(link),
+            exporters,
+            findings,
+            last_ms: self
+                .runs
+                .iter()
+                .map(|run| run.last_ms)
+                .chain(doubted_ms)
+                .max()
+                .unwrap_or(0),
+        };
+        let mut recent = Vec::from_iter(findings);
+        recent.sort_by_key(|finding| std::cmp::Reverse(finding.marks_ms.get_bounds().end));
+        let mut explanations = Vec::<UnprovenInput>::new();
+        for explanation in recent
+            .into_iter()
+            .take(max_count)
+            .map(|finding| writer.explain_finding(finding))
+        {
+            if !explanations.contains(&explanation) {
+                explanations.push(explanation);
+            }
+        }
+        explanations
+    }
+}

@@ -1,0 +1,195 @@
+//! A chain of message ranges without a gap, and the arithmetic on its wrapping sequence numbers.
+
+use serde::{Deserialize, Serialize};
+use splitpath_record::{ExportStream, MessageRange, cover_times};
+use std::ops::Range;
+
+/// An exporter with several threads can give consecutive messages export times that go back by up to this.
+pub(crate) const MAX_REORDER_MS: u64 = 60_000;
+/// Differences of wrapping numbers are unambiguous within a run of fewer numbers.
+pub(crate) const MAX_COMPARABLE_COUNT: u64 = 1 << 30;
+
+/// Consecutive saved messages of one stream, over any time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub stream: ExportStream,
+    pub first_number: u32,
+    pub number_count: u64,
+    /// The least and the greatest export time.
+    pub first_ms: u64,
+    pub last_ms: u64,
+    pub record_time_ms: Option<Range<u64>>,
+    pub max_age_ms: u64,
+    /// The longest time between two of its ranges.
+    pub max_silence_ms: u64,
+    pub clock_step_silence_ms: Option<u64>,
+    /// The export time in which it has the records of another run under other numbers.
+    pub copy_time_ms: Option<Range<u64>>,
+    /// All its ranges are resent, so other input has its records.
+    pub is_resent: bool,
+    /// It has gaps, whose marks were made permanent to bound the number of runs.
+    pub has_gaps: bool,
+    pub ending: Ending,
+}
+
+/// What is known about the time after the last message of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ending {
+    #[default]
+    Open,
+    /// A live tap has received the last message, and can have received more.
+    Live,
+    /// The input has since reached `--until`.
+    Closed,
+    Retired,
+}
+
+impl From<&MessageRange> for Run {
+    fn from(range: &MessageRange) -> Self {
+        Self {
+            stream: range.stream,
+            first_number: range.sequence.start,
+            number_count: range.sequence.end.wrapping_sub(range.sequence.start).into(),
+            first_ms: *range.export_time_ms.start(),
+            last_ms: *range.export_time_ms.end(),
+            record_time_ms: range.record_time_ms.clone(),
+            max_age_ms: range.max_age_ms,
+            clock_step_silence_ms: range.clock_step_silence_ms,
+            is_resent: range.is_resent,
+            ending: if range.is_live { Ending::Live } else { Ending::Open },
+            ..Self::default()
+        }
+    }
+}
+
+/// Whether both can be one observation domain of one exporter. A file need not name its exporter.
+pub(crate) fn may_be_same_domain(first: ExportStream, second: ExportStream) -> bool {
+    first.domain == second.domain
+        && first
+            .exporter
+            .zip(second.exporter)
+            .is_none_or(|(left, right)| left == right)
+}
+
+impl Run {
+    pub fn get_next_number(&self) -> u32 {
+        self.first_number.wrapping_add(self.number_count as u32)
+    }
+
+    /// Whether the export times allow the first message of `next` to follow the last one of this run.
+    pub fn may_precede(&self, next: &Self) -> bool {
+        self.last_ms <= next.first_ms + MAX_REORDER_MS && self.first_ms <= next.last_ms + MAX_REORDER_MS
+    }
+
+    /// Whether the numbers of `next` follow without a gap, whatever its address and times.
+    pub fn has_next_number(&self, next: &Self) -> bool {
+        (self.stream.version, self.stream.domain) == (next.stream.version, next.stream.domain)
+            && self.get_next_number() == next.first_number
+    }
+
+    fn is_continued_by(&self, next: &Self) -> bool {
+        self.stream == next.stream
+            && self.has_next_number(next)
+            && self.may_precede(next)
+            && next.clock_step_silence_ms.is_none()
+    }
+
+    /// Adds `next` at the end. The numbers that are missing between both count as part of the result.
+    pub fn append_run(&mut self, next: Self) {
+        self.number_count += u64::from(next.first_number.wrapping_sub(self.get_next_number())) + next.number_count;
+        self.max_silence_ms = self.max_silence_ms.max(next.first_ms.saturating_sub(self.last_ms));
+        self.ending = next.ending;
+        self.merge_content(next);
+    }
+
+    /// Adds all of `other` but its numbers and its ending.
+    pub fn merge_content(&mut self, other: Self) {
+        self.first_ms = self.first_ms.min(other.first_ms);
+        self.last_ms = self.last_ms.max(other.last_ms);
+        self.record_time_ms = cover_times(self.record_time_ms.take(), other.record_time_ms);
+        self.copy_time_ms = cover_times(self.copy_time_ms.take(), other.copy_time_ms);
+        self.max_age_ms = self.max_age_ms.max(other.max_age_ms);
+        self.max_silence_ms = self.max_silence_ms.max(other.max_silence_ms);
+        self.is_resent &= other.is_resent;
+        self.has_gaps |= other.has_gaps;
+    }
+
+    /// Whether both can be of one domain, and have an export time in common.
+    pub fn is_concurrent(&self, other: &Self) -> bool {
+        may_be_same_domain(self.stream, other.stream)
+            && self.first_ms <= other.last_ms
+            && other.first_ms <= self.last_ms
+    }
+
+    /// Returns the position of the first number of `other` in this run. Both must be comparable.
+    pub fn get_offset(&self, other: &Self) -> i64 {
+        other.first_number.wrapping_sub(self.first_number).cast_signed().into()
+    }
+
+    /// Whether both can have a message in common that advances the numbers.
+    pub fn may_share_message(&self, other: &Self) -> bool {
+        if !self.is_concurrent(other) || self.stream.version != other.stream.version {
+            false
+        } else if self.number_count.max(other.number_count) >= MAX_COMPARABLE_COUNT {
+            !self.is_continued_by(other) && !other.is_continued_by(self)
+        } else {
+            let offset = self.get_offset(other);
+            offset.max(0) < (offset + other.number_count as i64).min(self.number_count as i64)
+        }
+    }
+
+    /// Whether `other` lies within the time of this run, and can add nothing to its numbers.
+    fn encloses(&self, other: &Self) -> bool {
+        let has_number = u64::from(other.first_number.wrapping_sub(self.first_number)) <= self.number_count;
+        self.is_concurrent(other)
+            && (self.first_ms <= other.first_ms && other.last_ms <= self.last_ms)
+            && self.stream.version == other.stream.version
+            && (self.has_gaps || other.number_count == 0 && has_number)
+    }
+
+    /// Returns the parts before and after the messages of `other`. Requires `may_share_message`, and comparable runs.
+    pub fn subtract_run(&self, other: &Self) -> impl Iterator<Item = Self> + use<> {
+        let offset = self.get_offset(other);
+        let remaining_count = self.number_count as i64 - offset - other.number_count as i64;
+        // Messages without records can have the same number as the part that is removed.
+        let before = (offset > 0 || offset == 0 && self.first_ms < other.first_ms).then(|| Self {
+            number_count: offset as u64,
+            last_ms: other.first_ms.clamp(self.first_ms, self.last_ms),
+            ending: Ending::Open,
+            ..self.clone()
+        });
+        let after = (remaining_count > 0 || remaining_count == 0 && other.last_ms < self.last_ms).then(|| Self {
+            first_number: other.get_next_number(),
+            number_count: remaining_count as u64,
+            first_ms: other.last_ms.clamp(self.first_ms, self.last_ms),
+            clock_step_silence_ms: None,
+            ..self.clone()
+        });
+        before.into_iter().chain(after)
+    }
+}
+
+/// Adds `run` to `runs`, and joins it with the nearest runs that it continues or that continue it.
+pub(crate) fn insert_run(runs: &mut Vec<Run>, mut run: Run) {
+    if let Some(enclosing) = runs.iter_mut().find(|other| other.encloses(&run)) {
+        // A message that advances no number can still be the last one.
+        if run.last_ms == enclosing.last_ms && enclosing.is_continued_by(&run) && enclosing.ending == Ending::Live {
+            enclosing.ending = run.ending;
+        }
+        return enclosing.merge_content(run);
+    }
+    let candidates = (0..runs.len()).filter(|&index| runs[index].is_continued_by(&run));
+    if let Some(index) = candidates.min_by_key(|&index| runs[index].last_ms.abs_diff(run.first_ms)) {
+        let next = std::mem::replace(&mut run, runs.swap_remove(index));
+        run.append_run(next);
+    }
+    let candidates = (0..runs.len()).filter(|&index| run.is_continued_by(&runs[index]));
+    if let Some(index) = candidates.min_by_key(|&index| runs[index].first_ms.abs_diff(run.last_ms)) {
+        run.append_run(runs.swap_remove(index));
+    }
+    let is_enclosed = |other: &mut Run| !run.has_gaps && run.encloses(other);
+    for enclosed in Vec::from_iter(runs.extract_if(.., is_enclosed)) {
+        run.merge_content(enclosed);
+    }
+    runs.push(run);
+}
