@@ -26,6 +26,8 @@ pub struct LiveInputs {
     pub stream: Option<File>,
     /// The senders that the sockets accept. If it is empty, they accept loopback addresses only.
     pub allowed_exporters: Vec<IpNet>,
+    /// The other senders whose refusal is no loss.
+    pub ignored_exporters: Vec<IpNet>,
     /// A power loss loses the input of this time plus one sync. It is kept between 20 ms and 1 s.
     pub sync_interval: Duration,
 }
@@ -37,6 +39,7 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
         tcp_listeners,
         stream,
         allowed_exporters,
+        ignored_exporters,
         sync_interval,
     } = inputs;
     let intake = writer.intake.clone();
@@ -46,6 +49,7 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
     let receivers = Arc::new(ReceiverSet {
         intake,
         allowed_exporters,
+        ignored_exporters,
         drained_times_ms: Default::default(),
     });
     for (sockets, is_inherited) in [(udp_sockets, false), (inherited_udp_sockets, true)] {

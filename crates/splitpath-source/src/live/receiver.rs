@@ -32,6 +32,7 @@ pub fn is_exporter_allowed(allowed_exporters: &[IpNet], address: IpAddr) -> bool
 pub(super) struct ReceiverSet {
     pub intake: Arc<Intake>,
     pub allowed_exporters: Vec<IpNet>,
+    pub ignored_exporters: Vec<IpNet>,
     /// For each running receiver, the time before which it has appended all of its input.
     pub drained_times_ms: Mutex<Vec<Weak<AtomicU64>>>,
 }
@@ -59,11 +60,16 @@ impl ReceiverSet {
         });
     }
 
-    /// Returns whether `sender` is allowed, and otherwise counts the refusal.
+    /// Whether the operator has declared that `sender`, unless it is allowed, has no records of this tap's links.
+    pub fn is_ignored(&self, sender: SocketAddr) -> bool {
+        (self.ignored_exporters.iter()).any(|prefix| prefix.contains(&sender.ip().to_canonical()))
+    }
+
+    /// Returns whether `sender` is allowed, and otherwise counts the refusal unless it is ignored.
     pub fn admit_sender(&self, sender: SocketAddr) -> bool {
         let address = sender.ip().to_canonical();
         let is_allowed = is_exporter_allowed(&self.allowed_exporters, address);
-        if !is_allowed {
+        if !is_allowed && !self.is_ignored(sender) {
             let mut refusals = self.intake.refusals.lock();
             let count = refusals.map_or(0, |refusals| refusals.count) + 1;
             *refusals = Some(Refusals {

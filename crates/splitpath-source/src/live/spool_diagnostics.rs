@@ -61,7 +61,7 @@ pub(super) fn describe_refusals(intake: &Intake) -> Option<(AlarmKind, String)> 
     let refusals =
         refusals.filter(|refusals| intake.clock.get_monotonic_ms() < refusals.latest_ms + ALARM_DURATION_MS)?;
     let message = format!(
-        "the tap has refused {} datagrams or connections, the latest from {}; if that is an exporter, give --allow-exporter",
+        "the tap has refused {} datagrams or connections, the latest from {}; give --allow-exporter if that is an exporter of the link, and otherwise --ignore-exporter",
         refusals.count, refusals.latest_address
     );
     Some((AlarmKind::AmbiguousInput, message))

@@ -35,6 +35,9 @@ pub struct LiveArguments {
     /// Accept exporters from this address or prefix [default: loopback only]
     #[arg(long = "allow-exporter", value_name = "CIDR", value_parser = parse_prefix)]
     allowed_exporters: Vec<IpNet>,
+    /// Refuse this address or prefix without a mark, since it exports nothing of this link. --allow-exporter overrides it
+    #[arg(long = "ignore-exporter", value_name = "CIDR", value_parser = parse_prefix)]
+    ignored_exporters: Vec<IpNet>,
     /// Holds live input until it is saved, and rejected.jsonl. Files need none
     #[arg(long, value_name = "DIR")]
     pub spool_dir: Option<PathBuf>,
@@ -115,6 +118,7 @@ impl LiveArguments {
                 .transpose()?
                 .map(Into::into),
             allowed_exporters: self.allowed_exporters.clone(),
+            ignored_exporters: self.ignored_exporters.clone(),
             sync_interval: config.batch_interval,
             ..open_sockets(&self.listen_udp, &self.listen_tcp)?
         };
