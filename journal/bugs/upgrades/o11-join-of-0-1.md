@@ -16,3 +16,5 @@
 - **Test.** `faults/operations/test_upgraded_corrections.py`, `test_upgraded_floor_interval.py`, `test_reclassification_is_exact_after_indirect_upgrade` and
   `test_replay_after_indirect_upgrade_keeps_records_past_retention`. `samples::cluster_keeps_its_digests_and_continues_exactly` checks the
   marks.
+- **Since 0.5.0.** That remainder is known after all: it is the published cells less the replayed ones, by direction, and 0.1.0 labelled all of it one-sided or bypassed.
+  So the interval is exact, and needs no mark. The raise to cluster version 5 repeats the replay while the log of 0.1.0 is retained.

@@ -9,6 +9,7 @@ mod derived_marks;
 mod inventories;
 mod late_arrival;
 mod legacy_defects;
+mod legacy_losses;
 mod losses;
 mod open_sums;
 mod overload;
@@ -106,7 +107,7 @@ impl Coordinator {
             tracks,
             self.run_scheduler(),
             self.drive_corrections(),
-            join3(self.publish_losses(), self.track_proofs(), self.publish_derived_marks()),
+            join3(join(self.publish_losses(), self.report_archived_losses()), self.track_proofs(), self.publish_derived_marks()),
             join3(self.track_tap_loads(), self.track_clock_offsets(), self.follow_clock()),
         )
         .await;

@@ -4,11 +4,12 @@ use super::sums::HourSums;
 use crate::services::Services;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, VersionListQuery, VersionSelection};
+use splitpath_classify::{ONE_SIDED_LABEL, OVERLOAD_LABEL};
 use splitpath_record::TapId;
-use splitpath_report::{HourContent, Interval, Totals};
+use splitpath_report::{Counters, FlowOutcome, HourContent, Interval, Totals};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::EXPIRED_REASON;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Keeps the published cells of each interval and tap that count records past retention, which a replay lacks.
 ///
@@ -72,15 +73,42 @@ async fn sum_expired_records(services: &Services, hour_start_ms: u64) -> Result<
     Ok(sum)
 }
 
-/// Gives `key` of `hour` its cells in `totals`, if they have all its records.
+/// Gives `key` of `hour` its cells in `totals`, and the records that those lack. Has no effect if they have more.
 fn replace_cells(hour: &mut HourContent, totals: &Totals, key: &(Interval, TapId)) {
     let mut cells = totals.clone();
     cells.remove_cells(|other| other != key);
+    add_unjoined_remainder(&mut cells, &hour.totals, key);
     let mut replaced = hour.clone();
     replaced.totals.remove_cells(|other| other == key);
     replaced.totals.merge(&cells);
     if replaced.check_tap_counters().is_ok() {
         *hour = replaced;
+    }
+}
+
+/// Adds to `cells` what `published` has beyond them for `key`. Release 0.1.0 received those records past retention, before
+/// the hour's first version. It counted no flows for them, and labelled them as one-sided unless they were bypassed.
+fn add_unjoined_remainder(cells: &mut Totals, published: &Totals, &(interval, tap): &(Interval, TapId)) {
+    let mut remainders = BTreeMap::<_, Counters>::new();
+    let removed = cells
+        .iter_traffic()
+        .map(|(key, class, counters)| (key, class, -counters));
+    for (key, class, counters) in published.iter_traffic().chain(removed) {
+        if (key.interval, key.tap) == (interval, tap) {
+            *remainders
+                .entry((key.direction, class.label == OVERLOAD_LABEL))
+                .or_default() += counters;
+        }
+    }
+    for ((direction, is_bypassed), counters) in remainders {
+        let (label, outcome) = match is_bypassed {
+            true => (OVERLOAD_LABEL, FlowOutcome::Bypassed),
+            false => (ONE_SIDED_LABEL, FlowOutcome::OneSided),
+        };
+        let remainder = Counters { flows: 0, ..counters };
+        let class = cells.intern_class(label, label);
+        cells.add_traffic(interval.start_ms(), tap, direction, class, remainder);
+        cells.add_outcome(interval.start_ms(), tap, outcome, remainder);
     }
 }
 

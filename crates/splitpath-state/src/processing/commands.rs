@@ -60,6 +60,8 @@ pub enum ProcessingCommand {
     DiscardCorrection {
         id: Revision,
     },
+    /// Reports those of the losses that the state does not list yet.
+    ReportLosses(Vec<ReportedLoss>),
 }
 
 impl ProcessingCommand {
@@ -109,6 +111,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         ProcessingCommand::RecordRestore { .. } if state.cluster_version >= 4 => {}
         ProcessingCommand::RecordRestore { wall_time_ms } => {
             state.skip_lost_commands(wall_time_ms, Some(describe_restore(wall_time_ms)), false)
+        }
+        ProcessingCommand::ReportLosses(losses) => {
+            (losses.into_iter()).for_each(|loss| loss_reporting::report_loss(state, loss))
         }
         ProcessingCommand::PublishLosses {
             entry_count,

@@ -25,7 +25,7 @@ pub struct ReportedLoss {
 
 impl ReportedLoss {
     /// Converts a note of 0.1.0, which names its tap only in `text`.
-    pub(crate) fn from_legacy_note(time_ms: Range<u64>, text: String, streams: &StreamsState) -> Self {
+    pub fn from_legacy_note(time_ms: Range<u64>, text: String, streams: &StreamsState) -> Self {
         let lacks_traffic =
             |name: &str| text.starts_with("unpublished totals") || text.contains(&format!("of tap {name:?}"));
         let taps = streams.taps.iter().filter(|(_, tap)| lacks_traffic(&tap.name));
