@@ -157,6 +157,9 @@ class Machine(Supervisor):
         with suppress(FileExistsError):
             self.binary.symlink_to(initial_binary)
             (self.host_directory / "volume").symlink_to(self.data_directory)
+            if self.host == self.deployment.hosts[0]:
+                (self.data_directory / "node").mkdir(exist_ok=True)
+                (self.data_directory / "node/create-cluster").touch()
         hosts = self.deployment.hosts
         is_client = self.host == hosts[-1]
         steps = [step for step in self.deployment.scenario.steps if hosts[step.machine] == self.host]
@@ -245,7 +248,9 @@ class Machine(Supervisor):
                     file.write(random.randbytes(8))
 
     def restore_backup(self, path: str) -> None:
-        self.run_command("restore", f"--config={self.host_directory}/node.toml", path)
+        self.run_command(
+            "restore", f"--config={self.host_directory}/node.toml", f"--current-time={int(time.time())}", path
+        )
 
     def upgrade_binary(self) -> None:
         temporary_path = self.binary.with_suffix(".tmp")

@@ -52,6 +52,8 @@ def prepare_site(options: argparse.Namespace) -> None:
     nodes = [*options.nodes, *dict(options.add)]
     for provisioned_nodes in (options.nodes, nodes):
         run_command(*command, "--hosts", ",".join(provisioned_nodes))
+    (site / "hosts" / options.nodes[0] / "data").mkdir(exist_ok=True)
+    (site / "hosts" / options.nodes[0] / "data/create-cluster").touch()
     for path in site.glob("hosts/*/node.toml"):
         path.write_text(path.read_text().replace("[engine]", "\n".join(["[engine]", *options.engine])))
     for path in site.glob("hosts/*/tap-*.toml") if options.tap_hosts else []:

@@ -31,6 +31,7 @@ def test_refused_address_adds_no_delay(cluster, addresses):
     options = ["--hosts", ",".join(hosts), "--taps", "a", "--output-dir", "site", "--data-dir", "data"]
     cluster.run_command("provision", *options)
     cluster.environment["SPLITPATH_CLUSTER"] = "site/client.toml"
+    cluster.permit_creation(f"site/hosts/{hosts[1]}/data")
     for host in hosts:
         cluster.start_process("node", "--config", f"site/hosts/{host}/node.toml")
     cluster.wait_until(lambda: cluster.has_leader() and len(cluster.query_json("status")["nodes"]) == 3, "3 nodes")

@@ -75,7 +75,11 @@ def test_third_hour_of_unjoined_flow_is_joined_or_has_note(cluster):
     cluster.wait_until(lambda: cluster.get_hourly_bytes()[START] == 1000, "the correction")
     cluster.wait_until_published()
     report = get_report(cluster, START + 2 * HOUR)
-    assert get_row_bytes(report, "video") == 900 or report["notes"]
+    hour_options = ["--from", START + 2 * HOUR, "--to", START + 3 * HOUR]
+    for command in (["traffic", "--group-by", "label"], ["statement"]):
+        notes = cluster.query_json(*command, *hour_options)["range"]["notes"]
+        assert get_row_bytes(report, "video") == 900 or any("past retention" in note for note in notes)
+    assert not cluster.query_json("traffic", "--group-by", "link", *hour_options)["range"]["notes"]
 
 
 @pytest.mark.parametrize("assert_result", [assert_exact, assert_exact_or_marked], ids=["exact", "exact-or-marked"])

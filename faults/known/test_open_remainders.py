@@ -235,7 +235,7 @@ def test_restore_with_old_configuration_refuses_revoked_token(cluster):
     cluster.run_command("credential", "revoke", token_id)
     cluster.destroy_nodes(1, 2, 3)
     (cluster.data_directory / "revoked.toml").unlink()
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     assert send_request(cluster, "status", token=token)[0] == 401
 

@@ -16,7 +16,7 @@ def test_restored_cluster_commits_recorded_revocation(cluster, source):
     record_path = cluster.data_directory / "revoked.toml"
     record = record_path.read_text()
     record_path.unlink()
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     assert send_request(cluster, "status", token=token)[0] == 200
 

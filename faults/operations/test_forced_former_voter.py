@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from cluster_driver import poll_until
+from cluster_driver import FORCE_COMMAND, poll_until
 from flow_encoding import HOUR, START
 from test_known_recovery import publish_correction, publish_first_hour
 from test_lost_publications import publish_hour, wait_for_success
@@ -24,8 +24,7 @@ def test_override_without_voter_loses_no_earlier_report(cluster, has_former_vote
     expected_bytes = cluster.get_hourly_bytes()
     voters = [node["name"] for node in cluster.query_json("status")["nodes"] if node["role"] != "observer"]
     cluster.destroy_nodes(*(int(name.removeprefix("node-")) for name in voters))
-    command = ["nodes", "force-quorum", "--accept-data-loss"]
-    if not poll_until(lambda: not cluster.run_command(*command, check=False).returncode, 20):
+    if not poll_until(lambda: not cluster.run_confirmed(*FORCE_COMMAND, check=False).returncode, 20):
         return
     for name in {f"node-{index}" for index in range(1, 8)} - set(voters):
         cluster.stop_node(int(name.removeprefix("node-")), signal.SIGKILL)
@@ -69,8 +68,7 @@ def test_override_on_last_node_loses_no_earlier_report(cluster, is_drained):
     for index in range(3):
         publish_hour(cluster, START + 2 * index * HOUR)
     cluster.destroy_nodes(1, 2, 3)
-    command = ["nodes", "force-quorum", "--accept-data-loss"]
-    if not poll_until(lambda: not cluster.run_command(*command, check=False).returncode, 20):
+    if not poll_until(lambda: not cluster.run_confirmed(*FORCE_COMMAND, check=False).returncode, 20):
         return
     cluster.stop_node(4, signal.SIGKILL)
     for index in (4, 1, 2, 3):

@@ -17,7 +17,9 @@ def count_publications(cluster):
 
 
 def wait_for_success(cluster, *arguments):
-    cluster.wait_until(lambda: not cluster.run_command(*arguments, check=False).returncode, f"{arguments}", timeout=60)
+    cluster.wait_until(
+        lambda: not cluster.run_confirmed(*arguments, check=False).returncode, f"{arguments}", timeout=60
+    )
 
 
 def publish_hour(cluster, start):

@@ -5,8 +5,9 @@ import time
 
 import pytest
 
+from cluster_driver import FORCE_COMMAND
 from flow_encoding import HOUR, START
-from test_recovery_sequences import FORCE_COMMAND, list_voters, publish_hour
+from test_recovery_sequences import list_voters, publish_hour
 
 
 @pytest.mark.slow
@@ -26,7 +27,7 @@ def test_override_from_replaced_voter_loses_no_report(cluster, listed_count):
     # Covers the observer's last poll.
     time.sleep(6)
 
-    result = cluster.run_command(*FORCE_COMMAND, check=False)
+    result = cluster.run_confirmed(*FORCE_COMMAND, check=False)
 
     if result.returncode:
         assert "former voter" in result.stderr

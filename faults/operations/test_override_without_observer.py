@@ -1,11 +1,13 @@
 """A forced quorum from a former voter is refused, or keeps the reports that a stopped node has."""
 
+import time
+
 import pytest
 
-from cluster_driver import poll_until
+from cluster_driver import FORCE_COMMAND, poll_until
 from flow_encoding import HOUR, START
 from test_lost_publications import publish_hour, wait_for_success
-from test_recovery_sequences import FORCE_COMMAND, list_voters, wait_for_stored_voters
+from test_recovery_sequences import list_voters, wait_for_stored_voters
 
 pytestmark = pytest.mark.slow
 
@@ -26,8 +28,21 @@ def test_override_from_replaced_voter_without_observer_loses_no_report(cluster, 
         cluster.stop_node(observer_index)
     cluster.destroy_nodes(*voters)
     cluster.start_node(5)
-    if poll_until(lambda: not cluster.run_command(*FORCE_COMMAND, check=False).returncode, 15):
+    results = []
+
+    def force_quorum(*options):
+        results.append(cluster.run_command(*FORCE_COMMAND, *options, check=False))
+        return not results[-1].returncode
+
+    destroyed_names = ",".join(f"node-{index}" for index in voters)
+    if force_quorum() or poll_until(
+        lambda: force_quorum("--destroyed", destroyed_names, "--current-time", int(time.time())), 15
+    ):
         if is_observer_stopped:
             cluster.start_node(observer_index)
         wait_for_success(cluster, "nodes", "remove", "--force", *(f"node-{index}" for index in voters))
         assert cluster.get_hourly_bytes() == expected_bytes
+    elif is_observer_stopped:
+        assert f'["node-{observer_index}"] do not answer' in results[-1].stderr
+        cluster.start_node(observer_index)
+        cluster.wait_until(lambda: not force_quorum() and "former voter" in results[-1].stderr, "the refusal")

@@ -15,6 +15,7 @@ def test_tap_credential_covers_all_links(cluster, case):
 
     standby_options = ["--standbys", f"a@{hosts[1]}"]
     assert run_provision(hosts[0], "--extra-links", "b@a", *standby_options).returncode == 0
+    cluster.permit_creation(f"cluster/hosts/{hosts[1]}/data")
     for host in hosts:
         cluster.start_process("node", "--config", f"cluster/hosts/{host}/node.toml")
     cluster.wait_until(cluster.has_leader, "a leader")

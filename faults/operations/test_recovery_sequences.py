@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from cluster_driver import poll_until, send_datagrams
+from cluster_driver import FORCE_COMMAND, poll_until, send_datagrams
 from flow_encoding import HOUR, START, Exporter, build_key, build_record, build_records, encode_csv
 from known_support import assert_exact_or_marked, restore_backup, withdraw_records
 from test_lost_publications import count_publications, has_two_copies, publish_hour, wait_for_success
@@ -13,8 +13,6 @@ from test_restore_mistakes import restore_on_nodes
 from test_upgraded_ledger import CURRENT_RELEASE, RELEASE_0_2, assert_file_counts_once, expire_first_hour, start_release
 
 pytestmark = pytest.mark.slow
-
-FORCE_COMMAND = ["nodes", "force-quorum", "--accept-data-loss"]
 
 
 def list_voters(cluster):
@@ -83,7 +81,7 @@ def test_override_from_replaced_voter_loses_no_report(cluster, is_stopped):
     cluster.destroy_nodes(*voters)
     if is_stopped:
         cluster.start_node(5)
-    if poll_until(lambda: not cluster.run_command(*FORCE_COMMAND, check=False).returncode, 20):
+    if poll_until(lambda: not cluster.run_confirmed(*FORCE_COMMAND, check=False).returncode, 20):
         wait_for_success(cluster, "nodes", "remove", "--force", *(f"node-{index}" for index in voters))
         assert cluster.get_hourly_bytes() == expected_bytes
 
@@ -91,9 +89,9 @@ def test_override_from_replaced_voter_loses_no_report(cluster, is_stopped):
 def assert_former_voter_is_refused(cluster):
     # A node reports a leader until its poll has failed.
     cluster.wait_until(
-        lambda: "has a leader" not in cluster.run_command(*FORCE_COMMAND, check=False).stderr, "no leader"
+        lambda: "has a leader" not in cluster.run_confirmed(*FORCE_COMMAND, check=False).stderr, "no leader"
     )
-    result = cluster.run_command(*FORCE_COMMAND, check=False)
+    result = cluster.run_confirmed(*FORCE_COMMAND, check=False)
     assert result.returncode and '"node-5" is a former voter' in result.stderr, result.stderr
 
 

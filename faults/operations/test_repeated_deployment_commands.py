@@ -9,6 +9,7 @@ def test_client_file_keeps_credential(cluster, case):
     provision_command = ["provision", "--hosts", ",".join(hosts), "--output-dir", "cluster", "--data-dir", "data"]
     if case == "provision":
         cluster.run_command(*provision_command, "--taps", "a")
+        cluster.permit_creation(f"cluster/hosts/{hosts[1]}/data")
         for host in hosts:
             cluster.start_process("node", "--config", f"cluster/hosts/{host}/node.toml")
         cluster.wait_until(cluster.has_leader, "a leader")

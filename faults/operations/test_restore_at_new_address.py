@@ -20,7 +20,7 @@ def test_restored_cluster_starts(cluster, port_offset):
             re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + port_offset), path.read_text())
         )
 
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     processes = {}
 
     def supervise_nodes():

@@ -23,7 +23,7 @@ def test_restored_node_does_not_erase_batches_of_non_voters(cluster, starts_non_
     nodes.wait_until_replicated(delay=2)
     nodes.kill_nodes(*nodes.indexes)
     shutil.rmtree(cluster.data_directory / "node-1")
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     nodes.start_nodes(1)
     cluster.wait_until(cluster.has_leader, "the restored leader")
     nodes.start_nodes(2, 3, 4, 5, *([6, 7] if starts_non_voters else []))

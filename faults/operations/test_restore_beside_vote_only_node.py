@@ -22,11 +22,11 @@ def test_restored_reports_are_readable(cluster, case):
 
     def run_or_replace_voter(*arguments):
         """A refusal that asks for an empty data directory on the voter is correct. This then follows that advice."""
-        result = cluster.run_command(*arguments, check=False)
+        result = cluster.run_confirmed(*arguments, check=False)
         if result.returncode and "empty" in result.stderr:
             cluster.destroy_nodes(3)
             cluster.start_node(3)
-            cluster.run_command(*arguments, check=False)
+            cluster.run_confirmed(*arguments, check=False)
 
     run_or_replace_voter("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     for index in lost_indexes:

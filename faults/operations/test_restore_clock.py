@@ -1,12 +1,12 @@
 """N691: one node's wrong clock changes neither the numbers nor the marks of a restore (FAULT-14, CORE-9, OPS-17)."""
 
 import time
-from pathlib import Path
 
 import pytest
 
 from cluster_driver import poll_until
 from flow_encoding import HOUR, START, build_key, build_rate_records, encode_csv, format_time
+from known_support import start_restored_node
 
 pytestmark = pytest.mark.slow
 
@@ -25,13 +25,9 @@ def start_and_back_up(cluster):
 
 def restore_with_clock_offset(cluster, offset):
     """Restores on node-1, whose clock has `offset`. The other nodes and the commands have the right time."""
-    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
-    if not library_path:
-        pytest.skip("requires libfaketime")
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
-    environment = {"LD_PRELOAD": str(library_path), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-    cluster.start_process("node", "--config", "cluster/node-1.toml", **environment)
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    start_restored_node(cluster, offset)
     for index in (2, 3):
         cluster.start_node(index)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 40)

@@ -13,7 +13,7 @@ def test_preview_equals_withdrawn_bytes(cluster, case):
     if case == "restored":
         cluster.run_command("backup", "backup.tar.gz")
         cluster.destroy_nodes(1, 2, 3)
-        cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+        cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
         cluster.start_nodes()
         cluster.wait_until(
             lambda: "Released" in cluster.run_command("release-lost-data", "--confirm", check=False).stdout, "a release"

@@ -25,7 +25,7 @@ def test_restore_keeps_revocation(cluster, is_revoked_before_upgrade):
         cluster.run_command("credential", "revoke", token_id)
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     cluster.run_command("status")
     change = {"action": "set_capacity", "links": ["a"], "bits_per_second": 10**9}

@@ -124,7 +124,7 @@ def test_archived_loss_of_first_release_is_marked(cluster, is_direct):
         cluster.run_command("taps", "add", f"link{index}", "--from", format_time(START + 3 * HOUR))
     cluster.run_command("backup", "backup.tar.gz")
     cluster.destroy_nodes(*range(1, 6))
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
     cluster.wait_until(

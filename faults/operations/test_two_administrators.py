@@ -22,7 +22,7 @@ def test_restore_keeps_revocation_of_second_administrator(cluster, command):
     assert second_id in (cluster.data_directory / "revoked-cache.toml").read_text()
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_nodes()
     cluster.release_lost_data()
     cluster.run_command("versions", "verify")

@@ -59,6 +59,7 @@ def test_tap_cannot_read_node_files(cluster):
         subprocess.Popen([binary, "node", "--config", configuration], **node_options)
     )
     cluster.resources.callback(node.kill)
+    cluster.permit_creation(f"site/hosts/{hosts[1]}/data")
     for host in hosts[1:]:
         cluster.start_process("node", "--config", f"site/hosts/{host}/node.toml")
     cluster.wait_until(lambda: cluster.has_leader() and len(cluster.query_json("status")["nodes"]) == 3, "3 nodes")

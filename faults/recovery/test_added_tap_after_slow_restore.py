@@ -3,13 +3,11 @@
 Requires libfaketime.
 """
 
-import time
-
 import pytest
 
 from cluster_driver import poll_until
 from flow_encoding import HOUR, START, build_records, encode_csv
-from known_support import assert_exact_or_marked, build_clock_environment
+from known_support import assert_exact_or_marked, start_restored_node
 
 # About 5 hours ago, and so over an hour after the slow clock's present.
 LOST_HOUR = START + 7 * HOUR
@@ -27,15 +25,12 @@ def test_lost_file_of_added_tap_is_marked(cluster, offset):
     cluster.send_file("lost.csv", encode_csv(build_records(range(0, 120, 2), 1000, LOST_HOUR)), name="b")
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
-    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
-    cluster.start_process("node", "--config", "cluster/node-1.toml", **environment)
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    start_restored_node(cluster, offset)
     for index in (2, 3):
         cluster.start_node(index)
     cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
-    # Covers the correction of the restore's time, which is checked every 250 ms.
-    time.sleep(3)
 
     cluster.run_command("taps", "add", "b", "--from", LOST_HOUR)
     cluster.tap_names.append("b")

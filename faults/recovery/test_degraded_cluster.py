@@ -24,7 +24,7 @@ def test_quorum_is_not_forced_on_vote_only_node_alone(cluster):
         cluster.stop_node(index, signal.SIGKILL)
 
     def is_refused():
-        result = cluster.run_command("nodes", "force-quorum", "--accept-data-loss", check=False)
+        result = cluster.run_confirmed("nodes", "force-quorum", "--accept-data-loss", check=False)
         assert result.returncode, result.stderr
         return "only votes" in result.stderr
 
@@ -36,7 +36,7 @@ def test_quorum_is_not_forced_on_vote_only_node_alone(cluster):
 
 
 def test_backup_is_restorable_while_ledger_holders_are_down(cluster):
-    """N297. The restored cluster lacks a part of the ledger, and must not count the file again."""
+    """N297, U16. The restored cluster lacks a part of the ledger, and must not count the file again."""
     cluster.start_nodes(node_count=5)
     cluster.wait_until(
         lambda: all(node["role"] in ("leader", "voter") for node in cluster.query_json("status")["nodes"]), "5 voters"
@@ -56,11 +56,14 @@ def test_backup_is_restorable_while_ledger_holders_are_down(cluster):
         cluster.stop_node(index, signal.SIGKILL)
     cluster.wait_until_down(*holder_indexes[:2])
 
-    cluster.run_command("backup", "backup.tar.gz", timeout=120)
+    result = cluster.run_command("backup", "backup.tar.gz", check=False, timeout=120)
+    assert result.returncode and "--allow-incomplete" in result.stderr
+    assert not (cluster.directory / "backup.tar.gz").exists()
+    cluster.run_command("backup", "--allow-incomplete", "backup.tar.gz", timeout=120)
 
     cluster.start_nodes()
     cluster.destroy_nodes(*range(1, 6))
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     for index in range(1, 6):
         cluster.start_node(index)
     command = ["release-lost-data", "--confirm"]

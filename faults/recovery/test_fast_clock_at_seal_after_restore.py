@@ -7,8 +7,8 @@ import pytest
 
 from cluster_driver import poll_until, send_datagrams
 from flow_encoding import HOUR, START, Exporter, build_records, encode_csv
-from known_support import assert_exact_and_unmarked, build_clock_environment
-from test_recovery_with_slow_clock import wait_for_up_count
+from known_support import assert_exact_and_unmarked
+from test_recovery_with_slow_clock import start_two_nodes, wait_for_up_count
 
 # Over 3 hours after the restore.
 LATER_HOUR = START + 16 * HOUR
@@ -30,16 +30,19 @@ def test_hour_after_restore_is_complete(cluster, index, offset):
     tap.stop_process()
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
-    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
-    for node_index in (1, 2):
-        config_path = f"cluster/node-{node_index}.toml"
-        cluster.start_process("node", "--config", config_path, **(environment if node_index == index else {}))
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    start_two_nodes(cluster, index, offset)
     wait_for_up_count(cluster, 2)
     cluster.run_command("nodes", "remove", "--force", "node-3", check=False)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
-    cluster.export_datagrams([])
+    tap = cluster.start_listener()
+    if offset == "+0":
+        cluster.wait_until_saved(tap)
+    else:
+        cluster.wait_until(lambda: "clocks disagree" in cluster.tap_log_path.read_text(), "the tap's warning")
     cluster.start_node(3)
+    cluster.wait_until_saved(tap)
+    tap.stop_process()
     wait_for_up_count(cluster, 3)
     cluster.write_file("offset", b"+0")
 

@@ -17,7 +17,7 @@ def test_new_node_joins_restored_cluster_after_crash(cluster):
     nodes.kill_nodes(*nodes.indexes)
     for index in nodes.indexes:
         shutil.rmtree(cluster.data_directory / f"node-{index}")
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     nodes.set_disk_fault(2, "slow", "control")
     nodes.start_nodes(1, 2)
     path = cluster.data_directory / "node-2" / "control" / "identity"

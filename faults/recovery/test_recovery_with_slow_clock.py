@@ -9,7 +9,12 @@ import pytest
 
 from cluster_driver import poll_until
 from flow_encoding import HOUR, START, build_records, encode_csv
-from known_support import assert_exact_and_unmarked, assert_exact_or_marked, build_clock_environment
+from known_support import (
+    assert_exact_and_unmarked,
+    assert_exact_or_marked,
+    build_clock_environment,
+    start_restored_node,
+)
 
 pytestmark = pytest.mark.slow
 # About 5 hours ago, and so after the slow clock's present.
@@ -28,9 +33,8 @@ def restore_with_clock_offset(cluster, offset):
     (lost_report,) = cluster.query_json("report", "--hour", LOST_HOUR)
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
-    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
-    cluster.start_process("node", "--config", "cluster/node-1.toml", **environment)
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    start_restored_node(cluster, offset)
     for index in (2, 3):
         cluster.start_node(index)
     cluster.wait_until(cluster.has_leader, "a leader", timeout=60)
@@ -75,11 +79,8 @@ def test_third_node_that_joins_late_decides_time_of_restore(cluster, index, offs
     cluster.publish_hours(START + HOUR)
     cluster.run_command("backup", "backup.tar.gz")
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
-    environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
-    for node_index in (1, 2):
-        config_path = f"cluster/node-{node_index}.toml"
-        cluster.start_process("node", "--config", config_path, **(environment if node_index == index else {}))
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    start_two_nodes(cluster, index, offset)
     wait_for_up_count(cluster, 2)
     time.sleep(3)
     cluster.start_node(3)
@@ -92,6 +93,17 @@ def test_third_node_that_joins_late_decides_time_of_restore(cluster, index, offs
     cluster.wait_until_published()
     assert_exact_or_marked(cluster, 180_000, start=LOST_HOUR, end=LOST_HOUR + HOUR)
     assert_exact_and_unmarked(cluster, 120_000, start=start, end=start + HOUR)
+
+
+def start_two_nodes(cluster, index, offset):
+    """Starts the restored node-1, and node-2. Node `index` has `offset` added to its clock."""
+    if index == 1:
+        start_restored_node(cluster, offset)
+        cluster.start_node(2)
+    else:
+        environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
+        cluster.start_node(1)
+        cluster.start_process("node", "--config", "cluster/node-2.toml", **environment)
 
 
 def wait_for_up_count(cluster, node_count):
@@ -110,14 +122,14 @@ def test_marks_stay_when_slow_majority_is_corrected(cluster):
     cluster.publish_hours(START + HOUR)
     cluster.run_command("backup", "backup.tar.gz")
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_node(1)
     environment = build_clock_environment(cluster.directory / cluster.write_file("offset", b"-8h"))
     for index in (2, 3):
         cluster.start_process("node", "--config", f"cluster/node-{index}.toml", **environment)
     wait_for_up_count(cluster, 3)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
-    # Covers the check of the restore's time (250 ms), and then the cache of libfaketime (1 s).
+    # Covers the cache of libfaketime (1 s).
     time.sleep(3)
     cluster.write_file("offset", b"+0")
     time.sleep(3)

@@ -29,7 +29,7 @@ def restore_cluster(cluster, backup_name, processes=()):
         process.wait()
     for index in (1, 2, 3):
         shutil.rmtree(cluster.data_directory / f"node-{index}")
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", f"{backup_name}.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", f"{backup_name}.tar.gz")
     processes = [cluster.start_process("node", "--config", f"cluster/node-{index}.toml") for index in (1, 2, 3)]
     command = ["release-lost-data", "--confirm"]
     cluster.wait_until(lambda: not cluster.run_command(*command, check=False).returncode, "the release", timeout=90)

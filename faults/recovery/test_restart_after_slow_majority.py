@@ -27,14 +27,14 @@ def test_lost_hour_is_marked_after_restart(cluster, offset):
     (lost_report,) = cluster.query_json("report", "--hour", LOST_HOUR)
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_node(1)
     environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
     for index in (2, 3):
         cluster.start_process("node", "--config", f"cluster/node-{index}.toml", **environment)
     wait_for_up_count(cluster, 3)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
-    # Covers the correction of the restore's time, which is checked every 250 ms.
+    # The slow clocks are the majority for some seconds.
     time.sleep(3)
     for index in (1, 2, 3):
         cluster.stop_node(index, signal.SIGTERM)

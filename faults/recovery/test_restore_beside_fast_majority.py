@@ -26,14 +26,14 @@ def test_hour_after_restore_is_complete(cluster, offset):
     cluster.run_command("backup", "backup.tar.gz")
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     cluster.start_node(1)
     environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
     for index in (2, 3):
         cluster.start_process("node", "--config", f"cluster/node-{index}.toml", **environment)
     wait_for_up_count(cluster, 3)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
-    # Covers the check of the restore's time (250 ms), and then the cache of libfaketime (1 s).
+    # The fast clocks are the majority for some seconds. The second wait covers the cache of libfaketime (1 s).
     time.sleep(3)
     cluster.write_file("offset", b"+0")
     time.sleep(3)

@@ -15,7 +15,7 @@ def restore_on_nodes(cluster, *indexes):
     cluster.run_command("backup", "backup.tar.gz")
     cluster.destroy_nodes(1, 2, 3)
     for index in indexes:
-        cluster.run_command("restore", "--config", f"cluster/node-{index}.toml", "backup.tar.gz")
+        cluster.run_confirmed("restore", "--config", f"cluster/node-{index}.toml", "backup.tar.gz")
 
 
 def has_second_voter(cluster):

@@ -30,7 +30,7 @@ def test_late_file_counts_after_restore(cluster, starts_early):
 
     if starts_early:
         cluster.destroy_nodes(1, 2, 3)
-        cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+        cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
         for index in (1, 2, 3):
             cluster.start_node(index)
         tap = cluster.start_tap("--watch", "watched")
@@ -46,6 +46,8 @@ def test_late_file_counts_after_restore(cluster, starts_early):
     cluster.publish_hours(START + 4 * HOUR)
 
     assert_exact(cluster, 620_000, end=START + 2 * HOUR)
+    assert is_marked(cluster)
+    cluster.run_command("links", "confirm-restore")
     assert not is_marked(cluster)
     assert cluster.tap_log_path.read_text().count("so it is sent again") == 1
 

@@ -26,7 +26,7 @@ def test_hour_after_restore_is_complete(cluster, offset):
     tap.stop_process()
 
     cluster.destroy_nodes(1, 2, 3)
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", "backup.tar.gz")
     environment = build_clock_environment(cluster.directory / cluster.write_file("offset", offset.encode()))
     cluster.start_node(1)
     cluster.start_process("node", "--config", "cluster/node-2.toml", **environment)
@@ -34,8 +34,14 @@ def test_hour_after_restore_is_complete(cluster, offset):
     cluster.run_command("nodes", "remove", "--force", "node-3", check=False)
     assert poll_until(lambda: not cluster.run_command("release-lost-data", "--confirm", check=False).returncode, 60, 1)
     file_name = cluster.write_file("first.csv", encode_csv(build_records(range(120), 1000, START + 5 * HOUR)))
-    assert cluster.start_process("tap", "--name", "a", file_name, **environment).wait(40) == 0
+    command = cluster.start_process("tap", "--name", "a", file_name, **environment)
+    log_path = cluster.tap_log_path
+    cluster.wait_until(
+        lambda: command.poll() == 0 or "clocks disagree" in log_path.read_text(), "the seal or a warning"
+    )
+    assert offset != "+0" or command.poll() == 0
     cluster.start_node(3)
+    assert command.wait(40) == 0
     wait_for_up_count(cluster, 3)
     cluster.write_file("offset", b"+0")
 

@@ -16,7 +16,7 @@ def restore_backup(cluster, nodes: NodeGroup, file_name: str) -> None:
     nodes.kill_nodes(*nodes.indexes)
     for index in VOTERS:
         shutil.rmtree(cluster.data_directory / f"node-{index}")
-    cluster.run_command("restore", "--config", "cluster/node-1.toml", file_name)
+    cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", file_name)
     nodes.start_nodes(*VOTERS)
     cluster.wait_until(lambda: cluster.has_leader() and len(nodes.list_nodes("leader", "voter")) == 5, "five voters")
     nodes.start_nodes(6, 7)

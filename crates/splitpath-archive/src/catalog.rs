@@ -8,6 +8,7 @@ use anyhow::Result;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::range::QueryError;
 use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
+use splitpath_state::processing::is_unjoined_note;
 use splitpath_state::restores::RestoreHistory;
 use splitpath_state::{ClusterState, PublicationId};
 
@@ -87,6 +88,8 @@ pub struct VersionCatalog {
     hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
     /// The number and [`Manifest::unpublished_from_ms`] of each publication that states it. Neither decreases.
     boundaries: Vec<(u64, u64)>,
+    /// The number of the first publication in which an hour had unjoined records, by hour start.
+    unjoined_hours: BTreeMap<u64, u64>,
 }
 
 impl VersionCatalog {
@@ -105,6 +108,11 @@ impl VersionCatalog {
                 .map(|from_ms| (publication_number, from_ms)),
         );
         for (body_offset, header) in manifest.into_located_headers() {
+            if header.notes.iter().any(|note| is_unjoined_note(note)) {
+                self.unjoined_hours
+                    .entry(header.hour_start_ms)
+                    .or_insert(publication_number);
+            }
             let versions = self.hours.entry(header.hour_start_ms).or_default();
             if versions.is_empty() && header.previous_digest.is_some() {
                 versions.push(ArchivedVersion::new_empty(header.hour_start_ms, restores));
@@ -150,6 +158,12 @@ impl VersionCatalog {
     pub fn find_closing_publication(&self, end_ms: u64) -> Option<u64> {
         let count = self.boundaries.partition_point(|&(_, from_ms)| from_ms < end_ms);
         self.boundaries[..count].last().map(|&(number, _)| number)
+    }
+
+    /// Returns the number of the first publication with unjoined records in an hour before `end_ms`, and that hour.
+    pub fn find_first_unjoined_hour(&self, end_ms: u64) -> Option<(u64, u64)> {
+        let hours = self.unjoined_hours.range(..end_ms);
+        hours.map(|(&hour_start_ms, &number)| (number, hour_start_ms)).min()
     }
 
     pub fn get_latest_version(&self, hour_start_ms: u64) -> Option<&Arc<ArchivedVersion>> {

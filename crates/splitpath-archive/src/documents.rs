@@ -5,7 +5,7 @@ use crate::document_catalog::DocumentLocation;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use splitpath_record::{Digest, LinkSettings};
+use splitpath_record::{Digest, LinkSettings, Timeline};
 use splitpath_state::billing::BILLING_KEY_PREFIX;
 use splitpath_state::encoding::decode_with_version;
 use splitpath_state::links::{LINKS_KEY_PREFIX, format_links_key};
@@ -66,6 +66,14 @@ impl Archive {
             .links
             .find_version(version)
             .or_else(|| self.documents.read().find_links(version))
+    }
+
+    /// Returns [`LinkSettings::restored_periods`] of a version of the link settings of `state`.
+    pub fn find_restored_periods(&self, state: &ClusterState, version: u32) -> BTreeMap<String, Timeline<bool>> {
+        let settings = (state.restores.list_lost_times_ms().next()).and_then(|_| self.find_links(state, version));
+        settings
+            .map(|settings| settings.restored_periods.clone())
+            .unwrap_or_default()
     }
 
     /// Returns the reported losses that `is_selected`, by their index. The catalog must have reached `state`.

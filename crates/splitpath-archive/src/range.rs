@@ -138,11 +138,13 @@ impl Archive {
                 .find(|version| version.get_publication().is_some())
         });
         let closing_publication = catalog.find_closing_publication(hours_ms.end.min(published_until_ms));
+        let unjoined_hour = (catalog.find_first_unjoined_hour(hours_ms.start)).filter(|&(number, _)| number <= as_of);
         let as_of = selected
             .iter()
             .chain(first_version.flatten())
             .map(|version| version.get_publication_number())
             .chain(closing_publication)
+            .chain(unjoined_hour.map(|(number, _)| number))
             .max()
             .unwrap_or(0);
         let taps = state.streams.taps.iter().map(|(&id, tap)| {
@@ -165,6 +167,7 @@ impl Archive {
         let losses = self.select_losses(state, |loss| loss.time_ms.start == 0 && start_ms < loss.time_ms.end);
         context.notes = losses.values().map(ReportedLoss::format_note).collect();
         context.notes.extend(list_restore_notes(state, start_ms));
+        context.unjoined_hour_ms = unjoined_hour.map(|(_, hour_start_ms)| hour_start_ms);
         Ok((context, selected))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An empty disk alone proves nothing. The seed with the lowest address creates the Raft group only after every seed
 //! has confirmed that it has the same seeds and has never been in a cluster, and that no member of a cluster calls it.
+//! Reinstalled founders can confirm all that too, so one of them must also have a marker file from the operator.
 
 use crate::leader::voters::MAX_VOTER_COUNT;
 use crate::protocol::{Identification, Identify};
@@ -9,13 +10,15 @@ use crate::recovery::read_voter_state;
 use crate::service::{ControlService, commit_command};
 use anyhow::{Context, ensure};
 use openraft::BasicNode;
-use splitpath_runtime::{Request, RetryPolicy, Router};
+use splitpath_runtime::{Request, RetryPolicy, Router, WorkClass};
 use splitpath_state::{Command, Initialization};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
+/// The file in a founder's data directory that permits the creation of one cluster.
+pub const CREATION_MARKER_NAME: &str = "create-cluster";
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long all seeds run before they create a cluster. The members of an existing one call them within this time.
 const MEMBER_DISCOVERY_DELAY: Duration = Duration::from_millis(400);
@@ -34,12 +37,45 @@ async fn identify_node(service: &ControlService) -> anyhow::Result<Identificatio
     seeds.sort();
     // A vote alone does not count: it may be for a founder that lost its disk before it replicated anything.
     let state = read_voter_state(service).await?;
+    let has_joined = state.last_log_id.is_some() || state.cluster_id.is_some();
     Ok(Identification {
         node: state.node,
-        has_joined: state.last_log_id.is_some() || state.cluster_id.is_some(),
+        has_joined,
+        permits_creation: !has_joined && has_creation_marker(service).await,
         is_called_by_member: (service.last_member_call.lock()).is_some_and(|time| time.elapsed() < MEMBER_CALL_TIMEOUT),
         seeds_checksum: crc32fast::hash(seeds.join(" ").as_bytes()),
     })
+}
+
+async fn has_creation_marker(service: &ControlService) -> bool {
+    let Some(path) = service.config.creation_marker.clone() else {
+        return true;
+    };
+    let disk = service.environment.disk.clone();
+    // The operator may have created it as another user, so it need not be readable.
+    let find_marker = move || {
+        let names = path.parent().and_then(|directory| disk.list_directory(directory).ok());
+        (names.unwrap_or_default().iter()).any(|name| path.ends_with(name))
+    };
+    service.environment.run_blocking(WorkClass::Io, find_marker).await
+}
+
+/// Deletes the creation marker once this node is a member, so that no copy of its directory has one.
+pub async fn remove_creation_marker(service: &ControlService) -> anyhow::Result<()> {
+    service.is_ready.subscribe().wait_for(|&is_ready| is_ready).await?;
+    let Some(path) = service.config.creation_marker.clone() else {
+        return Ok(());
+    };
+    if has_creation_marker(service).await {
+        let disk = service.environment.disk.clone();
+        let remove_marker = move || {
+            (disk.remove_file(&path)).and_then(|()| path.parent().map_or(Ok(()), |parent| disk.sync_directory(parent)))
+        };
+        if let Err(error) = service.environment.run_blocking(WorkClass::Io, remove_marker).await {
+            tracing::warn!("cannot remove the file {CREATION_MARKER_NAME:?} until the next start: {error}");
+        }
+    }
+    Ok(())
 }
 
 /// Creates the Raft group, if that is this node's job and no cluster exists.
@@ -68,7 +104,8 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
             sleep(MEMBER_DISCOVERY_DELAY).await;
             continue;
         }
-        let is_complete = seeds.len() == addresses.len();
+        let is_permitted = seeds.iter().any(|seed| seed.permits_creation);
+        let is_complete = is_permitted && seeds.len() == addresses.len();
         if !std::mem::replace(&mut has_waited, is_complete) && is_complete {
             sleep(MEMBER_DISCOVERY_DELAY).await;
             continue;
@@ -88,7 +125,16 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
                 .iter()
                 .filter(|&address| seeds.iter().all(|seed| seed.node.address != *address))
                 .collect();
-            tracing::warn!("cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds");
+            match service.config.creation_marker.as_ref().filter(|_| missing.is_empty()) {
+                Some(path) => tracing::warn!(
+                    "no seed has been in a cluster. If this site has never had one, run `touch {}` on this host. \
+                     Otherwise start its other nodes, or restore a backup",
+                    path.display()
+                ),
+                None => tracing::warn!(
+                    "cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds"
+                ),
+            }
         }
         backoff.wait_after_failure().await;
     }

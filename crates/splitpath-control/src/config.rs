@@ -16,5 +16,7 @@ pub struct ControlConfig {
     pub seeds: Vec<String>,
     /// Lets the seeds create a cluster if none of them has ever been in one. `None`: only join.
     pub bootstrap: Option<BootstrapConfig>,
+    /// One of the seeds must have its file to create a cluster. `None`: `bootstrap` alone permits that.
+    pub creation_marker: Option<PathBuf>,
     pub profile: NodeProfile,
 }

@@ -107,7 +107,6 @@ impl Control {
             pages,
             follower_snapshot: Default::default(),
             gate,
-            recovery_time: Default::default(),
             shutdown_records: Default::default(),
             moved_addresses,
             applied,
@@ -318,7 +317,7 @@ async fn run_consensus_tasks(
     futures::try_join!(
         bootstrap::create_raft_group(&service),
         recovery::run_recovery(&service),
-        recovery::time_correction::correct_recovery_times(&service),
+        bootstrap::remove_creation_marker(&service),
         recovery::force::complete_restore(&service),
         recovery::demotion::store_reported_groups(&service),
         recovery::moved_voters::follow_moved_voters(&service),

@@ -28,6 +28,7 @@ mod standby_leader;
 mod tap_proxy;
 mod upgrade;
 
+pub use bootstrap::CREATION_MARKER_NAME;
 pub use client::ControlClient;
 pub use clock::ClusterClock;
 pub use config::ControlConfig;
@@ -37,6 +38,7 @@ pub use identity::IDENTITY_FILE_NAME;
 pub use leader::diagnostics::{DIAGNOSTICS_INTERVAL, DiagnosticsReport, ProcessRole};
 pub use leader::voters::choose_voters;
 pub use protocol::VoterList;
-pub use recovery::force::QuorumDiagnosis;
+pub use recovery::confirmed_time::confirm_clock;
+pub use recovery::diagnosis::{QuorumDiagnosis, QuorumOverride};
 pub use recovery::restore::RestoreMode;
 pub use upgrade::finish_upgrade;

@@ -49,6 +49,9 @@ pub struct Identification {
     /// A node of an existing cluster has called this node recently.
     #[serde(with = "splitpath_record::since_v4")]
     pub is_called_by_member: bool,
+    /// The node has not joined a cluster, and has the operator's creation marker.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub permits_creation: bool,
 }
 
 /// Tells a node that does not follow the leader where the leader is.

@@ -12,7 +12,6 @@ use crate::recovery::demotion::CommittedGroup;
 use crate::recovery::gate::RecoveryGate;
 use crate::recovery::restore::RestoreMode;
 use crate::recovery::shutdown::ShutdownRecords;
-use crate::recovery::time_correction::RecoveryTime;
 use crate::registrations::RegistrationQueue;
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -40,12 +39,10 @@ pub struct ControlService {
     pub follower_snapshot: Mutex<Option<(u64, PagedContent)>>,
     /// The restore marker that the directory had at the start.
     pub restore_mode: Option<RestoreMode>,
-    /// That of the last restore or forced quorum that this process has recorded.
-    pub recovery_time: watch::Sender<Option<RecoveryTime>>,
     pub gate: Arc<RecoveryGate>,
     pub shutdown_records: ShutdownRecords,
     pub moved_addresses: MovedAddresses,
-    /// The state of the local Raft state machine. Only the leader reads it.
+    /// The state of the local Raft state machine.
     pub applied: watch::Receiver<AppliedState>,
     pub heartbeats: HeartbeatTable,
     /// See [`VoterList::stalled`](crate::VoterList::stalled).

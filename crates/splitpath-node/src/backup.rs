@@ -13,21 +13,23 @@ pub(crate) const REPORTS_DIRECTORY: &str = "reports";
 pub(crate) const STORAGE_DIRECTORY: &str = "storage";
 
 /// Calls `write_file` with the relative path and content of each file of a backup of the running cluster.
+/// With `allows_incomplete`, omits the parts of ledgers whose nodes are down.
 pub async fn copy_backup_files(
     client: &ControlClient,
+    allows_incomplete: bool,
     mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>,
 ) -> Result<()> {
     // The ledgers change while the control state is copied, so it refers to those before or after that.
     let mut copied_blobs = BTreeSet::new();
     let storage_path = Path::new(STORAGE_DIRECTORY);
-    copy_ledger_blobs(client, &mut copied_blobs, |path, content| {
+    copy_ledger_blobs(client, allows_incomplete, &mut copied_blobs, |path, content| {
         write_file(&storage_path.join(path), content)
     })
     .await?;
     for (name, content) in client.fetch_control_files().await? {
         write_file(&Path::new(CONTROL_DIRECTORY).join(name), &content)?;
     }
-    copy_ledger_blobs(client, &mut copied_blobs, |path, content| {
+    copy_ledger_blobs(client, allows_incomplete, &mut copied_blobs, |path, content| {
         write_file(&storage_path.join(path), content)
     })
     .await?;
@@ -39,10 +41,12 @@ pub async fn copy_backup_files(
 }
 
 /// Writes the `files` of a backup to the unused data `directory`. Its node then restores the cluster when it starts.
+/// `read_confirmed_time_ms` reads a clock that the operator has confirmed.
 pub fn write_backup_files(
     disk: &dyn Disk,
     directory: &Path,
     files: impl Iterator<Item = Result<(PathBuf, Vec<u8>)>>,
+    read_confirmed_time_ms: impl FnOnce() -> u64,
 ) -> Result<()> {
     let identity_path = Path::new(CONTROL_DIRECTORY).join(IDENTITY_FILE_NAME);
     ensure!(
@@ -78,7 +82,8 @@ pub fn write_backup_files(
     }
     // A node ignores a Raft file without its identity, so an interrupted restore can be repeated.
     let identity = identity.with_context(|| format!("it lacks the file {}", identity_path.display()))?;
-    RestoreMode::ForceQuorum.write_marker(disk, &directory.join(CONTROL_DIRECTORY))?;
+    let confirmed_time_ms = read_confirmed_time_ms();
+    RestoreMode::ForceQuorum { confirmed_time_ms }.write_marker(disk, &directory.join(CONTROL_DIRECTORY))?;
     Ok(disk.replace_file(&directory.join(identity_path), &identity)?)
 }
 

@@ -87,6 +87,7 @@ impl Node {
             storage_directory: Some(directory.join(STORAGE_DIRECTORY)),
             seeds,
             bootstrap,
+            creation_marker: Some(directory.join(splitpath_control::CREATION_MARKER_NAME)),
             profile,
         };
         let control = Control::start(environment.clone(), control_config, router).await?;

@@ -39,6 +39,7 @@ async fn start_node(
     let directory = directory.join(&name);
     let config = ControlConfig {
         storage_directory: None,
+        creation_marker: None,
         name,
         address: address.clone(),
         directory: directory.join("control"),

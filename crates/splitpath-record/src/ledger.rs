@@ -332,6 +332,10 @@ pub trait LedgerStore: Send + Sync {
     /// Returns `None` if one of `blobs` was lost since the ledger was locked.
     fn read_value(&self, blobs: Vec<BlobRef>) -> LedgerRequest<Option<Bytes>>;
 
+    /// Like `read_value`, but does not wait for holders that are down, provided that the retained log covers `time_ms`.
+    /// It then returns `None` too.
+    fn read_available_value(&self, blobs: Vec<BlobRef>, time_ms: SequenceSet) -> LedgerRequest<Option<Bytes>>;
+
     /// Requires the lock. Also returns the size that the nodes' disks allow the pages.
     fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)>;
 

@@ -34,6 +34,9 @@ pub struct LinkSettings {
     /// What the operator has declared about the input of each link.
     #[serde(with = "crate::since_v5")]
     pub exporters: BTreeMap<String, LinkExporters>,
+    /// The published time of each link whose late records a restore may have lost, until the operator confirms it.
+    #[serde(with = "crate::since_v5")]
+    pub restored_periods: BTreeMap<String, Timeline<bool>>,
 }
 
 /// One operator action on the [`LinkSettings`].
@@ -56,6 +59,10 @@ pub enum LinkChange {
         links: BTreeSet<String>,
     },
     CancelOutage {
+        links: BTreeSet<String>,
+    },
+    /// States that the hours from before a restore lack no late record. Without `from`, it covers all of the past.
+    ConfirmRestore {
         links: BTreeSet<String>,
     },
 }
@@ -146,7 +153,7 @@ impl LinkSettings {
             LinkChange::SetGroup { name, links } if links.is_empty() => bail!("group {name:?} has no links"),
             LinkChange::RemoveGroup { name } if !self.groups.contains_key(name) => bail!("there is no group {name:?}"),
             LinkChange::SetGroup { name, .. } | LinkChange::RemoveGroup { name } => &BTreeSet::from([name.clone()]),
-            LinkChange::SetCapacity { links, .. } => links,
+            LinkChange::SetCapacity { links, .. } | LinkChange::ConfirmRestore { links } => links,
             LinkChange::DeclareOutage { links } | LinkChange::CancelOutage { links } => {
                 ensure!(
                     dates.from_ms.is_some() && dates.to_ms.is_some(),
@@ -165,6 +172,14 @@ impl LinkSettings {
             LinkChange::CancelOutage { .. } => {
                 ensure!(self.outages.contains_key(name), "link {name:?} has no declared outage");
                 dates.set_value(&mut self.outages, name, false)
+            }
+            LinkChange::ConfirmRestore { .. } => {
+                ensure!(
+                    self.restored_periods.contains_key(name),
+                    "link {name:?} has no restore to confirm"
+                );
+                let from_ms = dates.from_ms.or(Some(0));
+                EffectiveDates { from_ms, ..dates }.set_value(&mut self.restored_periods, name, false)
             }
         };
         names
@@ -197,6 +212,7 @@ impl LinkSettings {
             groups: select_changed_values(&previous.groups, &self.groups),
             outages: select_changed_values(&previous.outages, &self.outages),
             inactive_periods: select_changed_values(&previous.inactive_periods, &self.inactive_periods),
+            restored_periods: select_changed_values(&previous.restored_periods, &self.restored_periods),
             exporters: select_changed_values(&previous.exporters, &self.exporters),
         }
     }
@@ -208,6 +224,7 @@ impl LinkSettings {
         replace_values(&mut self.groups, &difference.groups);
         replace_values(&mut self.outages, &difference.outages);
         replace_values(&mut self.inactive_periods, &difference.inactive_periods);
+        replace_values(&mut self.restored_periods, &difference.restored_periods);
         replace_values(&mut self.exporters, &difference.exporters);
     }
 

@@ -13,12 +13,13 @@ use crate::programs::{create_tap_observer, run_node_process, run_reader_process,
 use crate::scenario::{Scenario, format_node_name};
 use crate::world::{SharedWorld, World};
 use anyhow::Result;
-use splitpath_control::ControlClient;
+use splitpath_control::{CREATION_MARKER_NAME, ControlClient};
 use splitpath_node::{Node, NodeConfig};
 use splitpath_runtime::memory::MemoryDisk;
-use splitpath_runtime::{Environment, Peer, Router};
+use splitpath_runtime::{Disk, Environment, Peer, Router};
 use splitpath_state::BootstrapConfig;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
@@ -477,6 +478,12 @@ impl SimulatedCluster {
             storage: storage.clone(),
             engine: engine.clone(),
         };
+        if machine == 0 && self.world.lock().voters.is_empty() {
+            // The operator has seen no cluster yet.
+            let (disk, directory) = (&self.nodes[machine].disk, Path::new(DATA_DIRECTORY));
+            _ = (disk.create_directory(directory))
+                .and_then(|()| disk.replace_file(&directory.join(CREATION_MARKER_NAME), &[]));
+        }
         let environment = self.create_environment(machine, Peer::Node(name.clone()), self.nodes[machine].disk.clone());
         let router = Router::default();
         let node = Arc::new(OnceLock::new());

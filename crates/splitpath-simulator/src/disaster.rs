@@ -109,9 +109,13 @@ fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     cluster.rerun_taps();
     let mut world = cluster.world.lock();
     let Backup { started_at_ms, files } = world.backup.take().expect("a restore waits for the backup");
+    let current_time_ms = world.correct_node_clocks(cluster.nodes.len());
     // These machines are founders that store data.
     let disk = &cluster.nodes[random.usize(..MIN_NODE_COUNT)].disk;
-    write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok)).expect("the disk is empty");
+    write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok), || {
+        current_time_ms
+    })
+    .expect("the disk is empty");
     // Only the versions that were published before the backup must remain.
     world
         .history

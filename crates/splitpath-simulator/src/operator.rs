@@ -17,8 +17,9 @@ use splitpath_record::StreamId;
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_runtime::RpcError;
 use splitpath_state::processing::{ProcessingCommand, RuleChange, RuleChangeMode, get_reclassifiable_from_ms};
+use splitpath_state::streams::StreamStatus;
 use splitpath_state::tap_changes::{TapChange, TapChangeKind};
-use splitpath_state::{Command, MembershipCommand};
+use splitpath_state::{ClusterState, Command, MembershipCommand};
 use splitpath_storage::{BlockingLoss, fetch_replication_status, fetch_storage_status};
 use splitpath_tap::{change_tap, retire_tap_now};
 use std::sync::Arc;
@@ -84,7 +85,7 @@ impl Operator {
             started_at_ms: self.world.lock().now_ms,
             files: Vec::new(),
         };
-        copy_backup_files(&self.client, |path, content| {
+        copy_backup_files(&self.client, true, |path, content| {
             backup.files.push((path.to_owned(), content.to_vec()));
             Ok(())
         })
@@ -268,6 +269,7 @@ impl Operator {
             Err(_) => return self.force_quorum().await,
         };
         let state = self.client.fetch_state().await?;
+        self.correct_clocks_for_seal(&state).await;
         self.world.lock().have_all_nodes_joined |= state.membership.members.len() == self.scenario.node_count;
         self.world.lock().voters.clone_from(&voters);
         let find_node = |&machine: &_| state.membership.find_node(&format_node_name(machine));
@@ -319,6 +321,17 @@ impl Operator {
         Ok(())
     }
 
+    /// The seal of a fenced stream after a loss waits while the nodes' clocks disagree.
+    async fn correct_clocks_for_seal(&self, state: &ClusterState) {
+        let is_due = self.world.lock().now_ms >= self.scenario.fault_duration_ms + OVERRIDE_DELAY_MS;
+        if is_due
+            && (state.streams.streams.values()).any(|stream| stream.status == StreamStatus::Fenced)
+            && (self.client.fetch_clock().await).is_ok_and(|clock| clock.get_checked_time_ms(true).is_err())
+        {
+            self.world.lock().correct_node_clocks(self.scenario.node_count);
+        }
+    }
+
     async fn release_loss(&self, loss: BlockingLoss) -> Result<()> {
         self.world.lock().record_release(&loss);
         let BlockingLoss { lost, start_ms, notes } = loss;
@@ -344,7 +357,12 @@ impl Operator {
                 .iter()
                 .all(|word| explanation.contains(word))
         {
-            let result = diagnosis.force_voters(&self.client).await;
+            let current_time_ms = self.world.lock().correct_node_clocks(self.scenario.node_count);
+            let result = async {
+                let plan = diagnosis.plan_override(&self.client).await?;
+                plan.force_voters(&self.client, current_time_ms).await
+            };
+            let result = result.await;
             // The override can take effect although its response is lost, but not if it is refused.
             let is_refused =
                 (result.as_ref()).is_err_and(|error| !matches!(error.downcast_ref(), Some(RpcError::Unreachable(_))));

@@ -86,6 +86,12 @@ impl World {
         }
     }
 
+    /// Sets the clocks of the first `node_count` machines, as a refused recovery asks. Returns the true time.
+    pub fn correct_node_clocks(&mut self, node_count: usize) -> u64 {
+        (self.machines[..node_count].iter_mut()).for_each(|machine| machine.clock_offset_ms = 0);
+        self.wall_start_ms + self.now_ms
+    }
+
     pub fn count_event(&mut self, name: &str) {
         *self.statistics.entry(name.to_owned()).or_default() += 1;
     }

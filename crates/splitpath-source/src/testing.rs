@@ -179,6 +179,14 @@ impl LedgerStore for MemoryLedger {
         Box::pin(ready(blobs.first().map_or(Ok(Bytes::new()), read_blob).map(Some)))
     }
 
+    fn read_available_value(
+        &self,
+        blobs: Vec<BlobRef>,
+        _: splitpath_record::SequenceSet,
+    ) -> LedgerRequest<Option<Bytes>> {
+        self.read_value(blobs)
+    }
+
     fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)> {
         let blob = BlobRef {
             digest: Digest::from_content(&value),

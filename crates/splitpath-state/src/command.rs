@@ -37,6 +37,7 @@ pub enum Command {
         wall_time_ms: u64,
     },
     /// The last recovery took place at `wall_time_ms`. A slow clock has dated it at the earlier `recorded_ms`.
+    /// Only 0.4.0 proposes this. It remains for the logs that that release has written.
     CorrectRecoveryTime {
         recorded_ms: u64,
         wall_time_ms: u64,
@@ -55,6 +56,7 @@ impl Command {
             Self::Proof(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
+            Self::Processing(processing::ProcessingCommand::ReportLosses(_)) => 5,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
             Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
             Self::Streams(
@@ -145,11 +147,18 @@ impl ClusterState {
                     }
                     processing::replay_legacy_log(self);
                     self.report_legacy_losses();
+                } else if self.cluster_version < 5 && version >= 5 {
+                    // The replay of 0.4.0 may have kept cells of 0.1.0 in the floor's interval.
+                    processing::replay_legacy_log(self);
                 }
-                if self.cluster_version < 5 && version >= 5 {
+                let reaches_version_5 = self.cluster_version < 5 && version >= 5;
+                if reaches_version_5 {
                     self.start_proofs();
                 }
                 self.cluster_version = self.cluster_version.max(version);
+                if reaches_version_5 {
+                    self.request_restore_confirmation(Vec::from_iter(self.streams.taps.keys().copied()));
+                }
                 Ok(())
             }
             Command::Membership(command) if self.cluster_version >= 4 => self

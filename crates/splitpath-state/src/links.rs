@@ -40,7 +40,11 @@ pub struct LinksChange {
 
 /// Returns the first cluster version whose documents have all fields of `difference`.
 pub(crate) fn get_document_version(difference: &LinkSettings) -> ClusterVersion {
-    if difference.exporters.is_empty() { 3 } else { 5 }
+    if difference.exporters.is_empty() && difference.restored_periods.is_empty() {
+        3
+    } else {
+        5
+    }
 }
 
 fn encode_difference(difference: &LinkSettings) -> Bytes {
@@ -72,7 +76,7 @@ impl LinksState {
         }
     }
 
-    fn write_difference(&mut self, difference: &LinkSettings, documents: &mut DocumentsState) {
+    pub(super) fn write_difference(&mut self, difference: &LinkSettings, documents: &mut DocumentsState) {
         let content = encode_difference(difference);
         self.latest_document = (difference.version, Digest::from_content(&content));
         documents.insert(format_links_key(difference.version), content);

@@ -3,10 +3,10 @@
 use super::ClusterState;
 use super::processing::{ReportedLoss, get_known_watermark_ms, report_lost_records, report_unknown_batches};
 use super::restores::ForgottenBatches;
-use super::streams::{StreamKind, StreamStatus};
+use super::streams::{StreamKind, StreamStatus, Tap};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{NodeId, SequenceSet, TapId};
+use splitpath_record::{LinkSettings, NodeId, SequenceSet, TapId, Timeline};
 use std::collections::BTreeSet;
 
 /// More streams than a tap opens between two backups. A recovery skips their names, which nodes may still have on disk.
@@ -45,7 +45,34 @@ impl ClusterState {
             )),
             RecoverySource::IntersectingVoters => None,
         };
+        let is_lossless = loss_text.is_none();
         self.skip_lost_commands(wall_time_ms, loss_text, true);
+        if !is_lossless {
+            self.request_restore_confirmation(Vec::from_iter(self.streams.taps.keys().copied()));
+        }
+    }
+
+    /// Makes the hours that a restore has kept partial for `taps`, until the operator confirms them. Nothing else shows
+    /// whether late records were saved after the restored state. Has no effect below cluster version 5.
+    pub(super) fn request_restore_confirmation(&mut self, taps: Vec<TapId>) {
+        let kept_until_ms = self.restores.list_lost_times_ms().map(|time_ms| time_ms.start).max();
+        let kept_ms = 0..kept_until_ms.filter(|_| self.cluster_version >= 5).unwrap_or(0);
+        let mut periods = Timeline::default();
+        periods.set_value(kept_ms.clone(), true);
+        let has_kept_time = |tap: &&Tap| {
+            !SequenceSet::from(kept_ms.clone())
+                .difference(&tap.get_inactive_ms())
+                .is_empty()
+        };
+        let registrations = taps.iter().map(|tap| &self.streams.taps[tap]).filter(has_kept_time);
+        let difference = LinkSettings {
+            version: self.get_next_links_version(),
+            restored_periods: registrations.map(|tap| (tap.name.clone(), periods.clone())).collect(),
+            ..LinkSettings::default()
+        };
+        if !difference.restored_periods.is_empty() {
+            self.links.write_difference(&difference, &mut self.documents);
+        }
     }
 
     pub(super) fn correct_recovery_time(&mut self, recorded_ms: u64, wall_time_ms: u64) {
@@ -200,6 +227,13 @@ impl ClusterState {
         let registration = self.streams.taps.get_mut(&tap).expect("the tap is registered");
         registration.next_epoch = registration.next_epoch.max(first_epoch);
         let name = registration.name.clone();
+        if self
+            .restores
+            .list_lost_times_ms()
+            .any(|time_ms| active_ms.start < time_ms.start)
+        {
+            self.request_restore_confirmation(vec![tap]);
+        }
         for time_ms in Vec::from_iter(self.restores.list_lost_times_ms()) {
             let loss = ReportedLoss {
                 taps: vec![tap],

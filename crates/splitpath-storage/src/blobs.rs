@@ -57,6 +57,16 @@ impl Storage {
     /// Syncs `content` on two nodes, normally this one and one of another zone that its digest selects.
     /// They keep it while `purpose` may be committed, and then while the control state refers to it.
     pub async fn put_blob(&self, content: Bytes, purpose: BlobPurpose) -> Result<BlobRef> {
+        self.put_blob_on(content, purpose, &[]).await
+    }
+
+    /// Like `put_blob`, but first tries the active ones of `preferred_nodes`, in their order.
+    pub(crate) async fn put_blob_on(
+        &self,
+        content: Bytes,
+        purpose: BlobPurpose,
+        preferred_nodes: &[NodeId],
+    ) -> Result<BlobRef> {
         let length = content.len() as u64;
         Message::check_lengths(0, content.len())?;
         let digest = self.compute_digest(content.clone()).await;
@@ -66,6 +76,10 @@ impl Storage {
             (
                 !member.is_up(),
                 member.is_draining,
+                preferred_nodes
+                    .iter()
+                    .take_while(|&&preferred| preferred != node)
+                    .count(),
                 node != own_id,
                 // The leader's sums go to a standby leader, where no join competes for the cores.
                 dedicated_voters.contains(&node) != dedicated_voters.contains(&own_id),

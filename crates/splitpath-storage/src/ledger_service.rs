@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_log::StoredBlock;
-use splitpath_record::{BatchPieces, BlobRef, Digest, PieceFilter, SequenceSet, StreamId, TapId};
+use splitpath_record::{BatchPieces, BlobRef, Digest, NodeId, PieceFilter, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Authorize, Peer, PermanentError, Request, Router, WorkClass, get_limits};
 use splitpath_state::decoder_checkpoint::get_checkpoint_purpose;
 use splitpath_state::file_ledger::LedgerState;
@@ -71,13 +71,18 @@ impl Storage {
     }
 
     async fn write_ledger_blob(self, request: Request<WriteLedgerBlob>) -> Result<(BlobRef, u64)> {
-        let WriteLedgerBlob { tap, version } = request.header;
+        let WriteLedgerBlob {
+            tap,
+            version,
+            preferred_nodes,
+        } = request.header;
         let ledger = self.get_ledger(&request.peer, tap, version).await?;
         ensure!(
             ledger.version == version && ledger.lock_holder.is_some(),
             "version {version} of the ledger is not locked"
         );
-        self.put_tap_blob(request.body, ledger.get_blob_purpose(tap)).await
+        self.put_tap_blob(request.body, ledger.get_blob_purpose(tap), &preferred_nodes)
+            .await
     }
 
     async fn write_decoder_blob(self, request: Request<WriteDecoderBlob>) -> Result<(BlobRef, u64)> {
@@ -87,19 +92,24 @@ impl Storage {
             (state.streams.taps.get(&tap)).is_some_and(|tap| tap.get_checkpoint_version() >= version)
         })
         .await?;
-        self.put_tap_blob(request.body, get_checkpoint_purpose(tap, version))
+        self.put_tap_blob(request.body, get_checkpoint_purpose(tap, version), &[])
             .await
     }
 
     /// Also returns the number of bytes that the blobs of a tap's ledger, or of its decoder checkpoint, may take.
-    async fn put_tap_blob(&self, content: Bytes, purpose: BlobPurpose) -> Result<(BlobRef, u64)> {
+    async fn put_tap_blob(
+        &self,
+        content: Bytes,
+        purpose: BlobPurpose,
+        preferred_nodes: &[NodeId],
+    ) -> Result<(BlobRef, u64)> {
         let state = self.control.get_state();
         // A ledger shrinks irreversibly, so its budget must not follow the free space, which can be 0 for a moment.
         let disk_budget_bytes = self.config.disk_budget_bytes.unwrap_or(u64::MAX);
         let tap_bytes = disk_budget_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
         let budget_bytes =
             tap_bytes.saturating_mul(state.membership.assignment.len().max(COPY_COUNT) as u64) / COPY_COUNT as u64;
-        Ok((self.put_blob(content, purpose).await?, budget_bytes))
+        Ok((self.put_blob_on(content, purpose, preferred_nodes).await?, budget_bytes))
     }
 
     /// A tap gets what the other taps leave on the fullest node, and at least an equal share.
@@ -250,9 +260,10 @@ impl Storage {
 
 /// Adds the blobs of all ledgers and decoder checkpoints to `copied`.
 /// Calls `write_file` with each new one and its path in a storage directory.
-/// Omits a blob whose holders are down. A restored cluster treats it like any other lost one.
+/// With `allows_incomplete`, omits a blob whose holders are down. A restored cluster treats it like any other lost one.
 pub async fn copy_ledger_blobs(
     client: &ControlClient,
+    allows_incomplete: bool,
     copied: &mut BTreeSet<Digest>,
     mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>,
 ) -> Result<()> {
@@ -281,6 +292,13 @@ pub async fn copy_ledger_blobs(
                 Err(error) => {
                     let state = client.fetch_state().await?;
                     if !holders.iter().any(|&node| state.membership.is_up(node)) {
+                        ensure!(
+                            allows_incomplete,
+                            "the nodes with a part of the ledger of tap {:?} are down, and no backup was written. \
+                             Start them, or add --allow-incomplete: after a restore of that backup, late files of \
+                             the tap can be refused",
+                            registration.name
+                        );
                         tracing::warn!(
                             "the backup lacks blob {digest} of the ledger of tap {:?}, whose nodes are down. After its \
                              restore, late files of that tap can be refused, so repeat the backup when they are up",

@@ -161,10 +161,13 @@ pub struct GetTotalsBudget {
 define_rpc!(GetTotalsBudget => u64, method = 2033, lane = Control, access = Tap);
 
 /// Stores the body on two nodes, for the commit of the locked `version` of the tap's ledger.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteLedgerBlob {
     pub tap: TapId,
     pub version: u64,
+    /// The nodes with the tap's batches, in order of preference. The tap then depends on no other node.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub preferred_nodes: Vec<NodeId>,
 }
 
 impl Rpc for WriteLedgerBlob {

@@ -15,8 +15,8 @@ use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use splitpath_control::ControlClient;
 use splitpath_record::{
-    BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery, RunStart, SavedPieces,
-    SavedPrefix, SequenceSet, StreamId, TapId, TimeReservation, WithdrawnBatches,
+    BlobRef, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, NodeId, PieceQuery, RunStart,
+    SavedPieces, SavedPrefix, SequenceSet, StreamId, TapId, TimeReservation, WithdrawnBatches,
 };
 use splitpath_runtime::get_limits;
 use splitpath_state::file_ledger::LedgerState;
@@ -217,6 +217,8 @@ pub(crate) struct ClusterLedgerStore {
     pub client: ControlClient,
     pub stream: StreamId,
     pub run_start: RunStart,
+    /// The nodes that got the stream's batches when it was opened, in order of preference.
+    pub preferred_nodes: Vec<NodeId>,
     pub saved_prefix: watch::Receiver<SavedPrefix>,
     pub requests: RequestSlot,
     /// The ledger when this stream last locked it.
@@ -239,6 +241,29 @@ impl ClusterLedgerStore {
         *self.requests.0.lock() = Some(request.boxed());
         response.boxed()
     }
+}
+
+/// One attempt of [`LedgerStore::read_available_value`], for one `blob` of the ledger's `version`.
+async fn read_available_blob(
+    client: &ControlClient,
+    tap: TapId,
+    version: u64,
+    blob: &BlobRef,
+    time_ms: &SequenceSet,
+) -> Result<Option<Bytes>> {
+    let digest = blob.digest;
+    let error = match (client.call_any_with_body(&ReadLedgerBlob { tap, version, digest }, BLOB_TIMEOUT)).await {
+        Ok(((), content)) => return Ok(Some(content)),
+        Err(error) => error,
+    };
+    let state = client.fetch_state().await?;
+    let is_lost = !(state.streams.taps[&tap].ledger.value.content.collect_digests()).contains(&digest);
+    let are_holders_down = !blob.holders.iter().any(|&node| state.membership.is_up(node));
+    let is_retained = time_ms.is_disjoint(&(0..state.processing.get_retained_from_ms(tap)).into());
+    if is_lost || are_holders_down && is_retained {
+        return Ok(None);
+    }
+    Err(error.into())
 }
 
 fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus {
@@ -406,11 +431,29 @@ impl LedgerStore for ClusterLedgerStore {
         })
     }
 
+    fn read_available_value(&self, blobs: Vec<BlobRef>, time_ms: SequenceSet) -> LedgerRequest<Option<Bytes>> {
+        let tap = self.stream.tap;
+        let client = self.client.clone();
+        let version = self.locked.lock().version;
+        self.submit_request(async move {
+            let mut value = Vec::new();
+            for blob in &blobs {
+                let read_blob = || read_available_blob(&client, tap, version, blob, &time_ms);
+                match retry_operation("read the ledger", None, read_blob).await? {
+                    Some(content) => value.extend_from_slice(&content),
+                    None => return Ok(None),
+                }
+            }
+            Ok(Some(value.into()))
+        })
+    }
+
     fn write_value(&self, value: Bytes) -> LedgerRequest<(Vec<BlobRef>, u64)> {
         let client = self.client.clone();
         let request = WriteLedgerBlob {
             tap: self.stream.tap,
             version: self.locked.lock().version,
+            preferred_nodes: self.preferred_nodes.clone(),
         };
         self.submit_request(async move {
             let mut blobs = Vec::new();

@@ -107,6 +107,7 @@ pub async fn run_tap(
         client: client.clone(),
         stream,
         run_start,
+        preferred_nodes: destinations.iter().map(|destination| destination.node).collect(),
         saved_prefix: prefix_receiver.clone(),
         requests: requests.clone(),
         locked: Arc::default(),

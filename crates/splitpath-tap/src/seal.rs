@@ -115,11 +115,12 @@ pub(crate) async fn fence_and_seal(
     Ok(state)
 }
 
-/// After a loss, often only two nodes report their clock. This host's clock then decides between them.
+/// Returns the time at which the marks of a loss end. After a loss, often only two nodes report their clock. If those
+/// disagree, either can be wrong, and this host's clock can be one of them.
 async fn fetch_seal_time_ms(client: &ControlClient) -> Result<u64> {
     let clock = client.fetch_clock().await?;
-    let local_time_ms = client.environment().host.get_wall_time_ms();
-    Ok(local_time_ms.max(clock.get_time_ms()).min(clock.get_latest_time_ms()))
+    (clock.get_checked_time_ms(true)).context("cannot date the loss of the tap's last batches")?;
+    Ok(clock.get_latest_time_ms())
 }
 
 /// Returns `None` unless batch `sequence` may have been saved on two nodes that are removed or have damage in its place,

@@ -12,3 +12,5 @@
 - **Test.** `test_hour_beside_unjoined_record_is_joined_or_has_note`,
   `test_unpublished_hour_beside_unjoined_record_has_note` and
   `test_labels_from_withdrawn_records_are_removed_or_have_note`.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

@@ -23,3 +23,5 @@ withdrawal after the backup is lost, so its files count again if they are still 
 **Remains.** A backup is the same file whether or not late records were saved after it. The first case needs a mark in an hour
 that nothing names, and the second needs none. `test_restore_marks_interval_of_lost_late_file[after-backup]` fails. A file
 command leaves nothing outside the cluster, and nor does a live tap whose spool is lost too.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

@@ -16,3 +16,5 @@ are stopped or cut off at that moment cannot be noticed.
 **No fix for the rest.** With all later nodes stopped, the founders have the same configuration, disks and responses as at the
 cluster's creation, which must succeed. The later nodes refuse the new cluster and keep their data.
 `test_founders_create_no_cluster_beside_stopped_nodes[later-nodes-stopped]` fails.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

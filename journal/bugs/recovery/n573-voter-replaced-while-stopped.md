@@ -10,3 +10,5 @@
 - **Test.** `test_override_from_replaced_voter_loses_no_report` and `test_restarted_observer_refuses_override_from_replaced_voter`.
   Expected to fail: `test_override_from_replaced_voter_without_observer_loses_no_report` in `faults/operations/test_override_without_observer.py`.
 - **Remains.** If no node that has run since the replacement answers, nothing can tell the two logs apart.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

@@ -10,3 +10,5 @@
 - **Cost.** The command `CorrectRecoveryTime`, and up to 20 small requests per second while the time is open. Needs cluster version 4.
 - **Test.** `faults/recovery/test_recovery_with_slow_clock.py` and `faults/operations/test_restore_clock.py`, whose cases with a fast clock fail.
 - **Remains.** The correction ends with that node's process. A fast clock still marks too much: shortening the marks was undone, see N723.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

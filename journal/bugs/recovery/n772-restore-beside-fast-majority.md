@@ -6,3 +6,5 @@
 - **Fix.** None. Moving them back was tried, and caused the unmarked loss N723.
 - **Cost.** None.
 - **Test.** `faults/recovery/test_restore_beside_fast_majority.py`, which fails.
+
+The above is the state of 0.4.0. The rest is fixed in 0.5.0: see [Recovery asks the operator](../../design/operator-confirmed-recovery.md).

@@ -50,6 +50,7 @@ impl ArchiveNode {
         let name = address.replace([':', '.'], "-");
         let config = ControlConfig {
             storage_directory: None,
+            creation_marker: None,
             name,
             address: address.clone(),
             directory: directory.path().join("control"),

@@ -74,8 +74,8 @@ async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
         // A restore has made this node the only voter, and its commands were rejected because they preceded this state.
         let local = read_voter_state(service).await?;
         if local.is_restored && local.group.voter_ids().count() == 1 {
-            let recorded_ms = service.recovery_time.borrow().map(|time| time.wall_time_ms);
-            let wall_time_ms = recorded_ms.unwrap_or_else(|| service.environment.host.get_wall_time_ms());
+            // The operator has just confirmed this clock.
+            let wall_time_ms = service.environment.host.get_wall_time_ms();
             for command in create_recovery_commands(local.to_backup_source(), wall_time_ms)? {
                 command.apply_to(&mut state)??;
             }

@@ -155,6 +155,18 @@ impl RaftStore {
         file
     }
 
+    /// Returns the content of the snapshot, and the commands that follow it, whether or not they are committed.
+    pub fn list_stored_commands(&self) -> (Option<bytes::Bytes>, Vec<super::EncodedCommand>) {
+        let content = self.content.lock();
+        let snapshot = content.snapshot.as_ref();
+        let first_index = (snapshot.and_then(|snapshot| snapshot.meta.last_log_id)).map_or(0, |id| id.index + 1);
+        let commands = (content.entries.range(first_index..)).filter_map(|(_, entry)| match &entry.payload {
+            openraft::EntryPayload::Normal(command) => Some(command.clone()),
+            _ => None,
+        });
+        (snapshot.map(|snapshot| snapshot.snapshot.clone()), commands.collect())
+    }
+
     pub fn get_snapshot(&self) -> Option<Snapshot> {
         self.content.lock().snapshot.clone()
     }

@@ -1,13 +1,14 @@
-//! Copies the committed control state from the leader, as the files of a control directory.
+//! Copies the committed control state from a voter, as the files of a control directory.
 
 use crate::ControlClient;
 use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::locator::REQUEST_TIMEOUT;
 use crate::paging::PagedContent;
+use crate::protocol::{ReadVersion, VoterList};
 use crate::service::ControlService;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use openraft::{LogIdOptionExt, ReadPolicy};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
 /// The name and content of each file.
@@ -29,12 +30,24 @@ pub struct ControlBackup {
 impl ControlClient {
     /// Returns a control directory with every command committed before this call.
     pub async fn fetch_control_files(&self) -> Result<ControlFiles> {
-        let leader = self.fetch_voters().await?.leader;
+        let VoterList { leader, voters, .. } = self.fetch_voters().await?;
         let state = self.fetch_state().await?;
-        let address = state
-            .membership
-            .get_address(leader)
-            .context("the leader is not a member yet")?;
+        let mut voters = Vec::from_iter(voters);
+        voters.sort_by_key(|&voter| (voter != leader, !state.membership.is_up(voter)));
+        let mut first_error = None;
+        for address in voters
+            .into_iter()
+            .filter_map(|voter| state.membership.get_address(voter))
+        {
+            match self.fetch_voter_files(address).await {
+                Ok(files) => return Ok(files),
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.context("no voter is a member yet")?)
+    }
+
+    async fn fetch_voter_files(&self, address: &str) -> Result<ControlFiles> {
         let request = BackUpControlState { accepts_pages: true };
         let ControlBackup { mut files, paged_files } =
             self.environment().call(address, &request, REQUEST_TIMEOUT).await?;
@@ -46,13 +59,14 @@ impl ControlClient {
 }
 
 pub(super) async fn encode_control_files(service: &ControlService) -> Result<ControlBackup> {
-    service
-        .raft
-        .ensure_linearizable(ReadPolicy::ReadIndex)
-        .await
-        .context("the leader has changed; try again")?;
+    let version = service.locator.call_leader(&ReadVersion, REQUEST_TIMEOUT).await?;
+    (service
+        .applied
+        .clone()
+        .wait_for(|applied| applied.state.version >= version))
+    .await?;
     let cluster_id = Some(service.get_applied_state().settings.cluster_id);
-    // With the leader's node id, a restored directory could vote in the name of a running node.
+    // With the voter's node id, a restored directory could vote in the name of a running node.
     let identity = Identity {
         cluster_id,
         ..Identity::generate(&service.environment)

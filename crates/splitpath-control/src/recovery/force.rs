@@ -1,11 +1,10 @@
-//! Explains why a cluster has no leader, and lets the operator continue without voters that are lost for good.
+//! Lets the operator continue without voters that are lost for good.
 
+use super::confirmed_time::confirm_clock;
 use super::demotion::check_source;
-use super::time_correction::RecoveryTime;
+use super::known_nodes::KnownNodes;
 use super::voter_states::{VoterState, VoterStates};
 use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
-use crate::ControlClient;
-use crate::locator::REQUEST_TIMEOUT;
 use crate::raft::{EncodedCommand, LogId, RaftEntry, Vote};
 use crate::service::ControlService;
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -17,9 +16,8 @@ use splitpath_record::{NEWEST_CLUSTER_VERSION, OLDEST_PEER_VERSION, OLDEST_STORE
 use splitpath_state::Command;
 use splitpath_state::recovery::RecoverySource;
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 const RESTORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -36,6 +34,9 @@ pub struct ForceVoters {
     /// Always true. A node of 0.4.0 would otherwise expect older ones beside it.
     #[serde(with = "splitpath_record::since_v4")]
     is_upgraded: bool,
+    /// The current time according to the operator. Required unless `has_all_commands`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub(super) confirmed_time_ms: Option<u64>,
 }
 
 impl ForceVoters {
@@ -76,6 +77,7 @@ impl ForceVoters {
         voters.insert(source.node.id, source.node.address.clone());
         let is_current = |id| states.0.get(&id).is_some_and(|state| !state.is_recovering);
         let request = Self {
+            confirmed_time_ms: None,
             is_upgraded: true,
             has_all_commands: source.intersects_every_majority(is_current),
             voters: voters
@@ -87,18 +89,32 @@ impl ForceVoters {
         };
         Ok((&source.node.address, request))
     }
+
+    /// Returns `None` if the log of `source` is known to have every committed command.
+    pub(super) fn find_recovery_source(&self, source: &VoterState) -> Option<RecoverySource> {
+        if source.is_restored {
+            Some(source.to_backup_source())
+        } else if self.has_all_commands {
+            None
+        } else if source.intersects_every_majority(|id| self.voters.contains_key(&id)) {
+            Some(RecoverySource::IntersectingVoters)
+        } else {
+            Some(RecoverySource::Minority)
+        }
+    }
 }
 
 pub(super) async fn append_configuration(service: &ControlService, request: ForceVoters) -> Result<()> {
+    check_source_with_members(service, &request.voters).await?;
+    let local = read_voter_state(service).await?;
+    let source = request.find_recovery_source(&local);
     let ForceVoters {
         voters,
         term,
         last_log_id,
-        has_all_commands,
+        confirmed_time_ms,
         ..
     } = request;
-    check_source_with_members(service, &voters).await?;
-    let local = read_voter_state(service).await?;
     ensure!(
         !local.has_leader && local.last_log_id == Some(last_log_id),
         "the cluster has made progress meanwhile"
@@ -109,32 +125,18 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     );
     // The command of an earlier release has not checked this.
     check_source(&local, &local, |node| voters.contains_key(&node))?;
+    // The recovery is recorded first, so that no leader serves a tap from the old state.
+    let commands = match source.clone() {
+        Some(source) => create_recovery_commands(source, read_confirmed_clock(service, confirmed_time_ms)?)?,
+        None => Vec::new(),
+    };
     tracing::warn!(
         "an operator has forced the voters to {:?}",
         voters.values().map(|node| &node.addr).collect::<Vec<_>>()
     );
     let vote = Vote::new_committed(term, NO_CANDIDATE);
-    let source = if local.is_restored {
-        Some(local.to_backup_source())
-    } else if has_all_commands {
-        None
-    } else if local.intersects_every_majority(|id| voters.contains_key(&id)) {
-        Some(RecoverySource::IntersectingVoters)
-    } else {
-        Some(RecoverySource::Minority)
-    };
-    let wall_time_ms = service.environment.host.get_wall_time_ms();
-    let recovery_time = source.is_some().then(|| RecoveryTime {
-        wall_time_ms,
-        recorded_at: Instant::now(),
-    });
-    // The recovery is recorded first, so that no leader serves a tap from the old state.
-    let commands = source
-        .map(|source| create_recovery_commands(source, wall_time_ms))
-        .transpose()?
-        .into_iter()
-        .flatten();
     let payloads = commands
+        .into_iter()
         .map(EntryPayload::Normal)
         .chain([EntryPayload::Membership(voters.into())]);
     let create_entry = |(payload, index)| RaftEntry {
@@ -153,10 +155,19 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
         .append_entries(request)
         .await?
         .map_err(|error| anyhow!("{error}"))?;
-    if recovery_time.is_some() {
-        service.recovery_time.send_replace(recovery_time);
-    }
     Ok(())
+}
+
+fn read_confirmed_clock(service: &ControlService, confirmed_time_ms: Option<u64>) -> Result<u64> {
+    let confirmed_time_ms = confirmed_time_ms
+        .context("no current time was confirmed; run `splitpath nodes force-quorum` of this release")?;
+    confirm_clock(service.environment.host.get_wall_time_ms(), confirmed_time_ms).with_context(|| {
+        format!(
+            "node {:?} cannot date the loss, and nothing was changed. Correct its clock if that is wrong, and run \
+             `splitpath nodes force-quorum` with the current time",
+            service.node.name
+        )
+    })
 }
 
 /// Applies [`check_source`] to the responses of this node's members and seeds, which the client's `nodes` may lack.
@@ -165,10 +176,7 @@ async fn check_source_with_members(service: &ControlService, voters: &BTreeMap<N
     if local.is_restored {
         return Ok(());
     }
-    let members = service.get_applied_state().membership.members.clone();
-    let addresses = (members.values().map(|member| member.address.clone()))
-        .chain(service.config.seeds.iter().cloned())
-        .collect();
+    let addresses = KnownNodes::read_local(service).await.list_addresses();
     let states = VoterStates::collect(&service.environment, addresses, local.cluster_id).await;
     let witnesses = states.0.values().filter(|state| state.cluster_id == local.cluster_id);
     let Some(witness) = witnesses.max_by_key(|state| state.reported_group.as_ref().map(|group| group.log_id)) else {
@@ -204,23 +212,23 @@ pub async fn complete_restore(service: &ControlService) -> Result<()> {
         return Ok(());
     };
     let mut is_ready = service.is_ready.subscribe();
-    let mut must_force = mode == restore::RestoreMode::ForceQuorum;
+    let mut confirmed_time_ms = mode.get_confirmed_time_ms();
     while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready))
         .await
         .is_err()
     {
-        if must_force {
-            let result = force_sole_voter(service).await;
-            must_force = result
-                .inspect_err(|error| tracing::warn!("the backup is not used: {error:#}"))
-                .is_err();
+        if let Some(time_ms) = confirmed_time_ms {
+            match force_sole_voter(service, time_ms).await {
+                Ok(()) => confirmed_time_ms = None,
+                Err(error) => tracing::warn!("the backup is not used: {error:#}"),
+            }
         }
     }
     restore::remove_marker(service).await
 }
 
 /// Fails if another voter answers, because its state is newer than a backup.
-async fn force_sole_voter(service: &ControlService) -> Result<()> {
+async fn force_sole_voter(service: &ControlService, confirmed_time_ms: u64) -> Result<()> {
     let local = read_voter_state(service).await?;
     let addresses = service
         .config
@@ -237,83 +245,9 @@ async fn force_sole_voter(service: &ControlService) -> Result<()> {
     {
         bail!("node {:?} still has the control state", other.node.name);
     }
-    append_configuration(service, ForceVoters::from_states(&states)?.1).await
-}
-
-/// What the reachable nodes say about the voters. Displays as an explanation for the operator.
-pub struct QuorumDiagnosis(VoterStates);
-
-impl QuorumDiagnosis {
-    pub async fn fetch(client: &ControlClient) -> Self {
-        Self(
-            VoterStates::collect(
-                client.environment(),
-                client.list_addresses().into_iter().collect(),
-                None,
-            )
-            .await,
-        )
-    }
-
-    /// Returns the addresses of the voters that did not answer.
-    pub fn list_missing_addresses(&self) -> Vec<String> {
-        self.0
-            .list_missing_addresses()
-            .iter()
-            .map(ToString::to_string)
-            .collect()
-    }
-
-    /// Whether at most half of the voters answered.
-    pub fn lacks_majority(&self) -> bool {
-        2 * self.0.list_missing_addresses().len() >= self.0.list_voters().len().max(1)
-    }
-
-    /// Makes the voters that answered the only voters. Commands that only the others had stored are lost.
-    pub async fn force_voters(&self, client: &ControlClient) -> Result<()> {
-        let (address, request) = ForceVoters::from_states(&self.0)?;
-        Ok(client.environment().call(address, &request, REQUEST_TIMEOUT).await?)
-    }
-}
-
-impl fmt::Display for QuorumDiagnosis {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let states = &self.0.0;
-        let voters = self.0.list_voters();
-        let missing = self.0.list_missing_addresses();
-        if states.is_empty() {
-            return write!(formatter, "no node answers");
-        }
-        if voters.is_empty() && states.values().all(|state| state.cluster_id.is_none()) {
-            return write!(
-                formatter,
-                "no node that answers has joined a cluster; a new cluster waits for all its seeds"
-            );
-        }
-        write!(
-            formatter,
-            "{} of {} voters answer",
-            voters.len() - missing.len(),
-            voters.len()
-        )?;
-        let recovering = voters
-            .keys()
-            .filter_map(|id| states.get(id))
-            .filter(|state| state.is_recovering);
-        let recovering: Vec<_> = recovering.map(|state| &state.node.name).collect();
-        if !recovering.is_empty() {
-            write!(
-                formatter,
-                "; {recovering:?} restarted, and too few other voters answer to rule out an old disk"
-            )?;
-        }
-        if missing.is_empty() || states.values().any(|state| state.has_leader) {
-            return Ok(());
-        }
-        write!(
-            formatter,
-            "; start the voters at {missing:?} with their data directories or, if those are lost, \
-             run `splitpath nodes force-quorum`"
-        )
-    }
+    let request = ForceVoters {
+        confirmed_time_ms: Some(confirmed_time_ms),
+        ..ForceVoters::from_states(&states)?.1
+    };
+    append_configuration(service, request).await
 }

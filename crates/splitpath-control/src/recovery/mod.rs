@@ -8,13 +8,15 @@
 //! *fence*: each voter first adopts a higher term, after which that majority can no longer form.
 
 pub mod backup;
+pub mod confirmed_time;
 pub(crate) mod demotion;
+pub mod diagnosis;
 pub mod force;
 pub mod gate;
+mod known_nodes;
 pub mod moved_voters;
 pub mod restore;
 pub mod shutdown;
-pub(crate) mod time_correction;
 pub mod voter_states;
 
 use crate::leader::voters::MAX_VOTER_COUNT;
@@ -52,6 +54,7 @@ define_rpc!(ReadVoterState => VoterState, method = 120, lane = Consensus, access
 define_rpc!(Fence => VoterState, method = 121, lane = Consensus, access = Node);
 define_rpc!(force::ForceVoters => (), method = 122, lane = Consensus, access = Admin);
 define_rpc!(backup::BackUpControlState => backup::ControlBackup, method = 123, lane = Consensus, access = Admin);
+define_rpc!(known_nodes::ListKnownNodes => known_nodes::KnownNodes, method = 128, lane = Consensus, access = Read);
 
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<ReadVoterState>| {
@@ -71,6 +74,9 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
         })
     });
     shutdown::register_handlers(service, router);
+    service.register_handler(router, async |service, _: Request<known_nodes::ListKnownNodes>| {
+        Ok(known_nodes::KnownNodes::read_local(&service).await)
+    });
     service.register_handler(router, async |service, request: Request<Fence>| {
         ensure!(
             request.header.voters.contains(&service.node.id),

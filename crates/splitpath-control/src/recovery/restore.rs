@@ -15,35 +15,53 @@ use std::path::Path;
 pub enum RestoreMode {
     /// It waits for the other voters, or for `splitpath nodes force-quorum`.
     WaitForQuorum,
-    /// It becomes the only voter, unless another one answers.
-    ForceQuorum,
+    /// It becomes the only voter, unless another one answers or its clock disagrees with the time of the restore.
+    ForceQuorum { confirmed_time_ms: u64 },
 }
 
-impl RestoreMode {
-    const ALL: [Self; 2] = [Self::ForceQuorum, Self::WaitForQuorum];
+const WAITING_MARKER_NAME: &str = "restored";
+/// Holds the confirmed time in decimal. Up to 0.4.0 it was empty, which is read as time 0.
+const FORCING_MARKER_NAME: &str = "restored-force-quorum";
 
+impl RestoreMode {
     fn get_file_name(self) -> &'static str {
         match self {
-            Self::WaitForQuorum => "restored",
-            Self::ForceQuorum => "restored-force-quorum",
+            Self::WaitForQuorum => WAITING_MARKER_NAME,
+            Self::ForceQuorum { .. } => FORCING_MARKER_NAME,
         }
     }
 
-    /// Durably marks `control_directory` as restored. The marker is an empty file.
+    pub(super) fn get_confirmed_time_ms(self) -> Option<u64> {
+        match self {
+            Self::WaitForQuorum => None,
+            Self::ForceQuorum { confirmed_time_ms } => Some(confirmed_time_ms),
+        }
+    }
+
+    /// Durably marks `control_directory` as restored.
     pub fn write_marker(self, disk: &dyn Disk, control_directory: &Path) -> io::Result<()> {
-        disk.replace_file(&control_directory.join(self.get_file_name()), &[])
+        let content = self.get_confirmed_time_ms().map(|time_ms| time_ms.to_string());
+        disk.replace_file(
+            &control_directory.join(self.get_file_name()),
+            content.unwrap_or_default().as_bytes(),
+        )
     }
 }
 
 pub(crate) async fn read_marker(environment: &Environment, directory: &Path) -> Result<Option<RestoreMode>> {
     let disk = environment.disk.clone();
     let directory = directory.to_owned();
-    let names = environment
-        .run_blocking(WorkClass::Io, move || disk.list_directory(&directory))
-        .await?;
-    Ok(RestoreMode::ALL
-        .into_iter()
-        .find(|mode| names.iter().any(|name| name == mode.get_file_name())))
+    let read = move || {
+        let names = disk.list_directory(&directory)?;
+        let has_file = |expected_name| names.iter().any(|name| name == expected_name);
+        if !has_file(FORCING_MARKER_NAME) {
+            return Ok(has_file(WAITING_MARKER_NAME).then_some(RestoreMode::WaitForQuorum));
+        }
+        let content = disk.read_file(&directory.join(FORCING_MARKER_NAME))?;
+        let confirmed_time_ms = String::from_utf8_lossy(&content).parse().unwrap_or(0);
+        Ok(Some(RestoreMode::ForceQuorum { confirmed_time_ms }))
+    };
+    environment.run_blocking(WorkClass::Io, read).await
 }
 
 /// Fails if this node is restored and a seed has its id, or knows it at another address. Both would lead the cluster.
@@ -61,7 +79,7 @@ pub(crate) async fn check_unique_id(service: &ControlService) -> Result<()> {
         // The other host may be stopped. A directory that was unpacked by hand can be that of a voter which has moved.
         let recorded = group
             .get_node(&service.node.id)
-            .filter(|_| service.restore_mode == Some(RestoreMode::ForceQuorum));
+            .filter(|_| matches!(service.restore_mode, Some(RestoreMode::ForceQuorum { .. })));
         let address = if node.id == service.node.id {
             Some(&node.address)
         } else {

@@ -1,11 +1,17 @@
 //! Voters that return with an old disk, and the operator's override.
 
 use crate::support::{ControlCluster, DiskImage, create_empty_command, get_name};
-use splitpath_control::QuorumDiagnosis;
+use splitpath_control::{ControlClient, QuorumDiagnosis};
 use splitpath_runtime::Peer;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
+
+async fn force_quorum(client: &ControlClient) -> anyhow::Result<()> {
+    let plan = QuorumDiagnosis::fetch(client).await.plan_override(client).await?;
+    plan.force_voters(client, client.environment().host.get_wall_time_ms())
+        .await
+}
 
 #[tokio::test(start_paused = true)]
 async fn old_disk_does_not_elect_a_voter_that_missed_commits() {
@@ -150,13 +156,7 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     let mut cluster = ControlCluster::start(3).await;
     let client = cluster.create_admin_client();
     let version = cluster.commit_commands(0, 10).await;
-    assert!(
-        QuorumDiagnosis::fetch(&client)
-            .await
-            .force_voters(&client)
-            .await
-            .is_err()
-    );
+    assert!(force_quorum(&client).await.is_err());
     cluster.kill_nodes(0..3).await;
     cluster.start_nodes(1..3).await;
     assert!(client.fetch_state().await.is_err());
@@ -165,7 +165,7 @@ async fn override_releases_voters_that_cannot_prove_their_disks_current() {
     for text in ["2 of 3 voters", "old disk", "[\"node-0\"]", "force-quorum"] {
         assert!(diagnosis.to_string().contains(text), "{diagnosis}");
     }
-    diagnosis.force_voters(&client).await.unwrap();
+    force_quorum(&client).await.unwrap();
     cluster.wait_until_healthy().await;
     // Two more commands convert an older state, and skip the numbers that an old disk may have forgotten.
     assert_eq!(cluster.get_state().version, version + 3);
@@ -225,11 +225,7 @@ async fn override_continues_from_a_learner_that_the_voters_do_not_know() {
     sleep(Duration::from_secs(5)).await;
 
     let client = cluster.create_client_with_addresses(Peer::Admin("operator".into()), (1..4).map(get_name).collect());
-    QuorumDiagnosis::fetch(&client)
-        .await
-        .force_voters(&client)
-        .await
-        .unwrap();
+    force_quorum(&client).await.unwrap();
     cluster.wait_until_healthy().await;
 }
 
@@ -243,11 +239,7 @@ async fn override_after_a_lost_majority_stops_nodes_that_saw_lost_commands() {
     sleep(Duration::from_secs(10)).await;
     cluster.block_links(|_, _| false);
 
-    QuorumDiagnosis::fetch(&client)
-        .await
-        .force_voters(&client)
-        .await
-        .unwrap();
+    force_quorum(&client).await.unwrap();
     assert!(
         cluster.nodes[&6]
             .wait_for_failure()

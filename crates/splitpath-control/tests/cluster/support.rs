@@ -211,6 +211,7 @@ impl ControlCluster {
         });
         let config = ControlConfig {
             storage_directory: None,
+            creation_marker: None,
             name,
             address,
             directory: self.get_directory(index),

@@ -10,7 +10,7 @@ use crate::security::authority::AuthorityDirectory;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use splitpath_control::ControlClient;
+use splitpath_control::{CREATION_MARKER_NAME, ControlClient};
 use splitpath_node::WaitUntilReady;
 use splitpath_state::membership::REMOVED_NODE_CAUSE;
 use std::fs::File;
@@ -190,8 +190,18 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<Por
 
     let client_path = layout.get_client_path();
     let rules_path = layout.directory.join(RULES_FILE_NAME);
-    // Until a node has created its data directory, the files describe no cluster and can be replaced.
-    let is_new = !(1..=node_count).any(|number| layout.get_node_path(number, "").exists());
+    // Until a node has written to its data directory, the files describe no cluster and can be replaced.
+    let has_data = |number| {
+        let mut entries = layout
+            .get_node_path(number, "")
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten();
+        entries.any(|entry| entry.file_name() != CREATION_MARKER_NAME)
+    };
+    let is_configured = |number: &u16| *number <= node_count || layout.get_node_path(*number, "toml").exists();
+    let is_new = !(1..).take_while(is_configured).any(has_data);
     let mut ports = None;
     let base_port = if is_new {
         match plan.base_port {
@@ -260,5 +270,10 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<Por
         authority.write_node_files(&layout.get_node_path(number, "toml"), node, "127.0.0.1")?;
     }
     authority.write_admin_files(&client_path, addresses)?;
+    if is_new {
+        let data_directory = layout.get_node_path(1, "");
+        config::create_directory(&data_directory)?;
+        config::write_text(&data_directory.join(CREATION_MARKER_NAME), "")?;
+    }
     Ok(ports)
 }

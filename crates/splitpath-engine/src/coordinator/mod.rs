@@ -106,8 +106,8 @@ impl Coordinator {
         join5(
             tracks,
             self.run_scheduler(),
-            self.drive_corrections(),
-            join3(join(self.publish_losses(), self.report_archived_losses()), self.track_proofs(), self.publish_derived_marks()),
+            join(self.drive_corrections(), self.report_archived_losses()),
+            join3(self.publish_losses(), self.track_proofs(), self.publish_derived_marks()),
             join3(self.track_tap_loads(), self.track_clock_offsets(), self.follow_clock()),
         )
         .await;

@@ -18,8 +18,8 @@ use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourContent;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
-    BlobPurpose, LateBlocks, Revision, Span, Track, TrackChange, find_hour_awaiting_withdrawal, find_publishable_hours,
-    get_closed_until_ms,
+    BlobPurpose, LateBlocks, NEIGHBOUR_NOTE, Revision, Span, Track, TrackChange, find_hour_awaiting_withdrawal,
+    find_publishable_hours, get_closed_until_ms,
 };
 use std::ops::Range;
 use tokio::time::Instant;
@@ -28,8 +28,6 @@ use tokio::time::Instant;
 const MAX_NOTED_HOUR_COUNT: usize = 31 * 24;
 pub(super) const INCOMPLETE_NOTE: &str =
     "Late records in the covered batches may be missing from this version, and await a correction.";
-pub(super) const NEIGHBOUR_NOTE: &str =
-    "Records of an adjacent hour arrived or were withdrawn past retention, so this one could not be joined again.";
 const CLOSING_REASON: &str = "hour closed";
 
 impl Coordinator {

@@ -13,7 +13,7 @@ use splitpath_record::{SequenceSet, StreamId, TapCounters, TapId};
 use splitpath_report::HourContent;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, define_rpc};
 use splitpath_state::processing::{
-    BlockSelection, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
+    BlockSelection, MASK_NOTE, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
 };
 use splitpath_state::{ClusterState, Command, Rejection, RequestId};
 use std::collections::BTreeMap;
@@ -24,8 +24,6 @@ use std::time::Duration;
 /// One publication holds the new versions of all hours in memory. A record of 31 days is within this limit.
 const MAX_HOUR_COUNT: usize = 800;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
-const MASK_NOTE: &str =
-    "Records were withdrawn past retention, so other records keep the labels that they got from them.";
 
 /// Bounds the reasons and notes of one publication, which a page of the feed must hold whole.
 const MAX_PENDING_TEXT_BYTES: u64 = 24 << 20;

@@ -8,13 +8,13 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_archive::HourChange;
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{LinkSettings, TapId};
+use splitpath_record::{LinkSettings, TapId, Timeline};
 use splitpath_report::range::{Coverage, QueryError, SampleBatchQuery, SampleRow};
 
 use super::bill::{IssuedBill, SampleChange};
 use super::charges::{Charges, check_packet_counts, compute_charges};
 use super::contract::Contract;
-use super::period::{BillingBasis, BillingPeriod, parse_month};
+use super::period::{BillingBasis, BillingPeriod, clip_timelines, parse_month};
 use super::store::BillingStore;
 
 /// One pass over a period reads about this many links. Their samples take 40 MB.
@@ -114,6 +114,23 @@ impl BillingStore<'_> {
             .remove(0)?)
     }
 
+    /// A bill does not store the restored periods, because the version of its link settings has them.
+    fn build_link_settings(self, basis: &BillingBasis) -> LinkSettings {
+        LinkSettings {
+            restored_periods: self.find_restored_periods(basis),
+            ..basis.links.clone().into()
+        }
+    }
+
+    fn find_restored_periods(self, basis: &BillingBasis) -> BTreeMap<String, Timeline<bool>> {
+        let periods = self.archive.find_restored_periods(self.state, basis.links.version);
+        clip_timelines(
+            &periods,
+            &basis.list_members().into_iter().collect(),
+            &basis.get_billed_ms(),
+        )
+    }
+
     /// Evaluates `bases`, which have the same range and versions, in one pass over their hours.
     async fn evaluate_batch<T: Send + 'static>(
         self,
@@ -125,7 +142,7 @@ impl BillingStore<'_> {
             published_until_ms: bases[0].published_until_ms,
             selections: bases
                 .iter()
-                .map(|basis| (basis.link.clone(), basis.links.clone().into()))
+                .map(|basis| (basis.link.clone(), self.build_link_settings(basis)))
                 .collect(),
         };
         let sample_sets = self.archive.aggregate_range(query).await?;
@@ -184,6 +201,7 @@ impl BillingStore<'_> {
             let candidates = [cache.find_charges(&basis), issued].into_iter().flatten();
             let known = candidates
                 .filter(|known| known.basis.has_same_settings(&basis) && known.basis.as_of <= basis.as_of)
+                .filter(|known| self.find_restored_periods(&known.basis) == self.find_restored_periods(&basis))
                 .max_by_key(|known| known.basis.as_of);
             match known {
                 Some(known)

@@ -337,7 +337,7 @@ fn select_unissued_charges(
     };
     match unissued {
         Some(unissued) if !unissued.charges.is_complete && !options.allow_incomplete => Err(QueryError(format!(
-            "the period is incomplete ({}); wait for the data, declare an outage, or issue it although incomplete (--allow-incomplete)",
+            "the period is incomplete ({}); wait for the data, declare an outage, confirm a restore, or issue it although incomplete (--allow-incomplete)",
             describe_gaps(&unissued)
         ))),
         unissued => Ok(unissued),

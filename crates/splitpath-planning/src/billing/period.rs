@@ -257,7 +257,7 @@ pub(crate) fn clip_timeline<T: Clone + Default + PartialEq>(
     clipped
 }
 
-fn clip_timelines<T: Clone + Default + PartialEq>(
+pub(super) fn clip_timelines<T: Clone + Default + PartialEq>(
     timelines: &BTreeMap<String, Timeline<T>>,
     names: &BTreeSet<&str>,
     time_ms: &Range<u64>,

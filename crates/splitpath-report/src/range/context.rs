@@ -31,6 +31,8 @@ pub struct RangeContext {
     pub taps: BTreeMap<TapId, RegisteredTap>,
     /// What the control state says about the range, apart from the notes in its versions.
     pub notes: Vec<String>,
+    /// The start of an hour before the range that has records which could not be joined.
+    pub unjoined_hour_ms: Option<u64>,
     /// The memory that the query may use. A small value lowers its limits on rows and samples.
     pub memory_bytes: usize,
 }
@@ -51,6 +53,7 @@ impl RangeContext {
             links,
             taps,
             notes: Vec::new(),
+            unjoined_hour_ms: None,
             memory_bytes: usize::MAX,
         }
     }

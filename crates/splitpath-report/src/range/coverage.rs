@@ -174,6 +174,9 @@ impl LinkCoverage {
         {
             set_flag(time_ms, IntervalFlags::OUTAGE);
         }
+        for periods in settings.restored_periods.get(name).iter() {
+            (periods.iter_periods(published_ms())).for_each(|(time_ms, _)| set_flag(time_ms, IntervalFlags::LOSS));
+        }
         let inactive_periods = settings.inactive_periods.get(name);
         for (time_ms, _) in inactive_periods
             .iter()
@@ -230,8 +233,18 @@ impl LinkCoverage {
                 let [from, to] = [indexes.start, indexes.end].map(|index| context.format_start(index));
                 format!("Link {} has a declared outage from {from} to {to}.", self.name)
             });
+        let restores = (context.iter_periods(context.links.restored_periods.get(&self.name))).map(|(indexes, _)| {
+            let [from, to] = [indexes.start, indexes.end].map(|index| context.format_start(index));
+            let name = &self.name;
+            format!(
+                "Link {name} is partial from {from} to {to}, because a restore may have lost late records. Send those \
+                 again, and run `splitpath links confirm-restore {name}`."
+            )
+        });
         let impossible = ImplausibleTraffic::find_impossible_records(&self.name, self.impossible_bytes.iter().copied());
-        outages.chain(impossible.map(|traffic| traffic.to_note()))
+        outages
+            .chain(restores)
+            .chain(impossible.map(|traffic| traffic.to_note()))
     }
 }
 

@@ -433,7 +433,7 @@ impl TrafficGroups {
     pub fn finish(
         mut self,
         context: &RangeContext,
-        coverage: Coverage,
+        mut coverage: Coverage,
         get_fill_bytes: impl Fn(&GroupKey, i128) -> f64,
     ) -> Result<TrafficReport, QueryError> {
         if self.groups.len() > self.max_row_count {
@@ -441,6 +441,16 @@ impl TrafficGroups {
                 "the result exceeds the limit of {} rows: use a shorter range, a longer step or a filter",
                 self.max_row_count
             )));
+        }
+        let is_used = |dimension| self.options.is_grouped_by(dimension) || self.options.get_filter(dimension).is_some();
+        if let Some(hour_start_ms) = context.unjoined_hour_ms
+            && [Dimension::Label, Dimension::Application].into_iter().any(is_used)
+        {
+            coverage.notes.push(format!(
+                "Records of the hour {} arrived or were withdrawn past retention. A flow that continues from there can \
+                 have another label. The totals are not affected.",
+                splitpath_record::time::format_time(hour_start_ms)
+            ));
         }
         self.groups.retain(|_, counters| *counters != Counters::default());
         let total: Counters = self.groups.values().copied().sum();

@@ -81,7 +81,13 @@ pub(super) async fn plan_file(
         true => (0..u64::MAX).into(),
         false => file_ms.widen_ranges(MAX_TIME_UNIT_MS),
     };
-    let mut entries = round.find_entries(&searched_ms).await?;
+    // The log has only the records. It cannot show a file's identity, or the options with which a state has read it.
+    let needs_entries = may_be_archive
+        || options.decode.time_zone.is_some()
+        || times.has_running_totals
+        || times.findings.repeated_ends_ms.is_some()
+        || round.exporter_states.current.has_repeated_starts();
+    let mut entries = round.search_entries(&searched_ms, !needs_entries).await?;
     // The same bytes can have been sent with another time zone.
     let mut matches = match options.decode.time_zone {
         Some(_) => {

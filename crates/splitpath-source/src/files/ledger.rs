@@ -363,11 +363,25 @@ impl LedgerRound {
 
     /// Returns the entries that may have records in `time_ms`.
     pub async fn find_entries(&mut self, time_ms: &SequenceSet) -> Result<Entries> {
+        self.search_entries(time_ms, false).await
+    }
+
+    /// Like `find_entries`. With `may_use_log`, a page on nodes that are down counts as one unidentified entry if the
+    /// retained log covers its part of `time_ms`.
+    pub async fn search_entries(&mut self, time_ms: &SequenceSet, may_use_log: bool) -> Result<Entries> {
         let mut entries = self.new_entries.clone();
         entries.extend(self.live_history.entries.iter().cloned().map(Arc::new));
         for page in &self.ledger.content.pages {
-            if !page.time_ms.is_disjoint(time_ms) {
+            let shared_ms = page.time_ms.intersection(time_ms);
+            if shared_ms.is_empty() {
+                continue;
+            }
+            if !may_use_log {
                 entries.extend_from_slice(self.pages.read_page(page, &self.ledger).await?);
+            } else if let Some(page_entries) = self.pages.read_available_page(page, shared_ms).await? {
+                entries.extend_from_slice(page_entries);
+            } else {
+                entries.push(FileEntry::from_time(EntryKind::Unidentified, &page.time_ms, &self.ledger).into());
             }
         }
         entries.retain(|entry| !entry.summary.time_ms.is_disjoint(time_ms));

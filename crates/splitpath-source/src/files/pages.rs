@@ -83,6 +83,22 @@ impl PageStore {
         Ok(&self.cache[index].1)
     }
 
+    /// Like `read_page`, but returns `None` if the page is lost, or if its nodes are down and the log covers `time_ms`.
+    pub async fn read_available_page(&mut self, page: &LedgerPage, time_ms: SequenceSet) -> Result<Option<&Entries>> {
+        let Some(blobs) = &page.entries else {
+            return Ok(None);
+        };
+        let index = self.cache.iter().take_while(|(cached, _)| cached != blobs).count();
+        if index == self.cache.len()
+            && let Some(encoded) = self.store.read_available_value(blobs.clone(), time_ms).await?
+        {
+            let entries = decode_page(&encoded).context("cannot decode a page of the ledger")?;
+            self.cache
+                .push((blobs.clone(), entries.into_iter().map(Arc::new).collect()));
+        }
+        Ok(self.cache.get(index).map(|(_, entries)| entries))
+    }
+
     async fn write_page(&mut self, entries: &[Arc<FileEntry>]) -> Result<LedgerPage> {
         let encoded = encode_page(entries);
         let (blobs, budget_bytes) = self.store.write_value(encoded).await?;
@@ -105,10 +121,16 @@ impl PageStore {
         if !entries.is_empty() {
             pages.push(self.write_page(&entries).await?);
         }
-        while let Some((indexes, reduction)) = choose_reduction(&pages, self.budget_bytes) {
+        // The pages up to an unavailable one stay as they are, and the limits apply to the rest.
+        let mut kept_pages = Vec::new();
+        'reductions: while let Some((indexes, reduction)) = choose_reduction(&pages, self.budget_bytes) {
             let mut entries = Entries::new();
-            for page in &pages[indexes.clone()] {
-                entries.extend_from_slice(self.read_page(page, ledger).await?);
+            for index in indexes.clone() {
+                let Some(page_entries) = self.read_available_page(&pages[index], SequenceSet::default()).await? else {
+                    kept_pages.extend(pages.drain(..=index));
+                    continue 'reductions;
+                };
+                entries.extend_from_slice(page_entries);
             }
             match reduction {
                 Reduction::Merge => {}
@@ -127,7 +149,7 @@ impl PageStore {
             }
             pages.splice(indexes, [self.write_page(&entries).await?]);
         }
-        Ok(pages)
+        Ok([kept_pages, pages].concat())
     }
 }
 

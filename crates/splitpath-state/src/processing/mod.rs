@@ -55,7 +55,10 @@ pub use plan::{
 };
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 pub use publishing::{find_hour_awaiting_withdrawal, find_publishable_hours};
-pub use reasons::{EXPIRED_REASON, MARKS_REASON, format_withdrawal_note, select_tap_reasons};
+pub use reasons::{
+    EXPIRED_NOTE, EXPIRED_REASON, MARKS_REASON, MASK_NOTE, NEIGHBOUR_NOTE, format_withdrawal_note, is_unjoined_note,
+    select_tap_reasons,
+};
 pub use replay::find_replay_start_ms;
 pub(crate) use replay::{REJOINED_SUMS_VERSION, replay_legacy_log};
 pub use reported_losses::{ReleasedLosses, ReportedLoss, ReportedLosses, format_loss_key};

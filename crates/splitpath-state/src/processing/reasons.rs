@@ -1,4 +1,4 @@
-//! The reasons and notes of versions that withdraw records. Published versions are searched for this wording.
+//! The reasons and notes of versions with withdrawn or unjoined records. Published versions are searched for this wording.
 
 use splitpath_record::time::format_time;
 use std::collections::BTreeSet;
@@ -7,7 +7,20 @@ use std::ops::Range;
 /// These can follow the reasons of a version's withdrawals.
 pub const EXPIRED_REASON: &str = "late records past retention, not joined";
 pub const MARKS_REASON: &str = "input quality changed";
+pub const EXPIRED_NOTE: &str = "Some records arrived after the log of their time had been deleted, and could not be joined with it. \
+                            They were joined only with the records that arrived with them.";
+pub const NEIGHBOUR_NOTE: &str =
+    "Records of an adjacent hour arrived or were withdrawn past retention, so this one could not be joined again.";
+pub const MASK_NOTE: &str =
+    "Records were withdrawn past retention, so other records keep the labels that they got from them.";
+/// Every release begins its [`EXPIRED_NOTE`] like this.
+const EXPIRED_NOTE_PREFIX: &str = "Some records arrived after the log of their time had been deleted";
 const NOTE_SEPARATOR: &str = " were withdrawn: ";
+
+/// Whether `note` states that flows of its hour lack a record, or keep the label of a withdrawn one.
+pub fn is_unjoined_note(note: &str) -> bool {
+    note.starts_with(EXPIRED_NOTE_PREFIX) || [NEIGHBOUR_NOTE, MASK_NOTE].contains(&note)
+}
 
 pub(super) fn format_withdrawal_reason(operator_reason: &str) -> String {
     format!("records withdrawn: {operator_reason}")

@@ -59,6 +59,7 @@ async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], c
     let directory = TempDir::new().unwrap();
     let control_config = ControlConfig {
         storage_directory: None,
+        creation_marker: None,
         name: address.replace([':', '.'], "-"),
         address: address.clone(),
         directory: directory.path().into(),

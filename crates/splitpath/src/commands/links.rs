@@ -72,6 +72,14 @@ enum Action {
     DeclareOutage(LinkArguments),
     /// Remove the declared outages between --from and --to
     CancelOutage(LinkArguments),
+    /// After a restore, state that the earlier hours of links lack no late record, so that they are complete again
+    ConfirmRestore {
+        /// The names of the links' taps [default: all that await it]
+        #[arg(value_delimiter = ',', value_name = "LINK")]
+        links: Vec<String>,
+        #[command(flatten)]
+        change: ChangeArguments,
+    },
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -109,6 +117,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             change,
         ),
         Action::RemoveGroup { name, change } => (LinkChange::RemoveGroup { name }, change),
+        Action::ConfirmRestore { mut links, change } => {
+            if links.is_empty() {
+                let settings = splitpath_archive::fetch_links(&change.cluster.connect()?).await?;
+                links.extend(settings.restored_periods.keys().cloned());
+            }
+            if links.is_empty() {
+                eprintln!("No link has a restore to confirm.");
+                return Ok(());
+            }
+            let links = links.into_iter().collect();
+            (LinkChange::ConfirmRestore { links }, change)
+        }
         Action::DeclareOutage(LinkArguments { links, change }) => (
             LinkChange::DeclareOutage {
                 links: links.into_iter().collect(),

@@ -3,11 +3,13 @@
 mod backup;
 mod billing;
 mod cluster;
+mod confirmation;
 mod convert;
 mod corrections;
 mod credential;
 mod demo;
 mod exporters;
+mod force_quorum;
 mod generate;
 mod links;
 mod node;

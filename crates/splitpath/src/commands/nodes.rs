@@ -1,7 +1,7 @@
 //! `splitpath nodes`: changes the membership of a running cluster.
 
 use anyhow::{Context, Result, bail, ensure};
-use splitpath_control::{ControlClient, QuorumDiagnosis, finish_upgrade};
+use splitpath_control::{ControlClient, finish_upgrade};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_node::drain::find_drain_blocker;
 use splitpath_record::NodeId;
@@ -70,13 +70,7 @@ enum Action {
     /// After every node and tap runs the new release, turn on its cluster version. Older releases are then refused
     FinishUpgrade(ClusterArguments),
     /// Continue with the voters that answer, after the others are lost for good
-    ForceQuorum {
-        #[command(flatten)]
-        cluster: ClusterArguments,
-        /// Confirm that the other voters will never run again, and that changes only they had stored are lost
-        #[arg(long)]
-        accept_data_loss: bool,
-    },
+    ForceQuorum(super::force_quorum::Arguments),
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
@@ -150,24 +144,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             cluster.copy_revocations(&client).await;
             Ok(())
         }
-        Action::ForceQuorum {
-            cluster,
-            accept_data_loss,
-        } => {
-            let client = cluster.connect()?;
-            let diagnosis = QuorumDiagnosis::fetch(&client).await;
-            ensure!(
-                accept_data_loss,
-                "{diagnosis}. Nothing was changed. The override loses what only the missing voters had stored, and \
-                 they must never start again with their data directories. To proceed, add --accept-data-loss"
-            );
-            diagnosis.force_voters(&client).await?;
-            eprintln!(
-                "the cluster has a leader again, and {} voters",
-                client.fetch_voters().await?.voters.len()
-            );
-            Ok(())
-        }
+        Action::ForceQuorum(arguments) => super::force_quorum::run_command(arguments).await,
     }
 }
 

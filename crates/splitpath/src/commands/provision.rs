@@ -1,6 +1,7 @@
 //! `splitpath provision`: the configuration and credentials of a cluster on separate hosts.
 
 use anyhow::{Context, Result, bail, ensure};
+use splitpath_control::CREATION_MARKER_NAME;
 use splitpath_deployment::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
 use splitpath_deployment::security::authority::AuthorityDirectory;
 use splitpath_deployment::security::revocation::{REVOCATION_FILE_NAME, read_revocations, record_revocations};
@@ -286,7 +287,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     record_revocations(&client_path, &BTreeSet::new())?;
     println!("{}", client_path.display());
     eprintln!("Copy each directory under hosts/ to /etc/splitpath on its host. Keep authority/ off those hosts.");
-    if !is_new {
+    if is_new {
+        let marker_path = Path::new("/etc/splitpath")
+            .join(&arguments.data_dir)
+            .join(CREATION_MARKER_NAME);
+        eprintln!(
+            "When the nodes run, create the cluster once, on any of them: touch {}",
+            marker_path.display()
+        );
+    } else {
         eprintln!("A running cluster accepts a new tap name after `splitpath taps add`.");
     }
     Ok(())

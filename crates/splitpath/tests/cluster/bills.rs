@@ -369,7 +369,13 @@ fn restore_keeps_the_saved_bills_and_reuses_no_number() {
     for name in ["node-1", "node-2"] {
         std::fs::remove_dir_all(cluster.0.directory.path().join(name)).unwrap();
     }
-    expect_success(build_command("restore --config node-1.toml backup.tar.gz").current_dir(&cluster.0.directory));
+    expect_success(
+        build_command(&format!(
+            "restore --config node-1.toml {} backup.tar.gz",
+            format_time_option()
+        ))
+        .current_dir(&cluster.0.directory),
+    );
     expect_success(&mut cluster.0.build_up_command(2));
     let mut restored = cluster.query_json("bills show east --month 2026-04");
     let note = restored["range"]["notes"].as_array_mut().unwrap().pop().unwrap();

@@ -88,7 +88,7 @@ fn restore_new_backup(cluster: &TestCluster) {
     expect_success(cluster.build_command("backup").arg(&path));
     destroy_nodes(cluster, &[1, 2, 3]);
     expect_success(
-        build_command("restore --config")
+        build_command(&format!("restore {} --config", format_time_option()))
             .arg(cluster.directory.path().join("node-2.toml"))
             .arg(path),
     );
@@ -326,7 +326,7 @@ fn check_restore(restore_backup: impl Fn(&TestCluster, &std::path::Path)) {
 fn restore_command_recovers_the_backup_of_a_running_cluster() {
     check_restore(|cluster, path| {
         let build_restore_command = |path| {
-            let mut command = build_command("restore --config");
+            let mut command = build_command(&format!("restore {} --config", format_time_option()));
             command.arg(cluster.directory.path().join("node-2.toml")).arg(path);
             command
         };
@@ -354,7 +354,10 @@ fn backup_that_is_unpacked_by_hand_needs_a_forced_quorum() {
                 .args(["control", "reports"]),
         );
         let mut startup = Process::spawn(&mut cluster.build_up_command(3));
-        retry_command(cluster, "nodes force-quorum --accept-data-loss");
+        retry_command(
+            cluster,
+            &format!("nodes force-quorum --accept-data-loss {}", format_time_option()),
+        );
         startup.wait_for_success();
     });
 }

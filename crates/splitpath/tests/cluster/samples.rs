@@ -317,7 +317,7 @@ fn kills_of_taps_during_the_conversion_lose_and_repeat_nothing() {
 
 fn restore_sample(release: &'static str) -> SampleSite {
     let site = SampleSite::create(release);
-    let mut restore = build_command("restore --config");
+    let mut restore = build_command(&format!("restore {} --config", format_time_option()));
     expect_success(
         restore
             .arg(site.get_node_path(3, ".toml"))

@@ -227,6 +227,8 @@ fn provisioned_hosts_form_a_cluster_that_serves_https() {
             .arg(directory.path()),
     );
     let get_path = |index: usize, name: &str| directory.path().join("hosts").join(&hosts[index]).join(name);
+    std::fs::create_dir(get_path(1, "data")).unwrap();
+    std::fs::write(get_path(1, "data/create-cluster"), "").unwrap();
     let _nodes = [0, 1].map(|index| Process::spawn(build_command("node --config").arg(get_path(index, "node.toml"))));
     for (index, tap) in trace.taps.iter().enumerate() {
         let arguments = format!("tap --name {tap} --allow-future --until {FINAL_WATERMARK}");

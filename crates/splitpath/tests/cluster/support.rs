@@ -288,3 +288,8 @@ impl Drop for TestCluster {
         self.stop_nodes();
     }
 }
+
+/// Returns the option with which a restore or a forced quorum confirms the clock.
+pub fn format_time_option() -> String {
+    format!("--current-time {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs())
+}

@@ -6,7 +6,7 @@ use super::progress::get_completed_fraction;
 use crate::coordinator::Coordinator;
 use crate::coordinator::derived_marks::DerivedMarks;
 use crate::coordinator::losses::HourLosses;
-use crate::coordinator::publisher::{INCOMPLETE_NOTE, NEIGHBOUR_NOTE, describe_hour};
+use crate::coordinator::publisher::{INCOMPLETE_NOTE, describe_hour};
 use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique, split_last_addend};
 use crate::protocol::SliceExtent;
 use crate::rules::{DryRunResult, GetDryRun};
@@ -18,8 +18,8 @@ use splitpath_record::{BlobRef, JoinSettings, SequenceSet};
 use splitpath_report::{HourContent, HourDiff};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
-    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, EXPIRED_REASON, MARKS_REASON,
-    StoredSums, SumsLocation, Withdrawal, get_closed_until_ms,
+    BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, EXPIRED_NOTE, EXPIRED_REASON,
+    MARKS_REASON, NEIGHBOUR_NOTE, StoredSums, SumsLocation, Withdrawal, get_closed_until_ms,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,8 +28,6 @@ use tokio::time::Instant;
 
 /// A page of a dry run ends before the first hour after this many changed rows.
 const MAX_PAGE_CHANGE_COUNT: usize = 20_000;
-const EXPIRED_NOTE: &str = "Some records arrived after the log of their time had been deleted, and could not be joined with it. \
-                            They were joined only with the records that arrived with them.";
 const UNKNOWN_RULES_NOTE: &str = "The rule changes of this time were not kept, because its log was deleted before \
                                   `nodes finish-upgrade`. Records that arrived since may have the labels of other rules.";
 

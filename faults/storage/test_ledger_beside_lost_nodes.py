@@ -1,0 +1,66 @@
+"""T5: a tap continues while two nodes are down that hold none of its batches (docs/guarantees.md)."""
+
+import pytest
+
+from cluster_driver import find_values
+from disk_faults import NodeGroup
+from flow_encoding import HOUR, START, build_records, encode_csv
+from known_support import assert_exact_and_unmarked
+
+pytestmark = pytest.mark.slow
+
+
+def send_records(cluster, indexes, home_index=3):
+    content = encode_csv(build_records(indexes, 1000))
+    cluster.send_file(
+        f"{indexes.start}-{indexes.stop}-{indexes.step}.csv", content, "--home-node", f"node-{home_index}"
+    )
+
+
+def start_five_voters(cluster):
+    cluster.start_nodes(node_count=5)
+    cluster.wait_until(
+        lambda: all(node["role"] in ("leader", "voter") for node in cluster.query_json("status")["nodes"]), "5 voters"
+    )
+
+
+def count_missing_copies(cluster):
+    status = cluster.query_json("status")
+    return sum(find_values(status, "under_replicated_batch_count") + find_values(status, "under_replicated_blob_count"))
+
+
+def list_blob_paths(cluster):
+    return list(cluster.data_directory.glob("node-?/storage/blobs/*"))
+
+
+def test_tap_continues_without_two_other_nodes(cluster):
+    """Each file adds a page, and the last file needs all of them."""
+    start_five_voters(cluster)
+    for first_index in range(5):
+        send_records(cluster, range(first_index, 120, 6))
+    cluster.destroy_nodes(1, 2)
+    send_records(cluster, range(5, 120, 6))
+    cluster.run_command("nodes", "remove", "--force", "node-1", "node-2")
+    cluster.publish_hours(START + HOUR)
+    assert_exact_and_unmarked(cluster, 120_000)
+
+
+def test_log_decides_while_page_is_on_stopped_nodes(cluster):
+    """The tap has moved to another home node. Repair has copied its first batches, but not their page."""
+    nodes = NodeGroup(cluster, node_count=5, storage="repair_delay_ms = 0")
+    cluster.wait_until(lambda: len(nodes.list_nodes("leader", "voter")) == 5, "5 voters")
+    send_records(cluster, range(60), home_index=1)
+    (page_name,) = {path.name for path in list_blob_paths(cluster) if path.read_bytes().startswith(b"P")}
+    send_records(cluster, range(60, 61))
+    for index in (1, 2):
+        nodes.kill_nodes(index)
+        cluster.wait_until_down(index)
+        cluster.wait_until(lambda: not count_missing_copies(cluster), "the repair")
+    for path in cluster.data_directory.glob(f"node-[345]/storage/blobs/{page_name}"):
+        path.unlink()
+    # These are more files than the ledger has pages, so it would merge the unavailable one.
+    for index in range(61, 76):
+        send_records(cluster, range(index, index + 1))
+    send_records(cluster, range(120))
+    cluster.publish_hours(START + HOUR)
+    assert_exact_and_unmarked(cluster, 120_000)
