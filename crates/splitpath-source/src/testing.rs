@@ -5,9 +5,10 @@ pub use crate::live::spool_position::convert_position_to_version_2;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::{
     Batch, BatchPieces, BlobRef, Digest, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery,
-    RunStart, SavedPieces, Source, TimeReservation,
+    RunStart, SavedPieces, SequenceSet, Source, TimeReservation,
 };
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -24,6 +25,8 @@ struct StoredLedger {
     blocks: Vec<((u32, u64), u64, Bytes)>,
     /// The batches of all streams are numbered together.
     batch_count: u64,
+    /// The epoch and the sequence number of each batch that has had records.
+    record_batch_numbers: Vec<(u32, u64)>,
     retained_from_ms: u64,
     /// The numbers of pieces that queries have read and returned.
     query_counts: [u64; 2],
@@ -80,6 +83,9 @@ impl MemoryLedger {
             let time_ms = stored.stream_times_ms.entry(epoch).or_insert(slice_ms..slice_ms);
             *time_ms = time_ms.start.min(slice_ms)..time_ms.end.max(slice_ms + 1);
         }
+        if !batch.payload.is_empty() {
+            stored.record_batch_numbers.push((epoch, stored.batch_count));
+        }
         stored.batch_count += 1;
     }
 
@@ -94,6 +100,16 @@ impl MemoryLedger {
         let mut stored = self.0.lock();
         stored.blocks.retain(|&(_, slice_ms, _)| slice_ms < start_ms);
         stored.ledger.add_loss((start_ms..u64::MAX).into());
+    }
+
+    /// Loses the saved batch at `index` among those that have records. Returns the slices of those records.
+    pub fn lose_batch(&self, index: usize) -> SequenceSet {
+        let mut stored = self.0.lock();
+        let number = stored.record_batch_numbers[index];
+        let lost = stored.blocks.extract_if(.., |block| block.0 == number);
+        let slices_ms = SequenceSet::from_iter(lost.map(|(_, slice_ms, _)| slice_ms..slice_ms + SLICE_MS));
+        stored.ledger.add_loss(slices_ms.clone());
+        slices_ms
     }
 
     /// Deletes the log before `floor_ms`.
@@ -212,7 +228,7 @@ impl LedgerStore for MemoryLedger {
         Box::pin(ready(Ok(())))
     }
 
-    fn check_saved_batches(&self, _: splitpath_record::SequenceSet, _: bool) -> LedgerRequest<Option<Arc<Ledger>>> {
+    fn check_saved_batches(&self, _: SequenceSet, _: bool) -> LedgerRequest<Option<Arc<Ledger>>> {
         Box::pin(ready(Ok(None)))
     }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use futures::future::BoxFuture;
+use splitpath_proof::Rule;
 use splitpath_record::Source;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -40,6 +41,13 @@ pub(super) struct Sample {
 /// By the start of the interval.
 pub(super) type Statement = BTreeMap<u64, Sample>;
 
+#[derive(Default)]
+pub(super) struct Statements {
+    pub actual: Statement,
+    /// What it would be without each rule of the coverage function. Real nodes give none of these.
+    pub without_rule: Vec<(Rule, Statement)>,
+}
+
 pub(super) trait Backend {
     /// The future ends with the source. Dropping it kills the process.
     fn run_tap(&self, process: TapProcess) -> BoxFuture<'static, Result<()>>;
@@ -50,5 +58,5 @@ pub(super) trait Backend {
     fn lose_batch(&self, selector: usize);
 
     /// Waits until all saved input is published.
-    async fn read_statement(&self) -> Result<Statement>;
+    async fn read_statements(&self) -> Result<Statements>;
 }

@@ -38,7 +38,7 @@ struct StatementCheck<'a> {
     observations: &'a Observations,
 }
 
-pub(super) fn check_statement(link: &SimulatedLink, observations: &Observations) -> Verdict {
+pub(super) fn check_statement(statement: &Statement, link: &SimulatedLink, observations: &Observations) -> Verdict {
     let check = StatementCheck { link, observations };
     let mut verdict = Verdict::default();
     if link.kind.is_healthy {
@@ -46,7 +46,7 @@ pub(super) fn check_statement(link: &SimulatedLink, observations: &Observations)
         (verdict.failures).extend(refusals.map(|refusal| format!("healthy input is refused: {refusal}")));
     }
     for start_ms in check.find_checked_ms().step_by(INTERVAL_MS as usize) {
-        let sample = observations.statement.get(&start_ms);
+        let sample = statement.get(&start_ms);
         let actual = sample.map_or([0; 3], |sample| sample.bytes);
         let expected = link.truth.get(&start_ms).copied().unwrap_or_default();
         let is_partial = sample.is_some_and(|sample| sample.is_partial);
@@ -104,9 +104,8 @@ impl StatementCheck<'_> {
             for delivered in &self.observations.delivered_indexes {
                 blind_spots.extend(self.find_stream_blind_spot(start_ms, stream_index, stream, delivered));
             }
-            let shares_domain = (link.streams[..stream_index].iter()).any(|other| other.domain == stream.domain);
-            blind_spots.extend((shares_domain && !link.names_exporters).then_some(BlindSpot::SharedDomainId));
         }
+        blind_spots.extend((link.shares_domain_id() && !link.names_exporters).then_some(BlindSpot::SharedDomainId));
         let applies = |blind_spot: &_| !link.kind.is_declared || *blind_spot == BlindSpot::RestartAtExpectedNumber;
         blind_spots.into_iter().filter(applies).min()
     }

@@ -1,6 +1,6 @@
 //! Runs the real tap against three real nodes, and reads the link's statement from them.
 
-use super::backend::{Backend, LINK_NAME, Sample, Statement, TapKind, TapProcess};
+use super::backend::{Backend, LINK_NAME, Sample, Statement, Statements, TapKind, TapProcess};
 use super::host::ModelHost;
 use super::link::SimulatedLink;
 use super::stream::EXPORT_MS;
@@ -188,7 +188,7 @@ impl Backend for ClusterBackend {
     /// The other seeds of the simulator destroy nodes, and release what they have lost.
     fn lose_batch(&self, _selector: usize) {}
 
-    async fn read_statement(&self) -> Result<Statement> {
+    async fn read_statements(&self) -> Result<Statements> {
         self.wait_until_caught_up().await;
         let query = StatementQuery {
             range: RangeParameters {
@@ -213,6 +213,9 @@ impl Backend for ClusterBackend {
                 statement.insert(parse_utc_time(&row.time)?, sample);
             }
         }
-        Ok(statement)
+        Ok(Statements {
+            actual: statement,
+            without_rule: Vec::new(),
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! Carries out a delivery plan with the real spool, file reader and decoder.
 
-use super::backend::{Backend, LINK_NAME, Statement, TapKind, TapProcess};
+use super::backend::{Backend, LINK_NAME, Statements, TapKind, TapProcess};
 use super::export::LINK_INTERFACE;
 use super::file_plan::FileCommand;
 use super::host::ModelHost;
@@ -36,7 +36,7 @@ const UNTIL_MS: u64 = EXPORT_MS.end + 2 * HOUR_MS;
 /// What the driver has observed.
 #[derive(Default)]
 pub(super) struct Observations {
-    pub statement: Statement,
+    pub statements: Statements,
     /// The messages that a tap has received, or that a successful command has had: all of them, and then those since
     /// each withdrawal.
     pub delivered_indexes: Vec<BTreeSet<usize>>,
@@ -98,7 +98,7 @@ pub(super) async fn run_plan(
     };
     driver.send_files(Vec::new(), closing_options).await?;
     Ok(Observations {
-        statement: backend.read_statement().await?,
+        statements: backend.read_statements().await?,
         ..driver.observations
     })
 }

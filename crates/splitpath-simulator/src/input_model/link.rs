@@ -8,6 +8,7 @@ use super::{InputKind, InputSelection};
 use crate::random::choose_value;
 use fastrand::Rng;
 use splitpath_record::LinkExporters;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -84,6 +85,11 @@ impl SimulatedLink {
     pub fn list_ipfix_exporters(&self) -> Vec<IpAddr> {
         let exporters = self.iter_exporters().filter(|streams| streams[0].version == 10);
         exporters.map(|streams| streams[0].address).collect()
+    }
+
+    /// Whether two exporters have a domain with the same id.
+    pub fn shares_domain_id(&self) -> bool {
+        BTreeSet::from_iter(self.streams.iter().map(|stream| stream.domain)).len() < self.streams.len()
     }
 
     pub fn has_only_ipfix(&self) -> bool {

@@ -1,19 +1,17 @@
-//! Saves the batches of the real sources in memory, and sums them as the nodes do.
+//! Saves the batches of the real sources in memory, in place of the sender and the nodes.
 
-use super::backend::{Backend, Statement, TapKind, TapProcess};
+use super::backend::{Backend, Statements, TapKind, TapProcess};
 use super::driver::SYNC_PERIOD_MS;
 use super::link::SimulatedLink;
+use super::saved_log::{LogEntry, LogSummary};
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_record::{
-    Batch, BatchBuilder, Closure, LinkExporters, Source, SourceProgress, SourceQuality, decode_block,
-};
+use splitpath_proof::Rule;
+use splitpath_record::{Batch, BatchBuilder, Closure, LinkExporters, Source, SourceProgress, SourceQuality};
 use splitpath_runtime::NEWEST_CLUSTER_VERSION;
 use splitpath_source::testing::MemoryLedger;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,11 +20,6 @@ use tokio::time::sleep;
 /// A crash in this time discards a batch that the source has completed.
 const SAVE_LATENCY: Duration = Duration::from_millis(10);
 const POLL_PERIOD: Duration = Duration::from_millis(SYNC_PERIOD_MS);
-
-enum LogEntry {
-    Batch(Box<Batch>),
-    Withdrawal(Range<u64>),
-}
 
 #[derive(Default)]
 struct SavedState {
@@ -164,34 +157,28 @@ impl Backend for MemoryBackend {
         Ok(())
     }
 
-    fn lose_batch(&self, _selector: usize) {}
-
-    async fn read_statement(&self) -> Result<Statement> {
-        let mut statement = Statement::new();
-        let mut qualities = BTreeMap::<u64, SourceQuality>::new();
-        for entry in &self.state.lock().log {
-            match entry {
-                LogEntry::Withdrawal(time_ms) => {
-                    statement.retain(|start_ms, _| !time_ms.contains(start_ms));
-                    qualities.retain(|start_ms, _| !time_ms.contains(start_ms));
-                }
-                LogEntry::Batch(batch) => {
-                    let mut payload = batch.payload.clone();
-                    for block in &batch.header.blocks {
-                        decode_block(&payload.split_to(block.length as usize), |record| {
-                            let sample = statement.entry(align_down(record.start_ms, INTERVAL_MS)).or_default();
-                            sample.bytes[record.direction as usize] += record.byte_count;
-                        })?;
-                    }
-                    for (slice_ms, quality) in batch.header.quality.iter().flat_map(|dated| dated.iter_slices()) {
-                        *qualities.entry(align_down(slice_ms, INTERVAL_MS)).or_default() += quality;
-                    }
-                }
+    /// As after `release-lost-data`, the intervals of its records are marked. Its ranges and marks are lost.
+    fn lose_batch(&self, selector: usize) {
+        let SavedState { log, ledger, .. } = &mut *self.state.lock();
+        let mut batches = Vec::from_iter(log.iter_mut().filter_map(|entry| match entry {
+            LogEntry::Batch(batch) if !batch.payload.is_empty() => Some(batch),
+            _ => None,
+        }));
+        if let Some(index) = selector.checked_rem(batches.len()) {
+            let mut builder = BatchBuilder::new(0);
+            for time_ms in ledger.lose_batch(index).ranges() {
+                builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
             }
+            **batches[index] = builder.finish(&SourceProgress::default());
         }
-        for (start_ms, sample) in &mut statement {
-            sample.is_partial = (qualities.get(start_ms)).is_some_and(|sum| sum.without_retractions().has_loss());
-        }
-        Ok(statement)
+    }
+
+    async fn read_statements(&self) -> Result<Statements> {
+        let summary = LogSummary::from_log(&self.state.lock().log)?;
+        let compute_statement = |disabled_rules: &[Rule]| summary.compute_statement(&self.exporters, disabled_rules);
+        Ok(Statements {
+            actual: compute_statement(&[]),
+            without_rule: Vec::from_iter(Rule::ALL.iter().map(|&rule| (rule, compute_statement(&[rule])))),
+        })
     }
 }

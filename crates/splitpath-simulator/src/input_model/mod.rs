@@ -14,6 +14,7 @@ mod link;
 mod live_plan;
 mod memory_backend;
 mod plan;
+mod saved_log;
 mod stream;
 mod traffic;
 
@@ -87,22 +88,30 @@ impl InputModel {
         tracing::info!("{}", features.join(", "));
         link.streams.iter().for_each(|stream| tracing::info!("{stream:?}"));
         let observations = self.observe_plan(seed, &link, &plan)?;
-        let mut verdict = check_statement(&link, &observations);
+        let mut verdict = check_statement(&observations.statements.actual, &link, &observations);
+        let needed_rules = Vec::from_iter((observations.statements.without_rule.iter()).filter_map(
+            |(rule, statement)| {
+                let failure_count = check_statement(statement, &link, &observations).failures.len();
+                (verdict.failures.is_empty() && failure_count > 0).then(|| (format!("fails without rule: {rule:?}"), 1))
+            },
+        ));
         if plan.is_order_free {
             fastrand::Rng::with_seed(seed).shuffle(&mut plan.steps);
             let reordered = self.observe_plan(seed, &link, &plan)?;
-            verdict
-                .failures
-                .extend(checks::compare_marks(&observations.statement, &reordered.statement));
+            verdict.failures.extend(checks::compare_marks(
+                &observations.statements.actual,
+                &reordered.statements.actual,
+            ));
         }
         let mut statistics = BTreeMap::from_iter(features.into_iter().map(|feature| (feature, 1)));
         statistics.extend((verdict.blind_spots.iter()).map(|blind_spot| (format!("blind spot: {blind_spot:?}"), 1)));
+        statistics.extend(needed_rules);
         statistics.insert("measured intervals".into(), verdict.measured_count);
         statistics.insert("partial intervals".into(), verdict.partial_count);
         statistics.insert("refused commands".into(), observations.refusals.len() as u64);
         Ok(SimulationOutcome {
             failures: verdict.failures,
-            history_hash: xxhash_rust::xxh3::xxh3_64(format!("{:?}", observations.statement).as_bytes()),
+            history_hash: xxhash_rust::xxh3::xxh3_64(format!("{:?}", observations.statements.actual).as_bytes()),
             statistics,
         })
     }
@@ -128,6 +137,7 @@ fn list_features(link: &SimulatedLink, plan: &DeliveryPlan) -> Vec<String> {
     let mut features = std::collections::BTreeSet::from([
         format!("is_healthy: {}", link.kind.is_healthy),
         format!("transport: {:?}", plan.transport),
+        format!("shares_domain_id: {}", link.shares_domain_id()),
         format!("is_order_free: {}", plan.is_order_free),
     ]);
     for stream in &link.streams {

@@ -1,0 +1,102 @@
+//! What the nodes would derive from a link's batches and withdrawals: its bytes, the taps' marks and the proof.
+
+use super::backend::Statement;
+use anyhow::Result;
+use splitpath_proof::{BatchContext, Conditions, LinkProof, RangeHistory, Rule, unite_marks};
+use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
+use splitpath_record::{Batch, LinkExporters, SourceQuality, decode_block};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(super) enum LogEntry {
+    Batch(Box<Batch>),
+    Withdrawal(Range<u64>),
+}
+
+#[derive(Default)]
+pub(super) struct LogSummary {
+    /// Without any mark.
+    bytes: Statement,
+    /// By the start of the interval.
+    qualities: BTreeMap<u64, SourceQuality>,
+    proof: LinkProof,
+    history: RangeHistory,
+    withdrawal_count: u64,
+    watermark_ms: u64,
+}
+
+impl LogSummary {
+    pub fn from_log(log: &[LogEntry]) -> Result<Self> {
+        let mut summary = Self::default();
+        for entry in log {
+            match entry {
+                LogEntry::Batch(batch) => summary.add_batch(batch)?,
+                LogEntry::Withdrawal(time_ms) => summary.withdraw_records(time_ms),
+            }
+        }
+        Ok(summary)
+    }
+
+    fn add_batch(&mut self, Batch { header, payload }: &Batch) -> Result<()> {
+        let mut payload = payload.clone();
+        for block in &header.blocks {
+            decode_block(&payload.split_to(block.length as usize), |record| {
+                let sample = self.bytes.entry(align_down(record.start_ms, INTERVAL_MS)).or_default();
+                sample.bytes[record.direction as usize] += record.byte_count;
+            })?;
+        }
+        for dated in header.quality.iter().filter(|dated| dated.quality.has_loss()) {
+            let change = if dated.quality.is_retraction() {
+                "lifts"
+            } else {
+                "marks"
+            };
+            let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
+            tracing::info!("a tap {change} {from} to {to}");
+            tracing::debug!("{:?}", dated.quality);
+        }
+        for (slice_ms, quality) in header.quality.iter().flat_map(|dated| dated.iter_slices()) {
+            *self.qualities.entry(align_down(slice_ms, INTERVAL_MS)).or_default() += quality;
+        }
+        if !header.evidence.is_empty() {
+            tracing::debug!("{:?}", header.evidence);
+        }
+        self.watermark_ms = self.watermark_ms.max(header.watermark_ms);
+        let context = BatchContext {
+            withdrawal_count: self.withdrawal_count,
+            watermark_ms: self.watermark_ms,
+        };
+        self.proof.add_evidence(&header.evidence, context, &mut self.history);
+        Ok(())
+    }
+
+    fn withdraw_records(&mut self, time_ms: &Range<u64>) {
+        self.bytes.retain(|start_ms, _| !time_ms.contains(start_ms));
+        self.qualities.retain(|start_ms, _| !time_ms.contains(start_ms));
+        self.history.join_parts();
+        (self.proof).withdraw_records(self.withdrawal_count, time_ms.clone(), &self.history);
+        self.proof.confirm_withdrawal(self.withdrawal_count);
+        self.withdrawal_count += 1;
+    }
+
+    pub fn compute_statement(&self, exporters: &LinkExporters, disabled_rules: &[Rule]) -> Statement {
+        let findings = self.proof.find_unproven(Conditions {
+            exporters,
+            watermark_ms: self.watermark_ms,
+            ranges_from_ms: 0,
+            disabled_rules,
+        });
+        for finding in findings.iter().filter(|_| disabled_rules.is_empty()) {
+            let times_ms = finding.marks_ms.ranges().iter();
+            let times = Vec::from_iter(times_ms.map(|time_ms| format_time(time_ms.start)..format_time(time_ms.end)));
+            tracing::info!("unproven: {:?} of {:?} in {times:?}", finding.cause, finding.stream);
+        }
+        let unproven_ms = unite_marks(&findings);
+        let mut statement = self.bytes.clone();
+        for (&start_ms, sample) in &mut statement {
+            let has_tap_mark = (self.qualities.get(&start_ms)).is_some_and(|sum| sum.without_retractions().has_loss());
+            sample.is_partial = has_tap_mark || unproven_ms.contains(start_ms);
+        }
+        statement
+    }
+}
