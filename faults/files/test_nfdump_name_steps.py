@@ -45,8 +45,12 @@ def test_missing_file_at_irregular_step_is_marked(cluster: Cluster, names: list[
     assert list_partial_minutes(cluster) == [25, 30]
 
 
-def test_longer_rotation_has_no_mark(cluster: Cluster) -> None:
-    """The rotation changes from 1 to 5 minutes, and the exporter is idle for 4 minutes afterwards."""
+@pytest.mark.parametrize("is_declared", [True, False], ids=["declared", "undeclared"])
+def test_longer_rotation_has_no_mark(cluster: Cluster, is_declared: bool) -> None:
+    """The rotation changes from 1 to 5 minutes, and the exporter is idle for 4 minutes afterwards.
+
+    Without a declaration that equals missing files. A later declaration then lifts the marks with the next file.
+    """
     cluster.start_nodes()
     minutes = [*range(10), *range(10, 65, 5)]
     paths = []
@@ -55,6 +59,12 @@ def test_longer_rotation_has_no_mark(cluster: Cluster) -> None:
     ):
         ends = [time for time in range(START + 60 * start, START + 60 * end) if not 31 * 60 <= time - START < 35 * 60]
         paths.append(write_rows(cluster, name, ends))
+    if not is_declared:
+        cluster.run_tap("--time-zone", "UTC", *paths[:-1])
+        assert cluster.has_diagnostic("file_period.*exporters set")
+        del paths[:-1]
+    cluster.declare_exporter(file_period="1m")
+    cluster.declare_exporter(start=START + 600, file_period="5m")
     cluster.run_tap("--time-zone", "UTC", *paths)
     cluster.publish_hours()
     assert list_partial_minutes(cluster) == []

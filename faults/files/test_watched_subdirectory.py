@@ -22,3 +22,24 @@ def test_file_in_subdirectory_is_counted_or_marked(cluster: Cluster, path: str) 
     tap.stop_process()
     cluster.wait_until_published()
     assert_exact_or_marked(cluster, 120_840)
+
+
+@pytest.mark.parametrize(("remedy", "expected_bytes"), [("move-up", 120_840), ("hide", 120_000)])
+def test_remedy_lifts_mark_of_file_in_subdirectory(cluster: Cluster, remedy: str, expected_bytes: int) -> None:
+    """The mark survives a restart of the tap."""
+    cluster.start_nodes()
+    cluster.add_watched_file("first.csv", FIRST_CONTENT)
+    content = encode_csv(build_records(range(120), 7, START + 10))
+    path = write_old_file(cluster.watched_directory / "router2/second.csv", content)
+    for _ in range(2):
+        tap = cluster.start_tap("--watch", "watched", max_delay=2)
+        cluster.wait_until_saved(tap)
+        cluster.wait_until_published()
+        assert not cluster.is_complete()
+        tap.stop_process()
+    cluster.start_tap("--watch", "watched", max_delay=2)
+    if remedy == "hide":
+        path.parent.rename(cluster.watched_directory / ".router2")
+    else:
+        path.rename(cluster.watched_directory / path.name)
+    cluster.wait_until(lambda: cluster.is_complete() and cluster.get_total_bytes() == expected_bytes, "the correction")

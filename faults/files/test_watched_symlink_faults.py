@@ -56,13 +56,14 @@ def test_link_to_temporary_file_leaves_no_mark(cluster: Cluster, has_link: bool)
 
 
 @pytest.mark.parametrize("target", ["sent/2027/flows.csv", "sent/flows.csv"], ids=["dated-archive", "control"])
-def test_link_into_archive_keeps_withdrawal(cluster: Cluster, target: str) -> None:
+@pytest.mark.parametrize("name", ["latest", "other.csv"])
+def test_link_into_archive_keeps_withdrawal(cluster: Cluster, target: str, name: str) -> None:
     cluster.start_nodes()
     cluster.send_file("flows.csv", FIRST_CONTENT)
     time_range = ["--from", START, "--to", START + HOUR]
     cluster.run_command("records", "withdraw", "--tap", "a", *time_range, "--reason", "test", "--confirm")
     write_old_file(cluster.watched_directory / target, FIRST_CONTENT)
-    (cluster.watched_directory / "latest").symlink_to(target)
+    (cluster.watched_directory / name).symlink_to(target)
     stop_and_publish(cluster, cluster.start_tap("--watch", "watched"))
     assert cluster.get_total_bytes() == 0
 

@@ -69,7 +69,9 @@ def test_new_records_beside_expired_file_of_previous_release_count(cluster, offs
     send_file_before_upgrade(cluster, "SPLITPATH_0_3_BINARY", build_records(range(120), 1000))
     expire_first_hours(cluster)
     records = build_records(range(119), 2000, START + offset, dst_port=443 if offset else 80)
-    cluster.send_file("late.csv", encode_csv(records))
+    result = cluster.send_file("late.csv", encode_csv(records), check=False)
+    assert is_refusal(result) and "--allow-duplicates" in result.stderr
+    cluster.send_file("late.csv", encode_csv(records), "--allow-duplicates")
     cluster.wait_until(lambda: get_range_bytes(cluster) == 358_000, "the late records")
 
 

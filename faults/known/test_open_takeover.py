@@ -35,6 +35,7 @@ def test_gap_between_killed_tap_and_file_is_marked(cluster):
 def test_rows_after_writer_that_exits_at_row_end_are_marked(cluster):
     """N252: the first writer fails directly after row 400, and the second begins with row 500."""
     cluster.start_nodes()
+    cluster.declare_exporter(is_continuous=True)
     records = [build_record(START + second, 1000, build_key(second)) for second in range(3600)]
     for part in (records[:400], records[500:]):
         cluster.run_tap("--stdin", "--max-delay", f"{MAX_DELAY}s", stdin=encode_csv(part).decode())

@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from cluster_driver import Cluster
+from cluster_driver import MAX_DELAY, Cluster
 from flow_encoding import INTERVAL, START, build_key, build_nfdump_row, build_record, encode_nfdump
-from interval_checker import assert_exact_and_complete
+from interval_checker import assert_exact_and_complete, assert_measured_intervals_exact
 from test_stopped_pipe import start_pipe_tap
 
 
@@ -42,3 +42,19 @@ def test_complete_retry_of_failed_run_is_complete(cluster: Cluster, failed_outpu
             cluster.run_tap("--stdin", "--time-zone", "UTC", stdin=failed_output, check=False)
         cluster.run_tap("--stdin", "--time-zone", "UTC", stdin=encode_nfdump(rows).decode())
     assert_exact_and_complete(cluster)
+
+
+@pytest.mark.parametrize(
+    ("first_index", "has_failed_run"),
+    [(0, False), (1799, True), (1800, False), (1801, False), (1801, True)],
+    ids=["whole-file", "last-row", "adjoining", "one-row-missing", "failed-run"],
+)
+def test_continuous_runs_must_repeat_last_row(cluster: Cluster, first_index: int, has_failed_run: bool) -> None:
+    """N252, N353, N354: the first run ends with row 1799, and the second begins with row `first_index`."""
+    cluster.start_nodes()
+    cluster.declare_exporter(is_continuous=True)
+    rows = [json.dumps(build_record(START + second, 2000, build_key(second))) + "\n" for second in range(3600)]
+    for text in ["".join(rows[:1800]), *['{"start":'] * has_failed_run, "".join(rows[first_index:])]:
+        cluster.run_tap("--stdin", "--max-delay", f"{MAX_DELAY}s", stdin=text)
+    assert_measured_intervals_exact(cluster)
+    assert cluster.is_complete() == (first_index < 1800)

@@ -55,6 +55,9 @@ impl<'a> ExportMessage<'a> {
                 "the header states {length_or_count} bytes, and the message has {}",
                 message.len()
             ),
+            0 if matches!(length_or_count, 2..=5) => bail!(
+                "sFlow version {length_or_count} is not read; collect it with sfcapd, and send the output of nfdump -o json"
+            ),
             _ => bail!("expected version 5, 9 or 10, got {version}"),
         };
         let mut time = ExportTime {

@@ -317,8 +317,8 @@ pub trait LedgerStore: Send + Sync {
 
     /// For a supplement that holds the lock, keeps the live tap from saving records that end in `reservation.time_ms` until
     /// the commit. Later queries include all that it saved before. Returns the ledger's new version, and the live tap's
-    /// position after those records. Needs cluster version 4.
-    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Bytes)>;
+    /// position after those records, or `None` if that tap has not acknowledged the reservation within the timeout.
+    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Option<Bytes>)>;
 
     /// Returns whether the source, which has sent records under a reservation, must commit because the live tap waits.
     fn is_release_due(&self) -> bool;

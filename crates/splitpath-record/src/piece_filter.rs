@@ -3,9 +3,7 @@
 use crate::prefetch::prefetch_element;
 use crate::record_digest::{combine_endpoints, hash_address};
 use crate::time::{INTERVAL_MS, SLICE_MS};
-use crate::{
-    BlockError, BlockReader, MAX_TIME_UNIT_MS, PacketChecksum, RecordDigest, RowGroup, SequenceSet, mix_words,
-};
+use crate::{BlockError, BlockReader, Checksum, MAX_TIME_UNIT_MS, RecordDigest, RowGroup, SequenceSet, mix_words};
 use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
@@ -24,10 +22,21 @@ pub struct CandidateFilter {
     words: Bytes,
 }
 
-/// Returns the hash of the key, and that of the key and the end. The second one excludes most pieces of a hot key.
+/// Returns the hashes of the key with the end, and with the bytes. They exclude most pieces of a hot key.
 #[inline(always)]
-fn list_hashes(record: &RecordDigest) -> [u64; 2] {
-    [record.key_hash, mix_words(record.key_hash, record.end_ms)]
+fn hash_values(record: &RecordDigest) -> [u64; 2] {
+    [record.end_ms, record.byte_count].map(|value| mix_words(record.key_hash, value))
+}
+
+/// Returns the hash of the key, and that of the key and the end. If the times may be rounded, the original has another end, so
+/// the hash with the bytes follows.
+#[inline(always)]
+fn list_hashes(record: &RecordDigest, selects_all_ends: bool) -> impl Iterator<Item = u64> + use<> {
+    let [end_hash, bytes_hash] = hash_values(record);
+    let needs_bytes = !selects_all_ends && has_whole_second(record);
+    [record.key_hash, end_hash, bytes_hash]
+        .into_iter()
+        .take(2 + usize::from(needs_bytes))
 }
 
 #[inline(always)]
@@ -62,10 +71,10 @@ impl CandidateFilter {
         // A large filter accepts more false matches, so that it misses the CPU cache less often.
         let mut words = vec![0_u64; candidate_count.min(Self::get_capacity() / 32).max(candidate_count / 4)];
         let mut slices_ms = SequenceSet::default();
-        let mut second_count = 0;
         let mut minute_count = 0;
+        let is_rounded = 2 * candidates.clone().filter(|record| has_whole_second(record)).count() > candidate_count;
         for record in candidates {
-            for hash in list_hashes(record) {
+            for hash in list_hashes(record, is_rounded) {
                 let (index, mask) = locate_bits(hash, words.len());
                 words[index] |= mask;
             }
@@ -73,7 +82,6 @@ impl CandidateFilter {
             if slices_ms.find_first_missing(start_ms) <= record.end_ms {
                 slices_ms.insert_range(start_ms / SLICE_MS * SLICE_MS..(record.end_ms / SLICE_MS + 1) * SLICE_MS);
             }
-            second_count += usize::from(has_whole_second(record));
             minute_count += usize::from(record.is_rounded_to(MAX_TIME_UNIT_MS));
         }
         if 2 * minute_count > candidate_count {
@@ -81,7 +89,7 @@ impl CandidateFilter {
         }
         Self {
             slices_ms: slices_ms.limit_range_count(MAX_RANGE_COUNT),
-            is_rounded: 2 * second_count > candidate_count,
+            is_rounded,
             words: words.into_iter().flat_map(u64::to_le_bytes).collect(),
         }
     }
@@ -105,7 +113,9 @@ impl CandidateFilter {
     #[inline(always)]
     pub fn selects_piece(&self, piece: &RecordDigest) -> bool {
         self.contains_hash(piece.key_hash)
-            && (self.is_rounded || has_whole_second(piece) || self.contains_hash(list_hashes(piece)[1]))
+            && (self.is_rounded
+                || has_whole_second(piece)
+                || hash_values(piece).into_iter().any(|hash| self.contains_hash(hash)))
             && self.slices_ms.contains(piece.get_start_ms())
     }
 
@@ -115,7 +125,7 @@ impl CandidateFilter {
             && (self.is_rounded || !other.is_rounded)
             && candidates
                 .iter()
-                .flat_map(list_hashes)
+                .flat_map(|record| list_hashes(record, self.is_rounded))
                 .all(|hash| self.contains_hash(hash))
     }
 }
@@ -210,14 +220,16 @@ impl PieceFilter {
             let group = partial.decode_counters()?;
             for &index in &slot_indexes {
                 let record = group.get_record(index / 2, index % 2);
-                let piece = RecordDigest {
+                let attributes = &reader.attributes()[record.attributes_index as usize];
+                let mut piece = RecordDigest {
                     key_hash: key_hashes[index],
                     end_ms: get_end_ms(group, index),
                     duration_ms: record.duration_ms,
                     byte_count: record.byte_count,
                     record_tag: 0,
-                    direction: reader.attributes()[record.attributes_index as usize].direction,
-                    packet_checksum: PacketChecksum::from_count(record.packet_count),
+                    direction: attributes.direction,
+                    packet_checksum: Checksum::from_packet_count(record.packet_count),
+                    evidence_checksum: Checksum::default(),
                 };
                 let [first_index, second_index] = group
                     .record_indexes
@@ -229,6 +241,9 @@ impl PieceFilter {
                     && (has_time || self.candidates.selects_piece(&piece))
                     && (self.min_key_hash..=self.max_key_hash).contains(&piece.key_hash)
                 {
+                    let server_name = reader.get_server_name(record.server_name_index as usize);
+                    let evidence = [attributes.app_protocol, server_name, attributes.content_type];
+                    piece.evidence_checksum = Checksum::from_evidence(evidence, attributes.is_bypassed);
                     pieces.push(piece);
                 }
             }

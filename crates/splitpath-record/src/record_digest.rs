@@ -5,6 +5,7 @@ use crate::{Direction, Endpoint, Record};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The coarsest rounding of times that is recognised. Every interval boundary is a multiple of it.
 pub const MAX_TIME_UNIT_MS: u64 = 60_000;
@@ -19,42 +20,55 @@ pub struct RecordDigest {
     /// 0 for a whole record. For a piece of a cut record, a hash of that record, since two records can have an equal piece.
     pub record_tag: u16,
     pub direction: Direction,
-    /// Known only for a piece of the log. A node sends these after the digests, where earlier releases ignore them.
+    /// Known only for a piece of the log. A node sends the checksums after the digests, where earlier releases ignore them.
     #[serde(skip)]
-    pub packet_checksum: PacketChecksum,
+    pub packet_checksum: Checksum<u8>,
+    #[serde(skip)]
+    pub evidence_checksum: Checksum<u32>,
 }
 
-/// A residue of a packet count, or 0 if that is unknown. Packets do not identify a record, so all values compare as equal.
-#[derive(Clone, Copy, Debug, Default, Eq)]
-pub struct PacketChecksum(pub u8);
+/// Summarizes fields that do not identify a record, so all values compare as equal. 0 means unknown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Checksum<T>(pub T);
 
-impl PacketChecksum {
-    const MODULUS: u64 = 251;
-
-    pub fn from_count(packet_count: u64) -> Self {
-        Self((packet_count % Self::MODULUS) as u8 + u8::from(packet_count > 0))
+impl Checksum<u8> {
+    /// Returns a residue of `packet_count`, or 0 if the record has no packet count.
+    pub fn from_packet_count(packet_count: u64) -> Self {
+        const MODULUS: u64 = 251;
+        Self((packet_count % MODULUS) as u8 + u8::from(packet_count > 0))
     }
 }
 
-impl PartialEq for PacketChecksum {
+impl Checksum<u32> {
+    /// `evidence` has the `app_protocol`, `server_name` and `content_type`. Nodes and taps must agree on the result.
+    pub fn from_evidence(evidence: [&[u8]; 3], is_bypassed: bool) -> Self {
+        // A block stores only this many bytes of a value.
+        let hash_value = |seed, value: &[u8]| xxh3_64_with_seed(&value[..value.len().min(u8::MAX.into())], seed);
+        Self(evidence.into_iter().fold(is_bypassed.into(), hash_value) as u32 | 1)
+    }
+}
+
+impl<T> PartialEq for Checksum<T> {
     fn eq(&self, _: &Self) -> bool {
         true
     }
 }
 
-impl Ord for PacketChecksum {
+impl<T> Eq for Checksum<T> {}
+
+impl<T> Ord for Checksum<T> {
     fn cmp(&self, _: &Self) -> Ordering {
         Ordering::Equal
     }
 }
 
-impl PartialOrd for PacketChecksum {
+impl<T> PartialOrd for Checksum<T> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl Hash for PacketChecksum {
+impl<T> Hash for Checksum<T> {
     fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
@@ -71,7 +85,8 @@ impl RecordDigest {
             byte_count: record.byte_count,
             record_tag: 0,
             direction: record.direction,
-            packet_checksum: PacketChecksum::default(),
+            packet_checksum: Checksum::default(),
+            evidence_checksum: Checksum::default(),
         }
     }
 

@@ -22,6 +22,9 @@ pub trait Source: Send {
         Ok(())
     }
 
+    /// Called for a live source when the log's first time has advanced. The source deletes the addresses that it wrote earlier.
+    fn set_retention_floor(&mut self, _floor_ms: u64) {}
+
     /// Called before each read with the time of the cluster's clock, if that bounds the watermark.
     fn set_cluster_time(&mut self, _cluster_ms: u64) {}
 

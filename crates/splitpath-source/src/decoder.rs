@@ -39,6 +39,9 @@ pub trait Decoder: Send {
     /// files, and after the last, to take the state back. Formats without such state leave `collector` as it is.
     fn swap_collector(&mut self, _collector: &mut Collector) {}
 
+    /// Replaces the options of a text decoder by the same ones with other profiles.
+    fn set_exporter_options(&mut self, _options: &ExporterOptions) {}
+
     /// For a decoder that emits only one link's records, returns the latest start of all links that may become a
     /// watermark, and the number of outliers after it. A link without records then delays no report.
     fn find_latest_input_start(&self, _clock_ms: u64) -> Option<(u64, u64)> {

@@ -8,7 +8,8 @@ use crate::link_decoder::LinkDecoder;
 use crate::scan_output::ScanOutput;
 use crate::text::{CsvDecoder, JsonDecoder, RowLimiter};
 use crate::trace::{TRACE_MAGIC, TraceDecoder};
-use splitpath_netflow::{Collector, ExportedRun, RecordOutput, is_ipfix};
+use crate::unsupported_format::UnsupportedFormat;
+use splitpath_netflow::{Collector, ExportedRun, ExporterOptions, RecordOutput, is_ipfix};
 use splitpath_record::{Record, StatedAssumption};
 
 /// Returns the decoder for a stream that begins with `leading_bytes`, which holds at least its first non-blank line.
@@ -21,6 +22,7 @@ pub(crate) fn create_format_decoder(leading_bytes: &[u8], options: &DecodeOption
     let decoder: Box<dyn Decoder> = match leading_bytes.trim_ascii_start() {
         _ if is_ipfix(leading_bytes) => return Box::new(IpfixDecoder::new(options.exporter.clone())),
         _ if leading_bytes.starts_with(TRACE_MAGIC) => Box::new(TraceDecoder::default()),
+        _ if let Some(format) = UnsupportedFormat::detect(leading_bytes) => Box::new(format),
         [b'{' | b'[', ..] => Box::new(RowLimiter::new(JsonDecoder::new(options))),
         _ => Box::new(RowLimiter::new(CsvDecoder::new(options))),
     };
@@ -68,6 +70,10 @@ impl Decoder for ExporterOptionCheck {
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
         self.decoder.scan_unit(input, is_last, output)
+    }
+
+    fn set_exporter_options(&mut self, options: &ExporterOptions) {
+        self.decoder.set_exporter_options(options);
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -27,6 +27,7 @@ pub mod testing;
 mod text;
 mod trace;
 mod transitions;
+mod unsupported_format;
 
 pub use decoder::{DecodeOptions, DecodeResult, Decoder, MAX_UNIT_BYTES};
 pub use defects::Defects;

@@ -145,6 +145,10 @@ impl Source for SharedPositionSource {
         }
     }
 
+    fn set_retention_floor(&mut self, floor_ms: u64) {
+        self.source.set_retention_floor(floor_ms);
+    }
+
     fn set_cluster_time(&mut self, cluster_ms: u64) {
         self.source.set_cluster_time(cluster_ms);
     }

@@ -2,7 +2,7 @@
 
 use crate::files::RecordList;
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{MAX_TIME_UNIT_MS, PacketChecksum, Record, RecordDigest, SequenceSet, mix_words};
+use splitpath_record::{Checksum, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet, mix_words};
 use splitpath_runtime::get_limits;
 use std::collections::BTreeMap;
 
@@ -156,7 +156,7 @@ impl RecordTally {
         }
         self.digests.push(digest_record(&whole));
         self.records.push_record(&RecordDigest {
-            packet_checksum: PacketChecksum::from_count(record.packet_count),
+            packet_checksum: Checksum::from_packet_count(record.packet_count),
             ..whole
         });
         if self.digests.len() as u64 == self.digest_limit {

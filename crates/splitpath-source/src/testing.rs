@@ -32,6 +32,7 @@ struct StoredLedger {
     query_counts: [u64; 2],
     is_locked: bool,
     is_contended: bool,
+    has_unresponsive_live_tap: bool,
     budget_bytes: Option<u64>,
     blobs: BTreeMap<Digest, Bytes>,
 }
@@ -124,6 +125,12 @@ impl MemoryLedger {
         std::mem::take(&mut self.0.lock().query_counts)
     }
 
+    /// Makes later sources supplements whose reservations time out.
+    pub fn add_unresponsive_live_tap(&self) {
+        let mut stored = self.0.lock();
+        (stored.has_unresponsive_live_tap, stored.run_start.is_supplement) = (true, true);
+    }
+
     pub fn set_budget_bytes(&self, budget_bytes: u64) {
         self.0.lock().budget_bytes = Some(budget_bytes);
     }
@@ -171,8 +178,10 @@ impl LedgerStore for MemoryLedger {
         Box::pin(ready(Ok((stored.version, Arc::new(stored.ledger.clone())))))
     }
 
-    fn reserve_times(&self, _: TimeReservation) -> LedgerRequest<(u64, Bytes)> {
-        Box::pin(ready(Ok((self.0.lock().version, Bytes::new()))))
+    fn reserve_times(&self, _: TimeReservation) -> LedgerRequest<(u64, Option<Bytes>)> {
+        let stored = self.0.lock();
+        let live_position = (!stored.has_unresponsive_live_tap).then(Bytes::new);
+        Box::pin(ready(Ok((stored.version, live_position))))
     }
 
     fn is_release_due(&self) -> bool {

@@ -219,12 +219,9 @@ impl Storage {
         }
         batches.retain(|batch| !batch.pieces.is_empty());
         let mut body = postcard::to_vec(&batches)?;
-        body.extend(
-            batches
-                .iter()
-                .flat_map(|batch| &batch.pieces)
-                .map(|piece| piece.packet_checksum.0),
-        );
+        let pieces = batches.iter().flat_map(|batch| &batch.pieces);
+        body.extend(pieces.clone().map(|piece| piece.packet_checksum.0));
+        body.extend(pieces.flat_map(|piece| piece.evidence_checksum.0.to_le_bytes()));
         Ok((page, vec![body.into()]))
     }
 

@@ -369,7 +369,7 @@ impl LedgerStore for ClusterLedgerStore {
         })
     }
 
-    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Bytes)> {
+    fn reserve_times(&self, reservation: TimeReservation) -> LedgerRequest<(u64, Option<Bytes>)> {
         let stream = self.stream;
         let client = self.client.clone();
         let locked = self.locked.clone();
@@ -377,17 +377,19 @@ impl LedgerStore for ClusterLedgerStore {
         let reservations = self.reservations.clone();
         self.submit_request(async move {
             let version = locked.lock().version;
-            let version = (reservations.reserve_times(&client, stream, version, reservation, &live_prefix)).await?;
+            let (version, is_acknowledged) =
+                (reservations.reserve_times(&client, stream, version, reservation, &live_prefix)).await?;
             locked.lock().version = version;
             let acknowledged = live_prefix.lock().clone();
             let prefix = match acknowledged {
+                _ if !is_acknowledged => return Ok((version, None)),
                 Some((_, prefix)) => prefix,
                 None => {
                     let state = retry_operation("read the live tap's position", None, || client.fetch_state()).await?;
                     state.streams.taps[&stream.tap].get_resume_point()
                 }
             };
-            Ok((version, split_position(&prefix.source_position).0))
+            Ok((version, Some(split_position(&prefix.source_position).0)))
         })
     }
 

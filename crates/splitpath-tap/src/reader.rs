@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
+use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{
     AlarmKind, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
     TapDiagnostics,
@@ -30,6 +31,7 @@ use tokio::time::{Instant, sleep_until};
 /// The period of the empty batches with which an idle source advances its watermark.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const RETENTION_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const EXPORTERS_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const FORWARDED_INPUT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -259,6 +261,33 @@ impl SourceReader {
                         tracing::warn!("{error:#}");
                     }
                 }
+            }
+        }
+    }
+
+    /// Returns a future that tells a live source each hour that the log has deleted.
+    pub fn follow_retention<'a>(
+        &self,
+        client: &'a ControlClient,
+        config: &'a TapConfig,
+    ) -> impl Future<Output = ()> + use<'a> {
+        let (worker, input) = (self.worker.clone(), self.input.clone());
+        async move {
+            let mut known_ms = 0;
+            if !config.is_live {
+                return;
+            }
+            loop {
+                if let Ok(state) = client.fetch_state().await
+                    && let floor_ms = align_down(state.processing.live.get_floor().0, HOUR_MS)
+                    && std::mem::replace(&mut known_ms, floor_ms) != floor_ms
+                {
+                    let input = input.clone();
+                    worker
+                        .run_blocking(move || input.lock().source.set_retention_floor(floor_ms))
+                        .await;
+                }
+                tokio::time::sleep(RETENTION_POLL_INTERVAL).await;
             }
         }
     }

@@ -45,7 +45,8 @@ pub(crate) struct ReservationHolder {
 }
 
 impl ReservationHolder {
-    /// `stream` must hold the lock of `version`. Returns the ledger's new version.
+    /// `stream` must hold the lock of `version`. Returns the ledger's new version, and false if the live tap has
+    /// neither acknowledged the reservation nor ended within [`PEER_TIMEOUT`].
     pub async fn reserve_times(
         &self,
         client: &ControlClient,
@@ -53,7 +54,7 @@ impl ReservationHolder {
         version: u64,
         reservation: TimeReservation,
         live_prefix: &LivePrefix,
-    ) -> Result<u64> {
+    ) -> Result<(u64, bool)> {
         let backoff = self.state.lock().backoff;
         if !backoff.is_zero() {
             sleep(backoff).await;
@@ -88,9 +89,10 @@ impl ReservationHolder {
             anyhow::Ok(None)
         });
         let acknowledged = timeout(PEER_TIMEOUT, wait_for_acknowledgement).await;
+        let is_acknowledged = acknowledged.is_ok();
         *live_prefix.lock() = acknowledged.unwrap_or(Ok(None))?;
         self.state.lock().unused = Some((version + 1, Instant::now()));
-        Ok(version + 1)
+        Ok((version + 1, is_acknowledged))
     }
 
     /// See [`LedgerStore::is_release_due`](splitpath_record::LedgerStore::is_release_due).

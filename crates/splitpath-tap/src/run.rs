@@ -127,6 +127,7 @@ pub async fn run_tap(
     );
     let follow_version = reader.follow_cluster_version(&client, cluster_version);
     let follow_exporters = reader.follow_exporters(&client, &config);
+    let follow_retention = reader.follow_retention(&client, &config);
     let follow_forwarded_input = reader.follow_forwarded_input(&client, stream);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
@@ -177,7 +178,7 @@ pub async fn run_tap(
             follow_version.await;
             follow_exporters.await
         },
-        follow_ledger,
+        futures::future::join(follow_retention, follow_ledger),
         reservations.follow_requests(&client, stream.tap),
     );
     let result = tokio::select! {

@@ -79,8 +79,17 @@ pub(crate) async fn read_saved_pieces(
             };
             let (page, body) = retry_while_available(&client, timeout, || read_page(&client, &state, &request)).await?;
             let (mut batches, checksums) = postcard::take_from_bytes::<Vec<BatchPieces>>(&body)?;
-            for (piece, &checksum) in batches.iter_mut().flat_map(|batch| &mut batch.pieces).zip(checksums) {
+            let piece_count = batches.iter().map(|batch| batch.pieces.len()).sum();
+            // A node of 0.4.0 sends no checksums of the evidence.
+            let (packet_checksums, evidence_checksums) = checksums.split_at_checked(piece_count).unwrap_or_default();
+            let mut evidence_checksums = evidence_checksums.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+            for (piece, &checksum) in batches
+                .iter_mut()
+                .flat_map(|batch| &mut batch.pieces)
+                .zip(packet_checksums)
+            {
                 piece.packet_checksum.0 = checksum;
+                piece.evidence_checksum.0 = evidence_checksums.next().unwrap_or(0);
             }
             saved.add_batches(batches);
             saved.retained_from_ms = saved.retained_from_ms.max(page.retained_from_ms);

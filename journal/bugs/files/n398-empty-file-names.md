@@ -6,3 +6,4 @@
 - **Fix.** The exporter state lists a hash of each earlier file name without its digits. An empty file with such a name is refused and marked.
 - **Cost.** 8 bytes for each of up to 512 series. A series whose names also differ in letters needs the extension `.json`: its empty file cannot be told from a marker file. A writer that delivers a file of length 0 for an idle link gives the same input as a failed one, so that file is refused too, and its deletion lifts the mark.
 - **Test.** `faults/files/test_empty_file_names.py`.
+- **In 0.5.0.** Every empty file after rows of nfdump is now refused, except for documented marker names.

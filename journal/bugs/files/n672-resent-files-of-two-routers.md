@@ -7,3 +7,4 @@
 - **Cost.** One more pass over such a file. Rows of nfdump have no sequence numbers, and routers can share a domain id: send such files again one router after the other.
 - **Test.** `faults/files/test_repeated_starts_of_two_routers.py`.
   Expected to fail: `test_resent_files_restore_withdrawn_interval` in `faults/files/test_resent_alternating_files.py`.
+- **In 0.5.0.** The state is also kept if no record starts before those of the file's first reading, which shows that it has all predecessors.

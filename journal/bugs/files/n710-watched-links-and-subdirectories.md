@@ -7,3 +7,4 @@
 - **Cost.** Subdirectories are still neither read nor marked. One with new input cannot be told from an operator's store of withdrawn files, which must not count again, nor from an archive, which must not block a bill. Such a store raises the alarm until its name begins with a dot.
 - **Test.** `faults/files/test_watched_symlinks.py`.
   Expected to fail: `test_file_in_subdirectory_is_counted_or_marked` in `faults/files/test_watched_subdirectory.py`.
+- **In 0.5.0.** Files in subdirectories are now marked in place, under their inodes, until they are moved up or hidden.

@@ -6,3 +6,4 @@
 - **Fix.** Not tried.
 - **Cost.** None.
 - **Test.** `faults/files/test_watched_link_targets.py`, which fails.
+- **In 0.5.0.** A link is now judged by its own name. One below `sent/` is compared as a possible archive.

@@ -6,3 +6,4 @@
 - **Fix.** A stop within 250 ms of the end interrupts the text, as in [L12](../cluster/l12-stopped-text-pipe.md). An end over 1 s after the last row is irregular, as in [N251](n251-truncated-pipe.md), if the next run's times do not continue it. The manual's command now has `-n +1`, which loses nothing.
 - **Cost.** A piped run of over 1 s takes 250 ms longer. A writer that alone is terminated within 1 s of a complete row gives the same input as `cat` of a complete file, so that stays unmarked.
 - **Test.** `faults/live/test_followed_file.py`.
+- **In 0.5.0.** With `is_continuous`, the end of each run is a gap until its last row is repeated. That also covers N353 and N354.

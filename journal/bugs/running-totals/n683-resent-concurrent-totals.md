@@ -6,3 +6,4 @@
 - **Fix.** None; there was no time to build one. Accepting such an overlap without that field could count a total twice.
 - **Cost.** None.
 - **Test.** `faults/files/test_resent_concurrent_totals.py`, which fails.
+- **In 0.5.0.** A saved piece includes a new one only if its record lasts at least as long. The other flow's record ends earlier.

@@ -1,5 +1,6 @@
 //! Finds the traffic that a link lacks although no sequence number shows a loss.
 
+mod file_numbers;
 mod findings;
 mod inherited_faults;
 mod mark_set;

@@ -1,35 +1,30 @@
 //! Marks the time of a file that is missing from a series of another collector's files.
 //!
-//! Rows have no sequence numbers, so the numbers in the file names show a gap, and the ends of the rows its time.
+//! Rows have no sequence numbers. If the rotation period is declared, each period needs a file. Otherwise a silence between
+//! the rows of two files is a gap, unless the numbers in their names are consecutive.
 
+use super::file_numbers::{FileNumber, SeriesSteps, is_between};
 use super::mark_set::{MarkSet, remove_old_ranges};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, parse_compact_time_ms};
-use splitpath_record::{DatedQuality, SequenceSet};
-use std::collections::{BTreeMap, VecDeque};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, format_time};
+use splitpath_record::{AlarmKind, DatedQuality, LinkExporters, SequenceSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::Range;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A week of 5-minute files of one exporter. The marks of older files are final.
 const MAX_ENTRY_COUNT: usize = 2048;
-/// A file's number can be read as a counter, or as ending in HH, HHMM or HHMMSS, unless it is a whole date or timestamp.
-const READING_COUNT: usize = 5;
 /// An idle timeout, by which a row can end before those of an earlier file. Files that are further apart can reuse a name.
 const MAX_IDLE_TIMEOUT_MS: u64 = HOUR_MS / 2;
-
-/// The last number in a file's name, and the hash of the rest.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct FileNumber {
-    series_id: u64,
-    number: u64,
-}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct RowTimes {
     first_start_ms: u64,
     first_end_ms: u64,
     last_end_ms: u64,
+    /// When the collector received the first and the last row, which decides their file. 0 if that is unknown.
+    #[serde(with = "splitpath_record::since_v5")]
+    received_ms: [u64; 2],
 }
 
 /// The rows of one exporter in one file.
@@ -39,6 +34,35 @@ struct RowFile {
     exporter: Option<IpAddr>,
     /// `None` for a file without any record.
     times: Option<RowTimes>,
+    /// The further numbers of its name.
+    #[serde(with = "splitpath_record::since_v5")]
+    other_numbers: Vec<FileNumber>,
+}
+
+impl RowFile {
+    fn iter_numbers(&self) -> impl Iterator<Item = &FileNumber> {
+        self.name.iter().chain(&self.other_numbers)
+    }
+
+    fn find_number(&self, series_id: u64) -> Option<u64> {
+        self.iter_numbers()
+            .find(|name| name.series_id == series_id)
+            .map(|name| name.number)
+    }
+}
+
+impl RowTimes {
+    /// Returns the times at which the file was open for its first and its last row.
+    fn get_received_ms(&self) -> [u64; 2] {
+        self.received_ms
+            .map(|time_ms| if time_ms > 0 { time_ms } else { self.last_end_ms })
+    }
+}
+
+/// The files of one exporter that have a number of one series.
+struct Series {
+    files: Vec<(u64, RowTimes)>,
+    steps: SeriesSteps,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,68 +85,26 @@ pub struct RowFiles {
 pub struct FileRows(BTreeMap<Option<IpAddr>, RowTimes>);
 
 impl FileRows {
-    pub(crate) fn add_row(&mut self, exporter: Option<IpAddr>, start_ms: u64, end_ms: u64) {
+    pub(crate) fn add_row(&mut self, exporter: Option<IpAddr>, start_ms: u64, end_ms: u64, received_ms: Option<u64>) {
         let times = self.0.entry(exporter).or_insert(RowTimes {
             first_start_ms: start_ms,
             first_end_ms: end_ms,
             last_end_ms: end_ms,
+            received_ms: [0; 2],
         });
+        if let Some(received_ms) = received_ms {
+            let [first_ms, last_ms] = times.received_ms;
+            let first_ms = if first_ms > 0 {
+                first_ms.min(received_ms)
+            } else {
+                received_ms
+            };
+            times.received_ms = [first_ms, last_ms.max(received_ms)];
+        }
         times.first_start_ms = times.first_start_ms.min(start_ms);
         times.first_end_ms = times.first_end_ms.min(end_ms);
         times.last_end_ms = times.last_end_ms.max(end_ms);
     }
-}
-
-impl FileNumber {
-    fn parse(name: &[u8]) -> Option<Self> {
-        let (stem, suffix) = name.split_at(name.iter().rposition(u8::is_ascii_digit)? + 1);
-        let digit_count = stem.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
-        let (prefix, digits) = stem.split_at(stem.len() - digit_count);
-        Some(Self {
-            series_id: xxh3_64_with_seed(prefix, xxh3_64(suffix)),
-            number: str::from_utf8(digits).ok()?.parse().ok()?,
-        })
-    }
-}
-
-/// Returns the distance from `previous` to `next` under each reading for which it is valid and positive.
-fn measure_steps(previous: u64, next: u64) -> [Option<u64>; READING_COUNT] {
-    if let Some((previous_ms, next_ms)) = parse_compact_time_ms(previous).zip(parse_compact_time_ms(next)) {
-        // Like a time of day, a local time that steps back has a step of almost a day.
-        let step_ms = (next_ms.checked_sub(previous_ms)).or((next_ms + DAY_MS).checked_sub(previous_ms));
-        return [None, None, None, None, step_ms.filter(|&step_ms| step_ms > 0)];
-    }
-    let measure_clock_step = |minute_field_count: u32| {
-        let parse_time = |mut number: u64| {
-            let (mut time, mut unit) = (0, 1);
-            for radix in std::iter::repeat_n(60, minute_field_count as usize).chain([24]) {
-                time += unit * Some(number % 100).filter(|&field| field < radix)?;
-                (number, unit) = (number / 100, unit * radix);
-            }
-            Some(time)
-        };
-        let day_length = 24 * 60u64.pow(minute_field_count);
-        Some((parse_time(next)? + day_length - parse_time(previous)?) % day_length)
-    };
-    [
-        next.checked_sub(previous),
-        measure_clock_step(0),
-        measure_clock_step(1),
-        measure_clock_step(2),
-        None,
-    ]
-    .map(|step| step.filter(|&step| step > 0))
-}
-
-/// Returns whether one of `steps` is that of `min_steps` across the hour that daylight saving time skips or repeats.
-fn is_clock_change(steps: [Option<u64>; READING_COUNT], min_steps: [Option<u64>; READING_COUNT]) -> bool {
-    // The readings that cannot be a short counter, with their units in an hour.
-    [(2, 60), (3, 3600), (4, HOUR_MS)]
-        .into_iter()
-        .any(|(index, hour_length)| {
-            (steps[index].zip(min_steps[index]))
-                .is_some_and(|(step, min_step)| [hour_length, 23 * hour_length].contains(&(step - min_step)))
-        })
 }
 
 /// Returns whether a file fits between `previous` and `next`. Adjacent ones overlap by the exporter's idle timeout.
@@ -144,9 +126,15 @@ impl RowFiles {
         rows: FileRows,
         record_ms: &SequenceSet,
         live_ms: &SequenceSet,
+        exporters: &LinkExporters,
     ) -> Vec<DatedQuality> {
-        let name = FileNumber::parse(name);
-        let create_file = |exporter, times| RowFile { name, exporter, times };
+        let numbers = FileNumber::list_numbers(name);
+        let create_file = |exporter, times| RowFile {
+            name: Some(numbers[0]),
+            exporter,
+            times,
+            other_numbers: numbers[1..].to_vec(),
+        };
         let mut added = Vec::from_iter(
             rows.0
                 .into_iter()
@@ -162,10 +150,10 @@ impl RowFiles {
         self.files.retain(|file| !added.contains(file));
         self.files.extend(added.iter().cloned());
         let mut intervals = SequenceSet::default();
-        for bounds @ [previous, next] in self.find_gaps() {
+        for bounds @ [previous, next] in self.find_gaps(exporters) {
             let lead_ms = next.first_end_ms - next.first_start_ms;
             // The middle of a long gap is unmeasured, or marked as the silence of one exporter.
-            let (start_ms, end_ms) = (previous.last_end_ms, next.first_end_ms);
+            let (start_ms, end_ms) = (previous.last_end_ms, next.first_end_ms.max(previous.last_end_ms + 1));
             let margin_ms = (lead_ms + 2 * INTERVAL_MS).min(end_ms - start_ms);
             let ends_ms = [
                 start_ms.saturating_sub(lead_ms)..start_ms + margin_ms,
@@ -223,69 +211,156 @@ impl RowFiles {
         remove_old_ranges(&mut self.withdrawn_intervals);
     }
 
+    /// Returns the alarm that lasts while a listed gap is marked.
+    pub fn describe_gaps(&self) -> Option<(AlarmKind, String)> {
+        let first_ms = self.marks.intervals.ranges().last()?.start * INTERVAL_MS;
+        let text = format!(
+            "a file of nfdump is missing after {}, so intervals are partial until it is sent. If the link was only idle, \
+             declare file_period with `splitpath exporters set`; the next file then lifts the marks",
+            format_time(first_ms)
+        );
+        Some((AlarmKind::LostInput, text))
+    }
+
     /// Returns the rows on both sides of each missing file.
-    fn find_gaps(&self) -> Vec<[RowTimes; 2]> {
-        let mut all_series = BTreeMap::<_, Vec<_>>::new();
-        for file in &self.files {
-            if let Some((name, times)) = file.name.zip(file.times) {
-                all_series
-                    .entry((name.series_id, file.exporter))
-                    .or_default()
-                    .push((name.number, times));
-            }
+    fn find_gaps(&self, exporters: &LinkExporters) -> Vec<[RowTimes; 2]> {
+        let mut files_by_exporter = BTreeMap::<_, Vec<_>>::new();
+        for (index, file) in self.files.iter().enumerate() {
+            let files = files_by_exporter.entry(file.exporter).or_default();
+            files.extend(file.times.map(|times| (index, times)));
         }
         let mut gaps = Vec::new();
-        for ((series_id, exporter), mut series) in all_series {
-            series.sort_by_key(|&(number, times)| (times.last_end_ms, number));
-            let pairs = Vec::from_iter(
-                series
-                    .array_windows()
-                    .map(|&[previous, next]| (previous, next, measure_steps(previous.0, next.0))),
-            );
-            let min_steps: [_; READING_COUNT] =
-                std::array::from_fn(|index| pairs.iter().filter_map(|(.., steps)| steps[index]).min());
-            // Rounds to whole files, because names with seconds have jitter.
-            let skips_file = |steps: [_; READING_COUNT], index: usize| {
-                steps[index] > min_steps[index].map(|min_step| min_step + min_step / 2)
-            };
-            let is_successor = |number, next_number| {
-                let steps = measure_steps(number, next_number);
-                (steps.iter().rposition(Option::is_some)).is_some_and(|index| !skips_file(steps, index))
-            };
-            let silent_pairs = pairs
-                .iter()
-                .filter(|(previous, next, _)| has_silence(previous.1, next.1));
-            for &((number, previous), (_, next), steps) in silent_pairs {
-                let readings = || (0..READING_COUNT).filter(|&index| steps[index].is_some());
-                let silence_ms = previous.last_end_ms + 1..next.first_end_ms;
-                let fills_gap = |file: &RowFile| match file.times {
-                    Some(times) if times.last_end_ms < silence_ms.start || silence_ms.end <= times.first_end_ms => {
-                        false
-                    }
-                    Some(_) if file.exporter == exporter => true,
-                    _ => file.name.is_some_and(|name| {
-                        let own_steps = measure_steps(number, name.number);
-                        name.series_id == series_id
-                            && readings().any(|index| own_steps[index].is_some() && own_steps[index] < steps[index])
-                    }),
-                };
-                // If an exporter has few rows, the order of their ends can differ from that of the files.
-                let is_reordered_neighbour = |&(other_number, times): &(u64, RowTimes)| {
-                    previous.last_end_ms < times.last_end_ms + MAX_IDLE_TIMEOUT_MS
-                        && times.first_end_ms < next.first_end_ms + MAX_IDLE_TIMEOUT_MS
-                        && (is_successor(number, other_number)
-                            || is_successor(other_number, number) && times.last_end_ms > previous.last_end_ms)
-                };
-                if readings().next().is_some()
-                    && readings().all(|index| skips_file(steps, index))
-                    && !series.iter().any(is_reordered_neighbour)
-                    && !(silence_ms.end < silence_ms.start + HOUR_MS / 2 && is_clock_change(steps, min_steps))
-                    && !self.files.iter().any(fills_gap)
+        for (exporter, mut files) in files_by_exporter {
+            files.sort_by_key(|&(index, times)| (times.last_end_ms, self.files[index].name.map(|name| name.number)));
+            let all_series = self.collect_series(&files);
+            let find_period_ms = |time_ms| exporters.find_profile(exporter, None, time_ms)?.file_period_ms;
+            for (pair_index, &[(previous_index, previous), (next_index, next)]) in files.array_windows().enumerate() {
+                let indexes = [previous_index, next_index];
+                if has_silence(previous, next)
+                    && find_period_ms(previous.get_received_ms()[1]).is_none()
+                    && !self.are_numbered_consecutively(indexes, [previous, next], &all_series)
+                    && files[pair_index + 1..]
+                        .iter()
+                        .all(|(_, times)| times.first_end_ms >= next.first_end_ms)
                 {
+                    gaps.push([previous, next]);
+                }
+            }
+            files.sort_by_key(|(_, times)| times.get_received_ms());
+            let mut received_until_ms = 0;
+            for &[(previous_index, previous), (next_index, next)] in files.array_windows() {
+                received_until_ms = received_until_ms.max(previous.get_received_ms()[1]);
+                let missing_count = find_period_ms(received_until_ms).map_or(0, |period_ms| {
+                    (next.get_received_ms()[0] / period_ms).saturating_sub(received_until_ms / period_ms + 1)
+                });
+                if missing_count > 0 && self.count_idle_files([previous_index, next_index]) < missing_count {
                     gaps.push([previous, next]);
                 }
             }
         }
         gaps
+    }
+
+    /// `files` has the index and the times of each file of one exporter, in the order of those times.
+    fn collect_series(&self, files: &[(usize, RowTimes)]) -> BTreeMap<u64, Series> {
+        let mut files_by_series = BTreeMap::<_, Vec<_>>::new();
+        for &(index, times) in files {
+            for name in self.files[index].iter_numbers() {
+                files_by_series
+                    .entry(name.series_id)
+                    .or_default()
+                    .push((name.number, times));
+            }
+        }
+        let create_series = |(series_id, files): (_, Vec<(u64, _)>)| {
+            let steps = SeriesSteps::new(&Vec::from_iter(files.iter().map(|&(number, _)| number)));
+            (series_id, Series { files, steps })
+        };
+        files_by_series.into_iter().map(create_series).collect()
+    }
+
+    /// Returns the id and both numbers of each series that has the files at `indexes`.
+    fn iter_shared_series(&self, [previous, next]: [usize; 2]) -> impl Iterator<Item = (u64, [u64; 2])> {
+        self.files[previous].iter_numbers().filter_map(move |name| {
+            Some((
+                name.series_id,
+                [name.number, self.files[next].find_number(name.series_id)?],
+            ))
+        })
+    }
+
+    /// Returns the files that lack the exporter of the files at `indexes`, and have no rows outside the time of those.
+    fn iter_idle_files(&self, indexes: [usize; 2]) -> impl Iterator<Item = (usize, &RowFile)> {
+        let [previous, next] = indexes.map(|index| &self.files[index]);
+        self.files
+            .iter()
+            .enumerate()
+            .filter(move |(_, file)| match (file.times, previous.times.zip(next.times)) {
+                (Some(times), Some((previous_times, next_times))) => {
+                    file.exporter != previous.exporter
+                        && previous_times.last_end_ms < times.last_end_ms
+                        && times.first_end_ms < next_times.first_end_ms
+                }
+                _ => true,
+            })
+    }
+
+    /// Returns the number of such files between those at `indexes`: by their numbers, or else in the order of their delivery.
+    fn count_idle_files(&self, indexes: [usize; 2]) -> u64 {
+        let shared_series = Vec::from_iter(self.iter_shared_series(indexes));
+        let is_inside = |(index, file): &(usize, &RowFile)| match &shared_series[..] {
+            [] => {
+                (indexes[0] + 1..indexes[1]).contains(index)
+                    && indexes.iter().all(|&other| self.files[other].name != file.name)
+            }
+            _ => shared_series.iter().any(|&(series_id, [previous, next])| {
+                file.find_number(series_id)
+                    .is_some_and(|number| is_between(previous, number, next))
+            }),
+        };
+        let names = self
+            .iter_idle_files(indexes)
+            .filter(is_inside)
+            .flat_map(|(_, file)| file.name);
+        BTreeSet::from_iter(names.map(|name| (name.series_id, name.number))).len() as u64
+    }
+
+    /// Returns whether a series has a file for each step between the files at `indexes`, whose times are `previous` and `next`.
+    fn are_numbered_consecutively(
+        &self,
+        indexes: [usize; 2],
+        [previous, next]: [RowTimes; 2],
+        all_series: &BTreeMap<u64, Series>,
+    ) -> bool {
+        let may_change_clock = next.first_end_ms <= previous.last_end_ms + HOUR_MS / 2;
+        self.iter_shared_series(indexes)
+            .any(|(series_id, [first_number, last_number])| {
+                let Series { files, steps } = &all_series[&series_id];
+                // If an exporter has few rows, the order of their ends can differ from that of the files.
+                let is_reordered_neighbour = |&(number, times): &(u64, RowTimes)| {
+                    previous.last_end_ms < times.last_end_ms + MAX_IDLE_TIMEOUT_MS
+                        && times.first_end_ms < next.first_end_ms + MAX_IDLE_TIMEOUT_MS
+                        && (steps.is_successor(first_number, number)
+                            || steps.is_successor(number, first_number) && times.last_end_ms > previous.last_end_ms)
+                };
+                if steps.may_be_consecutive(first_number, last_number, may_change_clock)
+                    || files.iter().any(is_reordered_neighbour)
+                {
+                    return true;
+                }
+                let mut numbers = Vec::from_iter(
+                    self.iter_idle_files(indexes)
+                        .filter_map(|(_, file)| file.find_number(series_id)),
+                );
+                numbers.retain(|&number| is_between(first_number, number, last_number));
+                numbers.sort_by_key(|&number| (number < first_number, number));
+                numbers.dedup();
+                let chain = [&[first_number], &numbers[..], &[last_number]].concat();
+                // The steps of a series with two files are those of its chain.
+                let chain_steps = SeriesSteps::new(&chain);
+                let steps = if files.len() == 2 { &chain_steps } else { steps };
+                (chain.array_windows())
+                    .all(|&[previous, next]| steps.may_be_consecutive(previous, next, may_change_clock))
+            })
     }
 }

@@ -1,4 +1,4 @@
-//! Lifts the mark of a file that lacked its templates, once it is sent again.
+//! Lifts the mark of a file that lacked its templates, once its messages are sent again, in any files.
 
 use super::MAX_ENTRY_COUNT;
 use crate::{Defect, DefectKind, Output};
@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::{DatedQuality, SequenceSet, SourceQuality};
 use std::collections::VecDeque;
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 #[derive(Clone, Default)]
 struct CurrentFile {
     digest: u64,
+    /// Those of its first and its last message.
+    message_digests: Option<[u64; 2]>,
     /// The ledger lists a file with records, so its other sets never count when it is sent again.
     has_records: bool,
     unreported_mark: Option<DatedQuality>,
@@ -20,6 +22,9 @@ struct CurrentFile {
 pub(crate) struct UndecodedFiles {
     /// With the digest of their file. The latest comes first, and the oldest becomes final beyond `MAX_ENTRY_COUNT`.
     marks: VecDeque<(u64, DatedQuality)>,
+    /// The digest of each marked file, with those of its first and its last message, until they are read again.
+    #[serde(with = "splitpath_record::since_v5")]
+    awaited_messages: Vec<(u64, Vec<u64>)>,
     #[serde(skip)]
     current_file: Option<CurrentFile>,
 }
@@ -41,6 +46,13 @@ impl UndecodedFiles {
         let file = self.current_file.get_or_insert_default();
         file.digest = xxh3_64_with_seed(message, file.digest);
         file.has_records |= has_records;
+        if !file.has_records || !self.awaited_messages.is_empty() {
+            let digest = xxh3_64(message);
+            file.message_digests.get_or_insert([digest; 2])[1] = digest;
+            for (_, awaited) in &mut self.awaited_messages {
+                awaited.retain(|&other| other != digest);
+            }
+        }
         if let Some(mark) = file.unreported_mark.take_if(|_| has_records) {
             report_mark(mark, output);
         }
@@ -60,21 +72,30 @@ impl UndecodedFiles {
         true
     }
 
-    /// Replaces the mark of an earlier reading of the current file by its new one, if any.
+    /// Replaces the marks of the earlier files that the current one completes by its own mark, if any.
     pub fn finish_file(&mut self, output: &mut dyn Output) {
         let Some(file) = self.current_file.take() else {
             return;
         };
-        for (_, mut mark) in self.marks.iter().filter(|(digest, _)| *digest == file.digest).cloned() {
+        let repeated = self.awaited_messages.extract_if(.., |(_, awaited)| awaited.is_empty());
+        let file_digests = Vec::from_iter(repeated.map(|(digest, _)| digest).chain([file.digest]));
+        for (_, mut mark) in self
+            .marks
+            .iter()
+            .filter(|(digest, _)| file_digests.contains(digest))
+            .cloned()
+        {
             mark.quality = mark.quality.to_retraction();
             report_mark(mark, output);
         }
-        self.marks.retain(|(digest, _)| *digest != file.digest);
+        self.marks.retain(|(digest, _)| !file_digests.contains(digest));
         if let Some(mark) = file.unreported_mark {
             report_mark(mark.clone(), output);
             self.marks.truncate(MAX_ENTRY_COUNT - 1);
             self.marks.push_front((file.digest, mark));
+            (self.awaited_messages).extend(file.message_digests.map(|digests| (file.digest, digests.into())));
         }
+        (self.awaited_messages).retain(|(awaited, _)| self.marks.iter().any(|(digest, _)| digest == awaited));
     }
 
     pub fn remove_withdrawn_times(&mut self, withdrawn_ms: &SequenceSet) {

@@ -4,8 +4,9 @@ use super::session_progress::{MessageDigest, compute_digest};
 use super::succession::report_mark;
 use crate::Output;
 use serde::{Deserialize, Serialize};
-use splitpath_record::SourceQuality;
 use splitpath_record::time::HOUR_MS;
+use splitpath_record::{LinkExporters, SourceQuality};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const MAX_OPEN_END_COUNT: usize = 8;
@@ -57,6 +58,21 @@ impl TextGaps {
         self.is_current_run = false;
     }
 
+    /// Before the first record of a run, makes the previous run's end a gap until its last record is repeated, if `exporters`
+    /// declares continuous input for that time.
+    pub fn require_repetition(&mut self, exporters: &LinkExporters) {
+        let end_ms = self.times.latest_end_ms;
+        let mut profiles = exporters
+            .profiles
+            .get_value(end_ms)
+            .into_iter()
+            .flat_map(BTreeMap::values);
+        if !self.is_current_run && end_ms > 0 && profiles.any(|profile| profile.is_continuous == Some(true)) {
+            self.open_ends.retain(|(.., digest)| *digest != self.last_digest);
+            self.open_end(IrregularEnd::Truncated);
+        }
+    }
+
     /// Leaves nothing if the current run has had no text.
     pub fn remove_earlier_runs(&mut self) {
         if !self.is_current_run {
@@ -73,6 +89,10 @@ impl TextGaps {
             }
             _ => return,
         };
+        self.open_end(end);
+    }
+
+    fn open_end(&mut self, end: IrregularEnd) {
         self.open_ends.insert(0, (end, self.times, self.last_digest));
         self.open_ends.truncate(MAX_OPEN_END_COUNT);
     }
@@ -130,7 +150,7 @@ impl TextGaps {
     pub fn finish_chunk(&mut self, last_digest: MessageDigest, output: &mut dyn Output) {
         self.last_digest = last_digest;
         for time_ms in self.unreported_ms.drain(..) {
-            let cause = "an earlier run's text has ended irregularly, and no run has repeated its last row";
+            let cause = "an earlier run's text has ended irregularly or is declared continuous, and no run has repeated its last row";
             report_mark(SourceQuality::new_mark(), cause, time_ms, output);
         }
     }

@@ -9,7 +9,7 @@ use super::succession::report_mark;
 use super::text_gaps::{IrregularEnd, RecordFields, TextGaps, digest_fields};
 use crate::{Exporter, Output};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{Record, SourceQuality};
+use splitpath_record::{LinkExporters, Record, SourceQuality};
 use std::ops::Range;
 
 /// No export has this version.
@@ -33,13 +33,15 @@ pub struct TextChunk {
 }
 
 impl TextChunk {
-    pub fn new(progress: &ExportProgress) -> Self {
+    pub fn new(progress: &ExportProgress, exporters: &LinkExporters) -> Self {
+        let mut gaps = progress.text_gaps.clone();
+        gaps.require_repetition(exporters);
         let session = progress.sessions.get(&TEXT_STREAM_KEY);
         let unproven = session.filter(|session| session.unproven_until_ms.is_some());
         Self {
             awaited_digest: unproven.map(|session| session.recent_digests[0]),
             last_fields: [0; 4],
-            gaps: progress.text_gaps.clone(),
+            gaps,
             time_ms: None,
             unknown_until_ms: progress.unknown_totals_until_ms.unwrap_or(0),
             repeated_ms: None,

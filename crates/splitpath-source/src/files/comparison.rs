@@ -186,9 +186,13 @@ pub(super) async fn plan_file(
             ledger.count_withdrawals(),
             scan_file,
         )?;
+        // The file of another router can end before the one that was sent last.
+        let previous_end_ms = (round.exporter_states.resent.as_ref())
+            .filter(|(_, state)| state.has_repeated_starts() && !resent_times.has_running_totals)
+            .map_or(0, |&(end_ms, _)| end_ms);
         queue = vec![Arc::new(resent_times)];
         resent_start_ms = Some(time_ms.get_bounds().start);
-        plan.resent_until_ms = Some(time_ms.get_bounds().end);
+        plan.resent_until_ms = Some(time_ms.get_bounds().end.max(previous_end_ms));
         entries = round.find_entries(&queue[0].time_ms.union(&time_ms)).await?;
         plan.has_other_options = (matches.iter()).any(|found| {
             found

@@ -14,12 +14,15 @@ use crate::transitions::decode_transitions;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{Collector, CountedPoints, DomainTemplates};
+use splitpath_netflow::{Collector, CountedPoints, DomainTemplates, FileRows};
+use splitpath_record::time::format_time;
 use splitpath_record::{
-    Ledger, LedgerContent, LedgerStatus, LedgerStore, Record, RunStart, SequenceSet, TimeReservation,
+    DatedQuality, Ledger, LedgerContent, LedgerStatus, LedgerStore, LinkExporters, Record, RunStart, SequenceSet,
+    TimeReservation,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 const POSITION_TAG: &[u8] = b"F\x03";
@@ -76,10 +79,13 @@ impl ExporterStates {
                 continued_times = Some(scan_file(state)?);
             } else if state.has_repeated_starts() {
                 // The files of several routers alternate, and end at different times.
-                continued_times = Some(scan_file(state)?).filter(|FileTimes { findings, .. }| {
-                    findings.overtaken_records.is_empty()
-                        && (state.is_continued_by_resent_file(findings)
-                            || time_ms.start <= *end_ms && state.lacks_resent_domains(findings))
+                continued_times = Some(scan_file(state)?).filter(|times| {
+                    // Without its predecessor, a record would start before those of the file's first reading.
+                    let has_predecessors = (time_ms.start..=*end_ms).contains(&times.time_ms.get_bounds().start);
+                    times.findings.overtaken_records.is_empty()
+                        && (state.is_continued_by_resent_file(&times.findings)
+                            || time_ms.start <= *end_ms && state.lacks_resent_domains(&times.findings)
+                            || has_predecessors)
                 });
             }
         }
@@ -257,14 +263,18 @@ impl LedgerRound {
     /// See [`LedgerStore::reserve_times`]. Changes `version`, so it must precede the round's first file.
     pub async fn reserve_times(&mut self, time_ms: SequenceSet) -> Result<()> {
         let reservation = TimeReservation {
-            time_ms,
+            time_ms: time_ms.clone(),
             awaited_epochs: self.live_history.epochs.clone(),
             precedes_ledger: |epoch, position, version| matches!(LiveHistory::decode(position), Ok(Some(history)) if history.precedes_ledger(epoch, version)),
         };
         let live_position;
         (self.version, live_position) = self.store.reserve_times(reservation).await?;
-        // Past retention, only these entries show the live input since the run's start.
-        if let Some(current) = LiveHistory::decode(&live_position)?
+        // Past retention, only these entries show the live input since the run's start. Without a position, it can have any time.
+        if live_position.is_none() {
+            let unknown_input = FileEntry::from_time(EntryKind::Live, &time_ms, &self.ledger);
+            self.live_history.entries.push(unknown_input);
+            self.live_history.merge_entries(&self.ledger);
+        } else if let Some(current) = LiveHistory::decode(&live_position.unwrap_or_default())?
             && current.entries.iter().any(|entry| !entry.summary.time_ms.is_empty())
         {
             self.live_history.epochs = self.live_history.epochs.union(&current.epochs);
@@ -409,6 +419,31 @@ impl LedgerRound {
         let counted_ms =
             (entries.iter()).flat_map(|entry| entry.summary.get_counted_ms(&self.ledger).ranges().to_vec());
         Ok(time_ms.intersection(&counted_ms.collect()))
+    }
+
+    /// Adds the file at `path`, whose records are in `record_ms`, to the series of nfdump's files. Returns the new marks and
+    /// retractions of missing files.
+    pub fn add_row_file(
+        &mut self,
+        path: &Path,
+        rows: FileRows,
+        record_ms: &SequenceSet,
+        exporters: &LinkExporters,
+    ) -> Vec<DatedQuality> {
+        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        let live_ranges_ms = (self.live_history.entries.iter()).flat_map(|entry| entry.summary.time_ms.ranges());
+        let live_ms = live_ranges_ms.cloned().collect();
+        let earlier_ms = self.get_entry_times_ms();
+        let row_files = &mut self.exporter_states.current.row_files;
+        row_files.set_earlier_times(earlier_ms);
+        let changes = row_files.add_file(name, rows, record_ms, &live_ms, exporters);
+        for dated in changes.iter().filter(|dated| !dated.quality.is_retraction()) {
+            let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
+            tracing::warn!(
+                "a file of nfdump is missing, so the intervals from {from} to {to} are partial until it is sent"
+            );
+        }
+        changes
     }
 
     pub fn add_entry(&mut self, entry: FileEntry) {

@@ -286,9 +286,11 @@ impl LiveCheck {
             }
             let records = builder.take_records();
             let digests = records.list_digests();
-            let is_reserved = digests.iter().any(|record| reserved_ms.contains(record.end_ms));
-            let task = match is_compared || is_reserved {
-                true => self.start_comparison(digests, slices_ms, has_running_totals, is_reserved),
+            let reserved_records = digests.iter().filter(|record| reserved_ms.contains(record.end_ms));
+            let reserved_ms =
+                SequenceSet::from_iter(reserved_records.map(|record| record.get_start_ms()..record.end_ms + 1));
+            let task = match is_compared || !reserved_ms.is_empty() {
+                true => self.start_comparison(digests, slices_ms, has_running_totals, reserved_ms),
                 false => Task::new(std::future::ready(Decision::default())),
             };
             self.pending_batch = Some((records, task));
@@ -354,15 +356,16 @@ impl LiveCheck {
         }
     }
 
+    /// `reserved_ms` covers the `records` that end in a reserved time.
     fn start_comparison(
         &mut self,
         records: Vec<RecordDigest>,
         slices_ms: SequenceSet,
         has_running_totals: bool,
-        is_reserved: bool,
+        reserved_ms: SequenceSet,
     ) -> Task<Decision> {
         let version = self.start.status.ledger_version;
-        let release = (is_reserved && self.awaited_version.replace(version) != Some(version))
+        let release = (!reserved_ms.is_empty() && self.awaited_version.replace(version) != Some(version))
             .then(|| self.store.wait_for_release(version));
         let mut query = PieceQuery {
             epochs: self.get_compared_epochs(),
@@ -389,7 +392,7 @@ impl LiveCheck {
                 if let Some(release) = release {
                     release.await?;
                 }
-                compare_records(&records, &shared_ms, query, round?, file_epochs).await
+                compare_records(&records, &shared_ms, reserved_ms, query, round?, file_epochs).await
             };
             decision.await.unwrap_or_else(|error| {
                 tracing::warn!(
@@ -438,11 +441,13 @@ fn reduce_record<'a>(record: &Record<'a>, remainder: &RecordDigest) -> Record<'a
     }
 }
 
-/// `shared_ms` has the slices that `records` share with saved ones. If the input has running totals, `file_epochs` has
+/// `shared_ms` has the slices that `records` share with saved ones, and `reserved_ms` their times that a command has
+/// reserved for files which `round` does not list yet. If the input has running totals, `file_epochs` has
 /// the streams of files.
 async fn compare_records(
     records: &[RecordDigest],
     shared_ms: &SequenceSet,
+    mut reserved_ms: SequenceSet,
     query: PieceQuery,
     mut round: LedgerRound,
     file_epochs: Option<SequenceSet>,
@@ -473,7 +478,7 @@ async fn compare_records(
                     let total = remainders.get(&record_index).unwrap_or(record);
                     let overlapping = total
                         .list_pieces()
-                        .filter(|piece| matcher.note_overlapping_pieces(piece, epochs, false));
+                        .filter(|piece| matcher.note_overlapping_pieces(piece, epochs, None));
                     if overlapping.count() > 0 {
                         inflated_ms.insert_range(total.get_start_ms()..total.end_ms);
                     }
@@ -491,14 +496,14 @@ async fn compare_records(
         matcher.add_to_summary(&mut summary);
     }
     let mut conflicts = Conflicts::default();
-    summary.add_conflicts(new_count, |_, _| new_count < records.len() as u64, &mut conflicts);
+    summary.add_conflicts(new_count, &mut conflicts);
     if conflicts.cause.is_some() {
         conflicts.add_times(RefusalCause::RunningTotals, &inflated_ms);
     }
     let expired_ms = shared_ms.clone().take_before(retained_from_ms);
     conflicts.add_times(
         RefusalCause::UnidentifiedRecords,
-        &round.find_counted_times(&expired_ms).await?,
+        &(round.find_counted_times(&expired_ms).await?).union(&reserved_ms.take_before(retained_from_ms)),
     );
     if conflicts.cause.is_some() {
         tracing::warn!("received records may repeat saved ones, so their intervals are marked as partial");

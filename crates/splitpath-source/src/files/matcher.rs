@@ -1,11 +1,11 @@
 //! Matches whole records with the saved pieces of their tap. No I/O.
 
-use super::refusal::RefusalCause;
+use super::refusal::{Conflicts, RefusalCause};
 use super::resemblance::MatchSummary;
 use hashbrown::HashMap;
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{
-    BatchPieces, Direction, MAX_TIME_UNIT_MS, PacketChecksum, Record, RecordDigest, SavedPieces, SequenceSet,
+    BatchPieces, Checksum, Direction, MAX_TIME_UNIT_MS, Record, RecordDigest, SavedPieces, SequenceSet,
 };
 use std::ops::{Range, RangeInclusive};
 
@@ -14,7 +14,7 @@ const MAX_NEIGHBOUR_COUNT: usize = 128;
 /// Bounds the search for a longer saved record, in pieces on each side of the new one.
 const MAX_EXTENSION_COUNT: usize = 6;
 /// A key is *hot* if two of its records end less than this apart. Its times then identify no record.
-pub(super) const HOT_DISTANCE_MS: u64 = 1000;
+const HOT_DISTANCE_MS: u64 = 1000;
 
 /// All saved copies of one piece.
 struct SavedPiece {
@@ -32,6 +32,8 @@ struct SavedPiece {
     resemblance: Option<RefusalCause>,
     /// Whether any equal piece of the input has its packet count. `None` until one with a packet count is compared.
     has_equal_packets: Option<bool>,
+    /// The same for its evidence.
+    has_equal_evidence: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +56,8 @@ pub(super) struct PieceMatcher {
     indexes_by_key: HashMap<u64, Range<u32>>,
     /// Without their pieces.
     batches: Vec<BatchPieces>,
+    /// The records that are either saved, or equal a part of a longer saved record.
+    undecided: Conflicts,
 }
 
 impl PieceMatcher {
@@ -74,6 +78,7 @@ impl PieceMatcher {
                         same_time_count: 0,
                         resemblance: None,
                         has_equal_packets: None,
+                        has_equal_evidence: None,
                     }),
             );
         }
@@ -85,6 +90,9 @@ impl PieceMatcher {
         pieces.dedup_by(|copy, first| {
             if copy.digest == first.digest && copy.digest.packet_checksum.0 != first.digest.packet_checksum.0 {
                 first.digest.packet_checksum.0 = 0;
+            }
+            if copy.digest == first.digest && copy.digest.evidence_checksum.0 != first.digest.evidence_checksum.0 {
+                first.digest.evidence_checksum.0 = 0;
             }
             first.unmatched_count += u32::from(copy.digest == first.digest);
             copy.digest == first.digest
@@ -103,6 +111,7 @@ impl PieceMatcher {
             pieces,
             indexes_by_key,
             batches: saved.batches,
+            undecided: Conflicts::default(),
         }
     }
 
@@ -212,7 +221,17 @@ impl PieceMatcher {
             Some(count.min(self.pieces[piece.equal_index?].unmatched_count))
         });
         let count_longer_records = || self.count_longer_records(record, matches, has_digest, has_all_digests);
-        let copy_count = copy_count.map(|count| count.saturating_sub(count_longer_records()));
+        let longer_count = copy_count
+            .filter(|&count| count > 0)
+            .map_or(Some(0), |_| count_longer_records());
+        if longer_count.is_none() && !is_listed(record.get_start_ms()) {
+            for piece in matches.iter() {
+                self.undecided
+                    .add_time(RefusalCause::PartOfLongerRecord, piece.digest.get_start_ms());
+            }
+            return;
+        }
+        let copy_count = copy_count.map(|count| count.saturating_sub(longer_count.unwrap_or(0)));
         let mut has_equal_piece = false;
         let mut has_consumed_copy = false;
         for piece in matches.iter_mut().rev() {
@@ -250,35 +269,40 @@ impl PieceMatcher {
         }
     }
 
-    /// Compares the packets of `record` with those of the saved pieces that `match_record` has put into `matches`.
-    pub fn compare_packets(&mut self, record: &Record, matches: &[MatchedPiece]) {
+    /// Compares the packets and the evidence of `record`, as far as it has any, with those of the saved pieces that
+    /// `match_record` has put into `matches`.
+    pub fn compare_checksums(&mut self, record: &Record, matches: &[MatchedPiece]) {
         let mut matches = matches.iter();
         record.cut_at_intervals(|piece| {
             let index = matches.next().and_then(|matched| matched.equal_index);
-            if let Some(saved) = index.map(|index| &mut self.pieces[index])
-                && piece.packet_count > 0
-                && saved.digest.packet_checksum.0 > 0
-            {
+            let Some(saved) = index.map(|index| &mut self.pieces[index]) else {
+                return;
+            };
+            if piece.packet_count > 0 && saved.digest.packet_checksum.0 > 0 {
                 *saved.has_equal_packets.get_or_insert(false) |=
-                    saved.digest.packet_checksum.0 == PacketChecksum::from_count(piece.packet_count).0;
+                    saved.digest.packet_checksum.0 == Checksum::from_packet_count(piece.packet_count).0;
+            }
+            if let Some(checksum) = compute_evidence_checksum(piece).filter(|_| saved.digest.evidence_checksum.0 > 0) {
+                *saved.has_equal_evidence.get_or_insert(false) |= saved.digest.evidence_checksum.0 == checksum;
             }
         });
     }
 
-    /// Returns the number of unmatched copies of a saved record that has all pieces of `record`, and further ones.
+    /// Returns the number of unmatched copies of a saved record that has all pieces of `record`, and further ones, or `None`
+    /// if neither the tags nor the ledger tell whether such pieces belong to one record.
     fn count_longer_records(
         &self,
         record: &RecordDigest,
         matches: &[MatchedPiece],
         has_digest: impl Fn(&RecordDigest) -> bool,
         has_all_digests: impl Fn() -> bool,
-    ) -> u32 {
+    ) -> Option<u32> {
         let bounds = matches[0].equal_index.zip(matches[matches.len() - 1].equal_index);
         let Some((first_index, last_index)) = bounds.filter(|&(index, _)| {
             self.pieces[index].digest.record_tag != 0
                 && (record.get_start_ms().is_multiple_of(INTERVAL_MS) || record.end_ms.is_multiple_of(INTERVAL_MS))
         }) else {
-            return 0;
+            return Some(0);
         };
         let list_extensions = |index: usize, is_forward| {
             let own = RecordDigest {
@@ -316,11 +340,14 @@ impl PieceMatcher {
                 })
         };
         let mut pairs = pairs.skip(1).peekable();
-        // The ends of the longer record can be outside the pieces that were read.
-        if pairs.peek().is_some() && has_all_digests() && !has_digest(record) {
-            return u32::MAX;
+        if pairs.peek().is_none() {
+            return Some(0);
         }
-        pairs.filter_map(count_copies).max().unwrap_or(0)
+        // The ends of the longer record can be outside the pieces that were read.
+        if has_all_digests() && !has_digest(record) {
+            return Some(u32::MAX);
+        }
+        pairs.filter_map(count_copies).max().or(has_digest(record).then_some(0))
     }
 
     /// Returns a saved piece with the tag of `piece` and the rate of `record`, which meets `piece` at an interval boundary.
@@ -355,15 +382,18 @@ impl PieceMatcher {
         let mut similar = Vec::new();
         let mut is_similar = true;
         let has_decisive_piece = matches.iter().any(|piece| self.is_decisive(&piece.digest));
+        let mut counted_indexes = 0..0;
         for MatchedPiece { digest, .. } in matches.iter().filter(|piece| piece.is_new()) {
             let neighbours = self.find_neighbours(digest, HOT_DISTANCE_MS - 1, 2);
-            for saved in &mut self.pieces[neighbours] {
+            // The last two pieces of one record can be near the same saved piece.
+            let previous_indexes = std::mem::replace(&mut counted_indexes, neighbours.clone());
+            for index in neighbours {
+                let saved = &mut self.pieces[index];
+                let is_nearby = has_same_direction(&saved.digest, digest) && !previous_indexes.contains(&index);
                 saved.same_time_count = saved
                     .same_time_count
                     .saturating_add(has_same_times(&saved.digest, digest).into());
-                saved.nearby_count = saved
-                    .nearby_count
-                    .saturating_add(has_same_direction(&saved.digest, digest).into());
+                saved.nearby_count = saved.nearby_count.saturating_add(is_nearby.into());
             }
             match self.find_similar_piece(digest) {
                 Some(found) => similar.push(found),
@@ -554,15 +584,23 @@ impl PieceMatcher {
     /// For a new `piece` from a running total, notes the pieces of the streams `epochs` that may have the same bytes.
     /// Returns whether there are any.
     ///
-    /// With `may_be_part`, it also notes those of any stream that begin or end with `piece`. A total that was saved
-    /// without its predecessors includes them.
-    pub fn note_overlapping_pieces(&mut self, piece: &RecordDigest, epochs: &SequenceSet, may_be_part: bool) -> bool {
+    /// With `min_end_ms`, it also notes those of any stream that begin or end with `piece`, if their record can last until that
+    /// time. A total that was saved without its predecessors includes them.
+    pub fn note_overlapping_pieces(
+        &mut self,
+        piece: &RecordDigest,
+        epochs: &SequenceSet,
+        min_end_ms: Option<u64>,
+    ) -> bool {
         let mut has_overlap = false;
         let neighbours = self.find_neighbours(piece, INTERVAL_MS, MAX_NEIGHBOUR_COUNT);
-        for saved in &mut self.pieces[neighbours] {
-            let shares_bound =
-                saved.digest.get_start_ms() == piece.get_start_ms() || saved.digest.end_ms == piece.end_ms;
-            if (may_be_part && shares_bound || epochs.contains(self.batches[saved.batch_index as usize].epoch.into()))
+        for index in neighbours {
+            let digest = self.pieces[index].digest;
+            let shares_bound = digest.get_start_ms() == piece.get_start_ms() || digest.end_ms == piece.end_ms;
+            let may_include_piece =
+                shares_bound && min_end_ms.is_some_and(|end_ms| self.may_last_until(digest, end_ms));
+            let saved = &mut self.pieces[index];
+            if (may_include_piece || epochs.contains(self.batches[saved.batch_index as usize].epoch.into()))
                 && saved.digest.get_start_ms() < piece.end_ms
                 && piece.get_start_ms() < saved.digest.end_ms
                 && saved.unmatched_count > 0
@@ -574,8 +612,29 @@ impl PieceMatcher {
         has_overlap
     }
 
+    /// Returns false if the pieces show that the saved record with `piece` ends before `end_ms`.
+    fn may_last_until(&self, mut piece: RecordDigest, end_ms: u64) -> bool {
+        while piece.end_ms < end_ms {
+            if piece.record_tag == 0 || !piece.end_ms.is_multiple_of(INTERVAL_MS) {
+                return false;
+            }
+            let later = self.pieces[self.find_neighbours(&piece, INTERVAL_MS, MAX_NEIGHBOUR_COUNT)]
+                .iter()
+                .map(|saved| saved.digest);
+            let is_next = |next: &RecordDigest| {
+                next.record_tag == piece.record_tag && next.get_start_ms() == piece.end_ms && next.duration_ms > 0
+            };
+            match later.rev().find(is_next) {
+                Some(next) => piece = next,
+                None => return true,
+            }
+        }
+        true
+    }
+
     /// All of the input must have been matched.
     pub fn add_to_summary(self, summary: &mut MatchSummary) {
+        summary.undecided.add_conflicts(&self.undecided);
         let mut equal_counts = vec![0; self.batches.len()];
         for pieces in self
             .pieces
@@ -585,7 +644,6 @@ impl PieceMatcher {
                 || pieces
                     .iter()
                     .any(|saved| saved.nearby_count > u8::from(!saved.is_matched));
-            let previous_count = summary.simultaneous_piece_count;
             for (index, saved) in pieces.iter().enumerate() {
                 let neighbours = pieces[index.saturating_sub(1)..].iter().take(3);
                 let is_time_unique = saved.same_time_count == 1
@@ -594,10 +652,13 @@ impl PieceMatcher {
                         .count()
                         == 1;
                 equal_counts[saved.batch_index as usize] += u64::from(saved.is_matched);
-                if saved.is_matched && saved.has_equal_packets == Some(false) && !is_hot {
-                    summary
-                        .changed_packets
-                        .add_time(RefusalCause::OtherPackets, saved.digest.get_start_ms());
+                for (is_equal, cause) in [
+                    (saved.has_equal_packets, RefusalCause::OtherPackets),
+                    (saved.has_equal_evidence, RefusalCause::OtherEvidence),
+                ] {
+                    if saved.is_matched && is_equal == Some(false) && !is_hot {
+                        summary.changed_fields.add_time(cause, saved.digest.get_start_ms());
+                    }
                 }
                 // A record replaces no piece that the input has too.
                 if let Some(cause) = saved.resemblance
@@ -607,12 +668,10 @@ impl PieceMatcher {
                     let start_ms = saved.digest.get_start_ms();
                     let evidence = summary.get_evidence(&self.batches[saved.batch_index as usize]);
                     evidence.add_resemblance(cause, start_ms, is_hot);
-                    evidence.follows_withdrawal |= self.withdrawn_ms.contains(start_ms);
                     // A periodic flow often differs from its previous record by less than a minute.
-                    summary.simultaneous_piece_count += u64::from(!is_hot && saved.nearby_count > 0);
+                    summary.has_replaced_piece |= !is_hot && (saved.nearby_count > 0 || saved.same_time_count > 0);
                 }
             }
-            summary.similar_key_count += u64::from(summary.simultaneous_piece_count > previous_count);
         }
         for (batch, equal_count) in self.batches.iter().zip(equal_counts) {
             summary.get_evidence(batch).equal_count += equal_count;
@@ -633,10 +692,20 @@ impl MatchedPiece {
     }
 }
 
+/// Returns `None` if `record` has no evidence and was inspected, as any copy through a collector without such fields.
+pub(super) fn compute_evidence_checksum(record: &Record) -> Option<u32> {
+    let evidence = [record.app_protocol, record.server_name, record.content_type];
+    (record.is_bypassed || evidence.iter().any(|value| !value.is_empty()))
+        .then(|| Checksum::from_evidence(evidence, record.is_bypassed).0)
+}
+
 /// Returns whether a `pair` of consecutive pieces shows that their key is hot.
 fn are_near(pair: &[SavedPiece]) -> bool {
-    pair[1].digest.end_ms - pair[0].digest.end_ms < HOT_DISTANCE_MS
-        && has_same_direction(&pair[0].digest, &pair[1].digest)
+    let [first, second] = [&pair[0].digest, &pair[1].digest];
+    let is_one_record = first.record_tag == second.record_tag
+        && ![0, RecordDigest::UNKNOWN_TAG].contains(&first.record_tag)
+        && first.end_ms == second.get_start_ms();
+    second.end_ms - first.end_ms < HOT_DISTANCE_MS && has_same_direction(first, second) && !is_one_record
 }
 
 /// Returns whether both pieces can be whole records, or both parts of records.

@@ -81,11 +81,11 @@ impl FileVersion {
         }
     }
 
-    /// Returns a value that is equal for file names that differ only in their digits.
-    pub fn compute_series_id(&self) -> u64 {
-        let mut name = self.path.file_name().unwrap_or_default().as_encoded_bytes().to_vec();
-        name.retain(|byte| !byte.is_ascii_digit());
-        xxhash_rust::xxh3::xxh3_64(&name)
+    /// Returns whether an empty file with this name only announces another file.
+    pub fn has_marker_name(&self) -> bool {
+        let last_part = self.path.extension().or(self.path.file_name()).unwrap_or_default();
+        (["done", "ok", "ready", "complete", "lock", "_SUCCESS"].iter())
+            .any(|name| last_part.eq_ignore_ascii_case(name))
     }
 
     pub fn is_current(&self) -> bool {

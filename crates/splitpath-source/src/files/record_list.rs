@@ -3,7 +3,7 @@
 use super::matcher::PieceMatcher;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{BatchPieces, Direction, PacketChecksum, PieceFilter, PieceQuery, RecordDigest, SequenceSet};
+use splitpath_record::{BatchPieces, Checksum, Direction, PieceFilter, PieceQuery, RecordDigest, SequenceSet};
 
 /// This many consecutive records of a file stand for a saved batch.
 const BATCH_RECORD_COUNT: usize = 16_384;
@@ -67,7 +67,8 @@ impl RecordList {
                 byte_count: listed.byte_count,
                 record_tag: 0,
                 direction: listed.direction,
-                packet_checksum: PacketChecksum(listed.packet_checksum),
+                packet_checksum: Checksum(listed.packet_checksum),
+                evidence_checksum: Checksum::default(),
             })
         })
     }

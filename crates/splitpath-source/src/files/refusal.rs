@@ -24,6 +24,10 @@ pub(super) enum RefusalCause {
     OtherStart,
     #[error("it has records that differ from saved ones by their packet count")]
     OtherPackets,
+    #[error("it has records that differ from saved ones by their evidence")]
+    OtherEvidence,
+    #[error("it has records that equal a part of a saved record, which may be a longer one")]
+    PartOfLongerRecord,
     #[error(
         "it has partly withdrawn records that repeat the start of their flow, so the file before it tells their own start. \
          First send that file again"

@@ -3,21 +3,18 @@
 //! The log decides wherever it is retained. The ledger decides for the part of a file that has the bytes of a sent
 //! one, and past retention for the records of which it has digests.
 
-mod digest_search;
-
 use super::entry::{EntryKind, FileEntry};
 use super::file_times::FileTimes;
-use super::matcher::{MatchedPiece, PieceMatch, PieceMatcher};
+use super::matcher::{MatchedPiece, PieceMatch, PieceMatcher, compute_evidence_checksum};
 use super::record_list::build_list_matcher;
 use super::refusal::{Conflicts, RefusalCause};
 use super::repeated_pieces::RepeatedPieces;
 use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
 use crate::tally::{RecordTally, digest_record, get_digest_limit};
-use digest_search::replaces_digests;
 use hashbrown::HashSet;
 use splitpath_netflow::FileFindings;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{CandidateFilter, Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
+use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, Record, RecordDigest, SequenceSet};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -54,7 +51,6 @@ pub(super) struct RepeatCheck {
     /// The listed records that start past retention, if there are any.
     list_matcher: Option<PieceMatcher>,
     listed_pieces: Vec<MatchedPiece>,
-    retained_from_ms: u64,
     /// Where any saved record may be lost.
     doubtful_ms: SequenceSet,
     /// Set if the file has running totals: the streams whose totals its exporter state has not seen.
@@ -110,7 +106,6 @@ impl RepeatCheck {
             digests: Vec::new(),
             list_matcher: None,
             listed_pieces: Vec::new(),
-            retained_from_ms: 0,
             doubtful_ms: ledger.get_doubtful_ms(0),
             unseen_epochs: None,
             unknown_until_ms: 0,
@@ -138,7 +133,6 @@ impl RepeatCheck {
         if *matcher.key_hashes.start() == 0 && !self.is_supplement && !times.has_running_totals {
             self.find_disjoint_entries(&times.findings);
         }
-        self.retained_from_ms = retained_from_ms;
         let mut end_bound_ms = 0;
         self.digests.clear();
         for (EntryStatus { entry, counted_ms, .. }, index) in self.statuses.iter().zip(0..) {
@@ -248,7 +242,7 @@ impl RepeatCheck {
                 })
         };
         matcher.match_record_with_digests(&record, is_listed, has_digest, has_all_digests, &mut self.pieces);
-        matcher.compare_packets(&full_record, &self.pieces);
+        matcher.compare_checksums(&full_record, &self.pieces);
         self.listed_pieces.clear();
         if let Some(list_matcher) = self.list_matcher.as_mut().filter(|_| is_expired) {
             let is_saved = self.pieces.iter().all(|piece| !piece.is_new());
@@ -257,9 +251,20 @@ impl RepeatCheck {
                 |start_ms| is_saved || is_listed(start_ms),
                 &mut self.listed_pieces,
             );
-            list_matcher.compare_packets(&full_record, &self.listed_pieces);
+            list_matcher.compare_checksums(&full_record, &self.listed_pieces);
         }
         let mut prefixes = self.prefix_indexes.iter().map(|&index| &self.statuses[index]);
+        // The ledger lists no evidence.
+        if self
+            .pieces
+            .iter()
+            .all(|piece| !piece.is_new() && piece.digest.get_start_ms() < retained_from_ms)
+            && compute_evidence_checksum(&full_record).is_some()
+            && !prefixes.clone().any(|status| Some(record_index) < status.prefix_count)
+        {
+            self.conflicts
+                .add_time(RefusalCause::UnidentifiedRecords, record.get_start_ms());
+        }
         if prefixes.any(|status| status.is_resumed() && Some(record_index) < status.prefix_count) {
             matcher.accept_further_copies(&self.pieces);
             if let Some(list_matcher) = &mut self.list_matcher {
@@ -297,9 +302,9 @@ impl RepeatCheck {
                 if Some(start_ms) < self.resent_start_ms && files_ms.contains(start_ms) {
                     self.conflicts.add_time(RefusalCause::RunningTotals, start_ms);
                 }
-                matcher.note_overlapping_pieces(&piece.digest, &(0..u64::MAX).into(), true);
+                matcher.note_overlapping_pieces(&piece.digest, &(0..u64::MAX).into(), None);
             } else if let Some(epochs) = &self.unseen_epochs {
-                matcher.note_overlapping_pieces(&piece.digest, epochs, self.resent_start_ms.is_some());
+                matcher.note_overlapping_pieces(&piece.digest, epochs, self.resent_start_ms.and(Some(record.end_ms)));
             }
         }
         if self.has_only_coincidences && !self.pieces.iter().all(MatchedPiece::is_new) {
@@ -426,74 +431,30 @@ impl RepeatCheck {
             && shared_count + self.new_records.iter().filter(is_inside).count() as u64 == entry.record_count
     }
 
-    /// Adds a conflict if the file corrects the counters of expired entries that have digests, but list no records.
-    fn find_changed_counters(&mut self) {
-        let unlisted = Vec::from_iter(self.statuses.iter().filter(|status| {
-            status.entry.records.is_empty() && !status.entry.digests.is_empty() && status.prefix_count.is_none()
-        }));
-        let is_comparable = |record: &RecordDigest| {
-            record.get_start_ms() < self.retained_from_ms
-                && unlisted
-                    .iter()
-                    .any(|status| status.may_count_record(record) && !status.entry.summary.precedes_record(record))
-        };
-        let records = Vec::from_iter(self.new_records.iter().copied().filter(is_comparable));
-        if records.is_empty() || self.unseen_epochs.is_some() {
-            return;
-        }
-        // A record replaces none that the file has too.
-        let own_digests: HashSet<_> = self.tally.digests.iter().collect();
-        let counted = unlisted
-            .iter()
-            .filter(|status| records.iter().any(|record| status.may_count_record(record)));
-        let mut digests = Vec::from_iter(
-            counted
-                .flat_map(|status| &status.entry.digests)
-                .filter(|digest| !own_digests.contains(digest))
-                .copied(),
-        );
-        digests.sort_unstable();
-        digests.dedup();
-        if replaces_digests(&records, &digests) {
-            for piece in records.iter().flat_map(RecordDigest::list_pieces) {
-                self.conflicts
-                    .add_time(RefusalCause::ChangedRecords, piece.get_start_ms());
-            }
-        }
-    }
-
     pub fn finish(mut self, mut summary: MatchSummary, times: &FileTimes) -> (RepeatedPieces, Conflicts) {
         if (1..=times.record_count * MAX_COINCIDENCE_PERCENT / 100).contains(&(self.coincidences.len() as u64)) {
             summary.remove_cause(RefusalCause::FurtherCopies);
             (self.coincidences.drain(..).flatten()).for_each(|index| self.repeats.remove_piece(index));
         } else {
-            self.conflicts.add_conflicts(&summary.changed_packets);
+            self.conflicts.add_conflicts(&summary.changed_fields);
         }
         let prefixes = || self.prefix_indexes.iter().map(|&index| &self.statuses[index]);
         // The equal rows of one file all count, wherever a crash divides them.
         if prefixes().any(|status| status.is_resumed() && status.prefix_count >= Some(self.equal_count)) {
             summary.remove_cause(RefusalCause::FurtherCopies);
         }
-        let is_resent = match self.prefix_indexes.is_empty() {
-            true => self.equal_count > 0,
-            false => prefixes().any(|status| status.counted_ms != status.entry.summary.time_ms),
-        };
+        // The sequence numbers prove that the file has other messages than all saved input of its time.
+        if self
+            .statuses
+            .iter()
+            .all(|status| status.is_disjoint || status.is_resumed())
+            && self.statuses.iter().any(|status| status.is_disjoint)
+        {
+            summary.has_replaced_piece = false;
+        }
         // The records that were not read are new.
         let new_count = times.record_count.saturating_sub(self.equal_count);
-        // A few late records of a larger file can have the keys and times of this one by chance.
-        let has_patch_file = |similar_count, intervals_ms: &SequenceSet| {
-            is_resent
-                && self.statuses.iter().any(|status| {
-                    status.prefix_count.is_none()
-                        && (1..=similar_count).contains(&status.entry.summary.record_count)
-                        && !status.counted_ms.is_disjoint(intervals_ms)
-                })
-        };
-        if (1..CandidateFilter::get_capacity()).contains(&times.candidates.len()) {
-            summary.incomparable_count = times.record_count - times.candidates.len() as u64;
-        }
-        summary.add_conflicts(new_count, has_patch_file, &mut self.conflicts);
-        self.find_changed_counters();
+        summary.add_conflicts(new_count, &mut self.conflicts);
         let time_unit_ms = self.tally.get_time_unit_ms();
         for (&index, (distance_ms, conflicts)) in &self.near_entries {
             let entry_unit_ms = self.statuses[index].entry.summary.time_unit_ms;
@@ -531,7 +492,9 @@ impl EntryStatus {
     /// Returns whether it is unknown if the entry counts the piece at `start_ms` of `record`.
     fn may_hide_piece(&self, start_ms: u64, record: &RecordDigest) -> bool {
         let summary = &self.entry.summary;
-        let is_identified = self.prefix_count.is_some() || record.end_ms >= self.entry.get_digests_from_ms();
+        // Digests alone cannot show that `record` corrects the bytes of a saved one.
+        let is_listed = !self.entry.records.is_empty() && record.end_ms >= self.entry.get_digests_from_ms();
+        let is_identified = self.prefix_count.is_some() || is_listed;
         self.counted_ms.contains(start_ms)
             && !summary.precedes_record(record)
             && !(is_identified && self.intact_ms.contains(start_ms))

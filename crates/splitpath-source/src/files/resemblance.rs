@@ -4,15 +4,13 @@
 
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};
-use splitpath_record::{BatchPieces, SequenceSet};
+use splitpath_record::BatchPieces;
 use std::collections::BTreeMap;
 
 /// By chance, at most 1/e of the new records have the end of exactly one saved record, whatever their key's rate.
-pub(super) const MIN_SIMILAR_PERCENT: u64 = 40;
+const MIN_SIMILAR_PERCENT: u64 = 40;
 /// Fewer similar records are no evidence, unless one is a copy.
 pub(super) const MIN_SIMILAR_COUNT: u64 = 16;
-/// Late records of fewer keys that are not hot can resemble saved ones by chance.
-pub(super) const MIN_SIMILAR_KEY_COUNT: u64 = 3;
 
 /// The saved pieces that new records resemble: their number and their intervals, by their difference and by whether their
 /// key is hot.
@@ -46,8 +44,6 @@ impl Resemblances {
 pub(super) struct BatchEvidence {
     total_count: u64,
     pub equal_count: u64,
-    /// The batch was saved for a time that had been withdrawn.
-    pub follows_withdrawal: bool,
     resemblances: Resemblances,
 }
 
@@ -58,23 +54,15 @@ impl BatchEvidence {
         conflicts.add_time(cause, start_ms);
     }
 
-    fn is_other_version(&self, similar_key_count: u64, is_whole_patch: impl Fn(&SequenceSet) -> bool) -> bool {
+    fn is_other_version(&self) -> bool {
         let similar = &self.resemblances;
         let unequal_count = self.total_count.saturating_sub(self.equal_count);
         let is_all_replaced = similar.count_pieces(|cause, _| cause != FurtherCopies) >= unequal_count.max(1);
-        let identified_count = similar.count_pieces(|_, is_hot| !is_hot);
-        let has_identified_piece = identified_count > 0;
+        let has_identified_piece = similar.count_pieces(|_, is_hot| !is_hot) > 0;
         let is_same_delivery = self.equal_count > 0 && (has_identified_piece || is_all_replaced);
-        let is_patch = self.follows_withdrawal
-            && has_identified_piece
-            && is_all_replaced
-            && similar.0.values().any(|(_, found)| is_whole_patch(&found.intervals_ms));
         let has_cause = |expected| similar.count_pieces(|cause, _| cause == expected) > 0;
         has_cause(RunningTotals)
             || is_same_delivery
-            || is_patch
-            || similar_key_count.min(identified_count) >= MIN_SIMILAR_KEY_COUNT
-                && identified_count * 100 >= unequal_count * MIN_SIMILAR_PERCENT
             || similar.exceeds_chance(if has_cause(FurtherCopies) {
                 self.total_count
             } else {
@@ -88,13 +76,12 @@ impl BatchEvidence {
 pub(super) struct MatchSummary {
     /// By the epoch and sequence number of the saved batch.
     batches: BTreeMap<(u32, u64), BatchEvidence>,
-    /// The pieces of keys that are not hot, which a new record resembles that ends within a second; and their keys.
-    pub simultaneous_piece_count: u64,
-    pub similar_key_count: u64,
-    /// The new records that end at a time without saved records, and so are no evidence.
-    pub incomparable_count: u64,
-    /// The saved pieces that the input repeats with another packet count.
-    pub changed_packets: Conflicts,
+    /// A new record resembles a piece whose key is not hot, and ends within a second of it.
+    pub has_replaced_piece: bool,
+    /// The saved pieces that the input repeats with another packet count or other evidence.
+    pub changed_fields: Conflicts,
+    /// The records of which it is unknown whether they are saved.
+    pub undecided: Conflicts,
 }
 
 impl MatchSummary {
@@ -111,31 +98,18 @@ impl MatchSummary {
     }
 
     /// Adds the intervals of all similar pieces to `conflicts` if the input, which has `new_count` new records, is a
-    /// version of saved input. `may_be_patch` says whether that number of similar pieces, in those intervals, can be a
-    /// patch that followed an earlier delivery of the input.
-    pub fn add_conflicts(
-        &self,
-        new_count: u64,
-        may_be_patch: impl Fn(u64, &SequenceSet) -> bool,
-        conflicts: &mut Conflicts,
-    ) {
+    /// version of saved input. Also adds those of the undecided records.
+    pub fn add_conflicts(&self, new_count: u64, conflicts: &mut Conflicts) {
+        conflicts.add_conflicts(&self.undecided);
         let mut all = Resemblances::default();
         for (&key, (count, found)) in self.batches.values().flat_map(|evidence| &evidence.resemblances.0) {
             let sum = all.0.entry(key).or_default();
             sum.0 += count;
             sum.1.add_conflicts(found);
         }
-        let similar_count = all.count_pieces(|_, _| true);
-        let is_whole_patch = |intervals_ms: &SequenceSet| may_be_patch(similar_count, intervals_ms);
-        let compared_count = new_count.saturating_sub(self.incomparable_count);
-        let has_replaced_keys = self.similar_key_count >= MIN_SIMILAR_KEY_COUNT
-            && self.simultaneous_piece_count * 100 >= compared_count * MIN_SIMILAR_PERCENT;
-        if has_replaced_keys
+        if self.has_replaced_piece
             || all.exceeds_chance(new_count)
-            || self
-                .batches
-                .values()
-                .any(|evidence| evidence.is_other_version(self.similar_key_count, is_whole_patch))
+            || self.batches.values().any(BatchEvidence::is_other_version)
         {
             all.0.values().for_each(|(_, found)| conflicts.add_conflicts(found));
         }

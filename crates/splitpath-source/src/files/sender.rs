@@ -515,8 +515,7 @@ impl FileSender {
         let latest_row_ms = round.exporter_states.current.get_latest_row_ms();
         if self.read_options.is_live
             && version.length == 0
-            && (version.path.extension() == Some("json".as_ref())
-                || (round.exporter_states.current.row_series_ids).contains(&version.compute_series_id()))
+            && !version.has_marker_name()
             && latest_row_ms > round.get_entry_times_ms().get_bounds().end.saturating_sub(HOUR_MS)
         {
             let cause = "the file is refused: it has a length of 0, but follows files of nfdump, which are never empty";
@@ -672,9 +671,6 @@ impl FileSender {
                 output.defects.dated_quality.extend(marks);
             }
         }
-        if version.length > 0 {
-            state.add_row_series(version.compute_series_id());
-        }
         self.diagnostics.exporters = state
             .link_selector
             .list_exporters(&self.options.decode.link, &self.options.tap_name);
@@ -701,29 +697,19 @@ impl FileSender {
         changes
             .dated_quality
             .extend(self.options.decode.link.apply_coverage(monitor, <_>::default()));
-        let name = version.path.file_name().unwrap_or_default().as_encoded_bytes();
-        let live_ranges_ms = round
-            .live_history
-            .entries
-            .iter()
-            .flat_map(|entry| entry.summary.time_ms.ranges());
-        let earlier_ms = round.get_entry_times_ms();
-        let row_files = &mut round.exporter_states.current.row_files;
-        row_files.set_earlier_times(earlier_ms);
-        for dated in row_files.add_file(
-            name,
-            rows,
-            &file.tally.get_time_ms(),
-            &live_ranges_ms.cloned().collect(),
-        ) {
-            if !dated.quality.is_retraction() {
-                let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
-                tracing::warn!(
-                    "a file of nfdump is missing, so the intervals from {from} to {to} are partial until it is sent"
-                );
-            }
-            changes.dated_quality.push(dated);
+        // nfdump prints no file of length 0 for an idle link.
+        if version.length > 0 {
+            let exporters = &self.read_options.decode.exporter.exporters;
+            (changes.dated_quality).extend(round.add_row_file(
+                &version.path,
+                rows,
+                &file.tally.get_time_ms(),
+                exporters,
+            ));
         }
+        self.diagnostics
+            .alarms
+            .extend(round.exporter_states.current.row_files.describe_gaps());
         for dated in changes.dated_quality {
             file.has_marks = true;
             builder.add_quality(dated.time_ms, dated.quality);

@@ -3,6 +3,7 @@
 mod commit_history;
 mod link_list;
 mod manifest;
+mod nested_files;
 mod refusal_marks;
 mod watched_directory;
 
@@ -19,7 +20,7 @@ use splitpath_record::time::{DAY_MS, MIN_TIME_MS};
 use splitpath_record::{
     AlarmKind, BatchBuilder, LedgerStore, RunStart, SequenceSet, Source, SourceProgress, TapDiagnostics,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -29,6 +30,10 @@ use watched_directory::{FileOutcome, WatchedDirectory};
 const MIN_FILE_AGE_MS: u64 = 2000;
 /// The longest time that one of a series of rotated files is assumed to cover.
 const MAX_ROTATION_MS: u64 = DAY_MS;
+
+fn is_being_written(file: &FileVersion) -> bool {
+    (file.modified_at.elapsed()).is_ok_and(|age| age < Duration::from_millis(MIN_FILE_AGE_MS))
+}
 
 /// The records of one link in a watched directory.
 pub struct DirectorySource {
@@ -43,6 +48,8 @@ pub struct DirectorySource {
     refused_files: Vec<FileVersion>,
     /// Those of the directory that this run has yet to check.
     legacy_refused_files: Vec<FileVersion>,
+    /// The files of subdirectories that this run has marked.
+    nested_files: BTreeSet<FileVersion>,
     clock: LiveClock,
     watermark_ms: u64,
     /// Every file that existed at this time is queued or read.
@@ -112,6 +119,7 @@ impl DirectorySource {
             marks: RefusalMarks::default(),
             saved_marks: Vec::new(),
             refused_files: Vec::new(),
+            nested_files: BTreeSet::new(),
             clock: LiveClock::new(),
             watermark_ms: 0,
             listed_ms: 0,
@@ -135,10 +143,7 @@ impl DirectorySource {
             (file.inode, absent_ms.copied().unwrap_or(previous_listing_ms))
         };
         self.absent_times_ms = files.iter().map(find_absent_time).collect();
-        let is_young = |file: &mut FileVersion| {
-            (file.modified_at.elapsed()).is_ok_and(|age| age < Duration::from_millis(MIN_FILE_AGE_MS))
-        };
-        let young_files = files.extract_if(.., is_young);
+        let young_files = files.extract_if(.., |file| is_being_written(file));
         let oldest = young_files
             .map(|file| (self.absent_times_ms[&file.inode], file.path))
             .min();
@@ -203,14 +208,41 @@ impl DirectorySource {
         self.refused_files.push(file.clone());
     }
 
+    fn read_unsent_times(&self, file: &FileVersion) -> SequenceSet {
+        let time_ms = self.sender.read_file_times(file);
+        match time_ms.is_empty() {
+            true => self.estimate_record_times(file, &time_ms, UnreadablePart::End),
+            false => time_ms,
+        }
+    }
+
+    /// Marks the times of the complete ones of `files` under their inodes, which they keep when they are moved up to be sent.
+    /// Returns false if some are left for the next call.
+    fn mark_nested_files(&mut self, files: &[FileVersion], builder: &mut BatchBuilder) -> bool {
+        let started_at = Instant::now();
+        self.nested_files = files
+            .iter()
+            .filter(|file| self.nested_files.contains(file))
+            .cloned()
+            .collect();
+        for file in files.iter().filter(|file| !is_being_written(file)) {
+            if self.nested_files.contains(file) {
+                continue;
+            } else if started_at.elapsed() > POLL_TIMEOUT {
+                return false;
+            }
+            self.directory.record_refusal();
+            self.marks.add_file(file.inode, &self.read_unsent_times(file), builder);
+            self.nested_files.insert(file.clone());
+        }
+        true
+    }
+
     fn mark_legacy_refusals(&mut self, builder: &mut BatchBuilder) {
         for file in std::mem::take(&mut self.legacy_refused_files) {
             let ids = self.directory.predict_refused_ids(&file);
             if file.is_current() && !ids.iter().any(|&id| self.marks.may_contain_file(id)) {
-                let mut time_ms = self.sender.read_file_times(&file);
-                if time_ms.is_empty() {
-                    time_ms = self.estimate_record_times(&file, &time_ms, UnreadablePart::End);
-                }
+                let time_ms = self.read_unsent_times(&file);
                 ids.into_iter()
                     .for_each(|id| self.marks.add_file(id, &time_ms, builder));
             }
@@ -314,10 +346,14 @@ impl Source for DirectorySource {
             SenderEvent::Idle if !self.refused_files.is_empty() => progress.is_awaiting_save = true,
             SenderEvent::Idle => {
                 self.mark_legacy_refusals(builder);
+                let nested_files = self.directory.nested_files.list_files();
+                let are_nested_files_marked = self.mark_nested_files(&nested_files, builder);
                 if !self.marks.is_empty() && self.directory.has_refusal_history() {
-                    self.marks.retain_files(&self.directory.list_unsent_ids()?, builder);
+                    let mut ids = self.directory.list_unsent_ids()?;
+                    ids.extend(nested_files.iter().map(|file| file.inode));
+                    self.marks.retain_files(&ids, builder);
                 }
-                let has_files = self.queue_files()?;
+                let has_files = self.queue_files()? || !are_nested_files_marked;
                 progress.is_finished = !has_files
                     && self
                         .options
@@ -344,6 +380,10 @@ impl Source for DirectorySource {
             position: [self.sender.encode_position(), self.marks.encode()].concat().into(),
             ..progress
         })
+    }
+
+    fn set_retention_floor(&mut self, floor_ms: u64) {
+        self.directory.reject_file.delete_expired_input(floor_ms);
     }
 
     fn set_cluster_time(&mut self, cluster_ms: u64) {
@@ -379,7 +419,8 @@ impl Source for DirectorySource {
         );
         diagnostics.alarms.extend(
             self.directory
-                .describe_nested_files(Duration::from_millis(self.options.max_delay_ms))
+                .nested_files
+                .describe_files(Duration::from_millis(self.options.max_delay_ms))
                 .map(|text| (AlarmKind::RefusedFile, text)),
         );
         if !self.marks.is_empty() && !self.directory.has_refusal_history() {

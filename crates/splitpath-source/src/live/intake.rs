@@ -7,7 +7,7 @@ mod staging_slot;
 
 use super::clock::LiveClock;
 use super::reject_file::RejectFile;
-use super::spool_directory::{SpoolDirectory, SpoolSegmentId};
+use super::spool_directory::{RUN_ID_RANDOM_BITS, SpoolDirectory, SpoolSegmentId};
 use super::spool_entry::SpoolEntry;
 use super::spool_position::SpoolOffset;
 use super::{LiveOptions, POLL_TIMEOUT};
@@ -16,7 +16,7 @@ use bytes::Bytes;
 pub(super) use frame_group::FrameGroup;
 use frame_group::MAX_GROUP_BYTES;
 use parking_lot::{Condvar, Mutex};
-use splitpath_netflow::Exporter;
+use splitpath_netflow::{Exporter, ExporterOptions};
 use splitpath_record::SequenceSet;
 use splitpath_record::SourceQuality;
 use splitpath_runtime::Host;
@@ -144,6 +144,8 @@ pub(super) struct Intake {
     pub stopped_ms: OnceLock<u64>,
     /// The withdrawn time of all links, once each has opened a stream.
     pub withdrawn_ms: OnceLock<SequenceSet>,
+    /// The options with the profiles of the first link, once that has fetched them. They apply to piped rows.
+    pub declared_options: Mutex<Option<ExporterOptions>>,
     /// The first error of a receiver or the writer.
     failure: OnceLock<String>,
 }
@@ -189,7 +191,8 @@ impl Intake {
             clock: LiveClock::starting_at(started_ms),
             started_ms,
             // The random bits tell apart the runs that two hosts of one tap start in the same millisecond.
-            run_id: min_run_id.max(started_ms << 20) + host.generate_random() % (1 << 20),
+            run_id: min_run_id.max(started_ms << RUN_ID_RANDOM_BITS)
+                + host.generate_random() % (1 << RUN_ID_RANDOM_BITS),
             host,
             buffer: Mutex::new(IntakeBuffer {
                 groups: VecDeque::new(),
@@ -211,6 +214,7 @@ impl Intake {
             is_spool_full: AtomicBool::new(false),
             stopped_ms: OnceLock::new(),
             withdrawn_ms: OnceLock::new(),
+            declared_options: Mutex::default(),
             failure: OnceLock::new(),
         })
     }

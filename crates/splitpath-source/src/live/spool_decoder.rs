@@ -272,10 +272,25 @@ impl SpoolDecoder {
                 progress.interrupt_exporter(exporter, *drained_ms, collector);
                 collector.close_exporter(exporter, output);
             }
-            Some(SpoolEntry::Records) => decode_trace(payload, &[], output, progress, *drained_ms)?,
-            Some(SpoolEntry::ObservedRecords(observations)) => {
-                decode_trace(payload, &observations, output, progress, *drained_ms)?
-            }
+            Some(SpoolEntry::Records) => decode_trace(
+                payload,
+                &[],
+                &collector.settings.options.exporters,
+                output,
+                progress,
+                *drained_ms,
+            )?,
+            Some(SpoolEntry::ObservedRecords(observations)) => decode_trace(
+                payload,
+                &observations,
+                &collector.settings.options.exporters,
+                output,
+                progress,
+                *drained_ms,
+            )?,
+            Some(SpoolEntry::Assumptions(assumptions)) => assumptions
+                .into_iter()
+                .for_each(|stated| output.state_assumption(stated)),
             Some(SpoolEntry::TextTotals(known_until_ms)) => progress.begin_text_totals(known_until_ms),
             Some(SpoolEntry::TextEnd(end)) => progress.add_text_end(end),
             Some(SpoolEntry::Defects(quality)) => output.defects.quality += quality,
@@ -347,13 +362,14 @@ fn apply_exporters(collector: &mut Collector, exporters: Arc<LinkExporters>) {
 fn decode_trace(
     mut trace: &[u8],
     observations: &[(Observation, u8)],
+    exporters: &LinkExporters,
     output: &mut dyn Output,
     progress: &mut ExportProgress,
     received_ms: u64,
 ) -> Result<()> {
     let mut observations = observations.iter();
     let mut buffer = None;
-    let mut chunk = TextChunk::new(progress);
+    let mut chunk = TextChunk::new(progress, exporters);
     let mut emit_record = |record: &Record| {
         chunk.add_record(record);
         match observations.next() {

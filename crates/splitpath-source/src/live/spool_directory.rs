@@ -14,7 +14,21 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the frames, the entries and the snapshots. Those of earlier formats are still read.
 pub(super) const FORMAT_VERSION: u8 = 5;
+/// A run id has its start time in milliseconds above these.
+pub(super) const RUN_ID_RANDOM_BITS: u32 = 20;
 pub(super) const QUARANTINE_PREFIX: &str = "skipped-";
+
+/// Returns when the file `name` was quarantined. The names of 0.4.0 and earlier have only the start of the segment's run.
+pub(super) fn parse_quarantine_time_ms(name: &str) -> Option<u64> {
+    let (run_id, rest) = name
+        .strip_prefix(QUARANTINE_PREFIX)?
+        .strip_suffix(".old")?
+        .split_once('-')?;
+    match rest.split_once('.') {
+        Some((_, time_ms)) => time_ms.parse().ok(),
+        None => Some(run_id.parse::<u64>().ok()? >> RUN_ID_RANDOM_BITS),
+    }
+}
 
 /// Each start of the tap is a run with its own segments, so that a restored disk never reuses a position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,10 +194,13 @@ impl SpoolDirectory {
         ignore_not_found(self.disk.remove_file(&self.get_segment_path(segment)))
     }
 
-    /// Like `delete_segment`, but keeps the segment's content under a name with `QUARANTINE_PREFIX`.
-    pub fn quarantine_segment(&self, segment: SpoolSegmentId) -> io::Result<()> {
+    /// Like `delete_segment`, but keeps the segment's content under a name with `QUARANTINE_PREFIX` and `now_ms`.
+    pub fn quarantine_segment(&self, segment: SpoolSegmentId, now_ms: u64) -> io::Result<()> {
         self.delete_all_snapshots(segment)?;
-        let name = format!("{QUARANTINE_PREFIX}{}", segment.format_file_name("old"));
+        let name = format!(
+            "{QUARANTINE_PREFIX}{}",
+            segment.format_file_name(&format!("{now_ms}.old"))
+        );
         self.disk
             .rename_file(&self.get_segment_path(segment), &self.path.join(name))
     }

@@ -307,7 +307,7 @@ impl SpoolSource {
                 }
             } else {
                 if self.spool.skipped_run_ids.lock().contains(&segment.run_id) {
-                    directory.quarantine_segment(segment)?;
+                    directory.quarantine_segment(segment, self.spool.intake.host.get_wall_time_ms())?;
                     *self.spool.may_have_quarantined_segments.lock() = true;
                 } else {
                     directory.delete_segment(segment)?;
@@ -358,12 +358,19 @@ impl Source for SpoolSource {
             profiles,
             ..LinkExporters::default()
         }))?;
+        if self.options.get_extra_link_name().is_none() {
+            *self.spool.intake.declared_options.lock() = Some(self.options.decode.exporter.clone());
+        }
         if let Some(cursor) = &mut self.cursor
             && cursor.options.decode.link.exporters != self.options.decode.link.exporters
         {
             (cursor.options.decode, cursor.has_new_exporters) = (self.options.decode.clone(), true);
         }
         Ok(())
+    }
+
+    fn set_retention_floor(&mut self, floor_ms: u64) {
+        self.spool.intake.reject_file.delete_expired_input(floor_ms);
     }
 
     fn set_cluster_time(&mut self, cluster_ms: u64) {
@@ -572,7 +579,7 @@ impl Source for SpoolSource {
             }
             if *has_segments {
                 let message = format!(
-                    "the files {QUARANTINE_PREFIX}* of {} have input {SKIPPED_RUN_CAUSE}; it is not sent, so check the coverage of its time, and delete the files",
+                    "the files {QUARANTINE_PREFIX}* of {} have input {SKIPPED_RUN_CAUSE}; it is not sent, so check the coverage of its time, and delete the files, which otherwise expire with the log",
                     self.describe_failure()
                 );
                 diagnostics.alarms.push((AlarmKind::LostInput, message));

@@ -21,6 +21,8 @@ const FILE_NAME: &str = "text-state-1";
 const MAX_RUN_COUNT: usize = 4096;
 /// How long input that repeats stored rows waits for the cluster to list the withdrawals.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long nfdump's rows wait for the link's profiles.
+const PROFILE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredTextState {
@@ -58,13 +60,24 @@ impl<'a> TextState<'a> {
         };
         leading_bytes.extend_from_slice(added);
         match self.digest_first_record(&leading_bytes, is_last) {
-            Some((first_record, true)) => self.restore_state(first_record, &leading_bytes, decoder)?,
+            Some((first_record, true)) => {
+                self.wait_for_profiles();
+                self.restore_state(first_record, &leading_bytes, decoder)?
+            }
             Some((_, false)) => {}
             // The run then begins without state, and its totals are marked.
             None if leading_bytes.len() > MAX_UNIT_BYTES => self.known_until_ms = Some(0),
             None => self.leading_bytes = Some(leading_bytes),
         }
         Ok(())
+    }
+
+    /// The pipe holds the further input meanwhile. Rows that are decoded without the profiles state their assumptions.
+    fn wait_for_profiles(&self) {
+        let deadline = Instant::now() + PROFILE_TIMEOUT;
+        while self.intake.declared_options.lock().is_none() && !self.intake.is_stopping() && Instant::now() < deadline {
+            std::thread::sleep(POLL_TIMEOUT);
+        }
     }
 
     /// Returns its digest and its end, and whether the record has come through a collector.

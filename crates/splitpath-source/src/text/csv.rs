@@ -13,7 +13,7 @@ use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
-use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_netflow::{Collector, ExporterOptions, RecordOutput};
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -282,6 +282,10 @@ impl Decoder for CsvDecoder {
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;
         length
+    }
+
+    fn set_exporter_options(&mut self, options: &ExporterOptions) {
+        self.nfdump.collector.settings.options.clone_from(options);
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -9,7 +9,7 @@ use super::vector::{JsonSplitter, VectorReader};
 use crate::scan_output::ScanOutput;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, RecordSink};
 use memchr::memchr;
-use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_netflow::{Collector, ExporterOptions, RecordOutput};
 
 pub(crate) struct JsonDecoder {
     splitter: ObjectSplitter,
@@ -193,6 +193,10 @@ impl Decoder for JsonDecoder {
         let (length, row_count) = reader.decode_run(input, &mut self.parser, sink);
         self.line_number += row_count;
         length
+    }
+
+    fn set_exporter_options(&mut self, options: &ExporterOptions) {
+        self.nfdump.collector.settings.options.clone_from(options);
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

@@ -12,6 +12,7 @@ mod integer;
 mod json;
 mod json_object;
 mod nfdump;
+mod nfdump_times;
 mod nfdump_vlans;
 mod record_parser;
 mod row_limit;

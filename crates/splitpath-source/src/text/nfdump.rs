@@ -6,15 +6,16 @@ use super::address::parse_address;
 use super::column::{Column, Fields};
 use super::field::TextField;
 use super::integer::parse_integer;
+use super::nfdump_times::RowTimes;
 use super::nfdump_vlans::{VlanEvidence, report_ambiguous_row};
 use super::record_parser::{FieldError, RecordParser, parse_counter};
-use super::time::split_fraction;
 use crate::DecodeOptions;
-use crate::defects::{CollectorOutput, Defects};
+use crate::defects::{CollectorOutput, Defects, log_warning};
 use crate::scan_output::ScanOutput;
-use splitpath_netflow::{CollectedRow, Collector, CollectorSettings, FieldMapping, RecordOutput};
-use splitpath_record::Record;
+use splitpath_netflow::{CollectedRow, Collector, CollectorSettings, ConnectionEvent, FieldMapping, RecordOutput};
 use splitpath_record::time::HOUR_MS;
+use splitpath_record::{Record, SourceQuality};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// What nfdump prints instead of records if there are none.
 pub(super) const NO_RECORDS_LINE: &[u8] = b"No matching flows";
@@ -46,11 +47,16 @@ const PROTOCOL_NUMBERS: &[(&str, &str)] = &[
     ("L2TP", "115"),
 ];
 
+/// Any valid time. `RowTimes` has the real ones.
+const PLACEHOLDER_TIME: &[u8] = b"1000000000";
+const LOSSY_HEADER_WARNING: &str = "the CSV header lacks outBytes or event, so replies are missing or a firewall's teardowns \
+    count twice if the exporter sends those; use nfdump -o json, or the CSV format in docs/nfdump.md";
+/// Values of `event_id`.
+const CREATED_EVENT: &[u8] = b"1";
+const DELETED_EVENT: &[u8] = b"2";
+
 /// The letters of the TCP flags, from bit 0.
 const FLAG_LETTERS: &[u8; 8] = b"FSRPAUEC";
-
-/// nfdump prints a time that the exporter did not send as the Unix epoch, in the local zone.
-const ABSENT_TIME_PREFIXES: [&[u8]; 2] = [b"1970-01-01", b"1969-12-31"];
 
 /// The elements of the start, end, bytes, packets, protocol, TCP flags and ports.
 const COMMON_ELEMENTS: [u16; 8] = [152, 153, 1, 2, 4, 6, 7, 11];
@@ -82,6 +88,65 @@ const SAMPLING_SCOPE_COLUMNS: [Column; 6] = [
     Column::IngressVlan,
     Column::MeteringPoint,
 ];
+/// With the exporter's address, these identify a firewall's connection.
+const CONNECTION_COLUMNS: [Column; 8] = [
+    Column::ConnectionId,
+    Column::Protocol,
+    Column::SourceAddress,
+    Column::DestinationAddress,
+    Column::SourceIpv6Address,
+    Column::DestinationIpv6Address,
+    Column::SourcePort,
+    Column::DestinationPort,
+];
+
+/// nfdump prints 0 for an absent element if the row has another one of its group.
+fn is_unset<'a>(fields: &impl Fields<'a>, column: Column) -> bool {
+    matches!(fields.get_field(column).trim_whitespace(), b"" | b"0")
+}
+
+fn hash_columns<'a>(fields: &impl Fields<'a>, columns: &[Column], seed: u64) -> u64 {
+    (columns.iter()).fold(seed, |seed, &column| {
+        xxh3_64_with_seed(fields.get_field(column).trim_whitespace(), seed)
+    })
+}
+
+/// Presents the physical interfaces and the 802.1Q VLAN ids as the ordinary ones, if the row lacks those.
+struct Layer2Fields<'a, F> {
+    fields: &'a F,
+    has_physical_interfaces: bool,
+    has_dot1q_vlans: bool,
+}
+
+impl<'a, 'b, F: Fields<'a>> Layer2Fields<'b, F> {
+    fn new(fields: &'b F) -> Self {
+        let has_value = |columns: [Column; 2]| columns.into_iter().any(|column| !is_unset(fields, column));
+        Self {
+            fields,
+            has_physical_interfaces: has_value([Column::PhysicalIngressInterface, Column::PhysicalEgressInterface])
+                && !has_value([Column::IngressInterface, Column::EgressInterface]),
+            has_dot1q_vlans: has_value([Column::IngressDot1qVlan, Column::EgressDot1qVlan])
+                && !has_value([Column::IngressVlan, Column::EgressVlan]),
+        }
+    }
+}
+
+impl<'a, F: Fields<'a>> Fields<'a> for Layer2Fields<'_, F> {
+    #[inline(always)]
+    fn get_field(&self, column: Column) -> TextField<'a> {
+        self.fields.get_field(match column {
+            Column::IngressInterface if self.has_physical_interfaces => Column::PhysicalIngressInterface,
+            Column::EgressInterface if self.has_physical_interfaces => Column::PhysicalEgressInterface,
+            Column::IngressVlan if self.has_dot1q_vlans => Column::IngressDot1qVlan,
+            Column::EgressVlan if self.has_dot1q_vlans => Column::EgressDot1qVlan,
+            _ => column,
+        })
+    }
+
+    fn is_missing(&self, column: Column) -> bool {
+        self.fields.is_missing(column)
+    }
+}
 
 /// Presents nfdump's fields as the standard ones, without those that `NfdumpReader` parses itself.
 struct StandardFields<'a, F>(&'a F);
@@ -98,7 +163,7 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
     fn get_field(&self, column: Column) -> TextField<'a> {
         let field = self.0.get_field(column);
         match column {
-            Column::End => self.0.get_field(Column::Start),
+            Column::Start | Column::End => TextField::from_value(PLACEHOLDER_TIME),
             Column::TcpFlags => TextField::EMPTY,
             Column::SourceAddress if field.length == 0 || self.is_ipv6() => self.0.get_field(Column::SourceIpv6Address),
             Column::DestinationAddress if field.length == 0 || self.is_ipv6() => {
@@ -126,6 +191,8 @@ pub(super) struct NfdumpReader {
     /// Those of the `--interface` options of all links.
     mapped_indexes: Vec<u64>,
     has_running_totals: bool,
+    /// `LOSSY_HEADER_WARNING` was logged.
+    has_warned: bool,
     unusable_mapping: Option<FieldMapping>,
 }
 
@@ -154,6 +221,7 @@ impl NfdumpReader {
             row: CollectedRow::default(),
             vlans,
             mapped_indexes,
+            has_warned: false,
             has_running_totals: options.has_running_totals,
             unusable_mapping: options.find_unusable_mapping(&Vec::from_iter(ids)),
         }
@@ -166,12 +234,11 @@ impl NfdumpReader {
         fields: &impl Fields<'a>,
         output: &mut ScanOutput,
     ) -> Result<(), FieldError> {
-        let is_event = !matches!(fields.get_field(Column::FirewallEvent).trim_whitespace(), b"" | b"0");
-        if self.has_running_totals || is_event || is_nat_event(fields) {
+        if self.has_running_totals || !is_unset(fields, Column::FirewallEvent) || is_nat_event(fields) {
             return self.decode_row(parser, fields, &mut |record: &Record| output.add_record(record));
         }
-        let time_ms = parser.parse_time(&StandardFields(fields), Column::Start)?..parse_end(parser, fields)?;
-        output.add_row(time_ms, |mut emit_record| {
+        let RowTimes { start_ms, end_ms, .. } = RowTimes::parse(parser, fields)?;
+        output.add_row(start_ms..end_ms, |mut emit_record| {
             _ = self.decode_row(parser, fields, &mut emit_record)
         });
         Ok(())
@@ -189,8 +256,19 @@ impl NfdumpReader {
         if is_nat_event(fields) {
             return Ok(());
         }
-        let is_tagged = [Column::IngressVlan, Column::EgressVlan]
-            .map(|column| !matches!(fields.get_field(column).trim_whitespace(), b"" | b"0"));
+        if fields.get_field(Column::FirewallEvent).length == 0
+            && !is_unset(fields, Column::AnyEvent)
+            && has_traffic(fields)
+        {
+            return Err(FieldError {
+                column: Column::AnyEvent,
+                expected: "no event (the CSV does not show what its counters cover, so use nfdump -o json)",
+            });
+        }
+        let fields = &Layer2Fields::new(fields);
+        let mut times = RowTimes::parse(parser, fields)?;
+        let lacks_start = !self.restore_connection_start(fields, &mut times);
+        let is_tagged = [Column::IngressVlan, Column::EgressVlan].map(|column| !is_unset(fields, column));
         let has_zero = [Column::IngressVlan, Column::EgressVlan]
             .iter()
             .any(|&column| fields.get_field(column).trim_whitespace() == b"0");
@@ -199,15 +277,15 @@ impl NfdumpReader {
             is_tagged,
             &mut self.collector,
         ) && has_zero;
-        fill_row(&mut self.row, parser, fields, omits_zero_vlan)?;
+        fill_row(&mut self.row, parser, fields, times, omits_zero_vlan)?;
         let is_unmapped = |column| {
             parse_integer(fields.get_field(column), u32::MAX.into())
                 .is_none_or(|index| !self.mapped_indexes.contains(&index))
         };
-        if !self.mapped_indexes.is_empty()
-            && is_unmapped(Column::IngressInterface)
-            && is_unmapped(Column::EgressInterface)
-        {
+        let is_on_link = self.mapped_indexes.is_empty()
+            || !is_unmapped(Column::IngressInterface)
+            || !is_unmapped(Column::EgressInterface);
+        if !is_on_link {
             self.row.sampling_scope = None;
         }
         let output = &mut CollectorOutput {
@@ -225,47 +303,83 @@ impl NfdumpReader {
                 .err()
                 .map(|error| error.to_string()),
         };
-        match self.rejection_cause {
-            Some(_) => Err(FieldError {
+        if self.rejection_cause.is_some() {
+            return Err(FieldError {
                 column: Column::Start,
                 expected: "a valid record",
-            }),
-            None if omits_zero_vlan && self.vlans.selects_links => {
-                let end_ms = self.row.end_ms;
-                let start_ms = parser
-                    .parse_time(fields, Column::Start)?
-                    .max(end_ms.saturating_sub(HOUR_MS));
-                report_ambiguous_row(
-                    start_ms.min(end_ms)..end_ms,
-                    parse_counter(fields, Column::Bytes)?,
-                    &mut self.defects,
-                );
-                Ok(())
-            }
-            None => Ok(()),
+            });
         }
+        if may_lack_counters(fields, times) && !std::mem::replace(&mut self.has_warned, true) {
+            log_warning(&"nfdump", LOSSY_HEADER_WARNING);
+        }
+        // A repeated start can be much older than the row's bytes.
+        let earliest_ms = times.end_ms.saturating_sub(HOUR_MS);
+        if lacks_start && is_on_link {
+            let cause = "a firewall's teardown follows no event of its connection, and nfdump 1.7.2 to 1.7.9 drops its start, \
+                         so the hour before it is partial; export the creation events too, or use another version of nfdump";
+            (self.defects).add_interval_quality(earliest_ms..times.end_ms, SourceQuality::new_mark(), &"nfdump", cause);
+        }
+        if omits_zero_vlan && self.vlans.selects_links && is_on_link {
+            let time_ms = times.start_ms.clamp(earliest_ms, times.end_ms)..times.end_ms;
+            report_ambiguous_row(time_ms, parse_counter(fields, Column::Bytes)?, &mut self.defects);
+        }
+        Ok(())
     }
+
+    /// If nfdump has replaced the start of a firewall's connection by the time of the event, takes the start from the
+    /// connection's earlier events. Returns false for a teardown without any.
+    fn restore_connection_start<'a>(&mut self, fields: &impl Fields<'a>, times: &mut RowTimes) -> bool {
+        let event = match fields.get_field(Column::FirewallEvent).trim_whitespace() {
+            CREATED_EVENT if !has_traffic(fields) => ConnectionEvent::Creation,
+            _ if !is_connection_event(fields) || !has_traffic(fields) => return true,
+            DELETED_EVENT => ConnectionEvent::Teardown,
+            _ => ConnectionEvent::Update,
+        };
+        if times.event_ms != Some(times.end_ms) {
+            return true;
+        }
+        let exporter_id = hash_columns(fields, &[Column::Exporter], 0);
+        let ids = [exporter_id, hash_columns(fields, &CONNECTION_COLUMNS, exporter_id)];
+        let start_ms = self
+            .collector
+            .find_connection_start(ids, event, times.start_ms..times.end_ms);
+        times.start_ms = start_ms.unwrap_or(times.start_ms);
+        start_ms.is_some()
+    }
+}
+
+fn has_traffic<'a>(fields: &impl Fields<'a>) -> bool {
+    [Column::Bytes, Column::Packets, Column::ReverseBytes]
+        .into_iter()
+        .any(|column| !is_unset(fields, column))
+}
+
+/// Returns whether the row is from a CSV file that cannot show its reply, or whether it is a firewall's event.
+fn may_lack_counters<'a>(fields: &impl Fields<'a>, times: RowTimes) -> bool {
+    let lacks_column = |column| !fields.is_missing(column) && fields.get_field(column).length == 0;
+    lacks_column(Column::ReverseBytes)
+        || lacks_column(Column::AnyEvent) && times.start_ms == times.end_ms && !is_unset(fields, Column::ReverseBytes)
 }
 
 /// Returns whether the row only reports a change of a translation, without traffic.
 fn is_nat_event<'a>(fields: &impl Fields<'a>) -> bool {
-    let is_zero = |column| matches!(fields.get_field(column).trim_whitespace(), b"" | b"0");
-    !is_zero(Column::NatEvent)
-        && [Column::Bytes, Column::Packets, Column::ReverseBytes]
-            .into_iter()
-            .all(is_zero)
+    !is_unset(fields, Column::NatEvent) && !has_traffic(fields)
+}
+
+/// nfdump prints a firewall's initiator and responder counters under the names of elements 1, 2, 23 and 24.
+fn is_connection_event<'a>(fields: &impl Fields<'a>) -> bool {
+    !is_unset(fields, Column::FirewallEvent) && !fields.get_field(Column::ReverseBytes).trim_whitespace().is_empty()
 }
 
 fn fill_row<'a>(
     row: &mut CollectedRow,
     parser: &mut RecordParser,
     fields: &impl Fields<'a>,
+    times: RowTimes,
     omits_zero_vlan: bool,
 ) -> Result<(), FieldError> {
     let get_text = |column| fields.get_field(column).trim_whitespace();
-    // nfdump prints a firewall's initiator and responder counters under the names of elements 1, 2, 23 and 24.
-    let is_connection_event =
-        !matches!(get_text(Column::FirewallEvent), b"" | b"0") && !get_text(Column::ReverseBytes).is_empty();
+    let is_connection_event = is_connection_event(fields);
     let restore_id = |id| match (is_connection_event, id) {
         (true, 1) => 231,
         (true, 2) => 298,
@@ -276,19 +390,19 @@ fn fill_row<'a>(
     row.clear_fields();
     row.exporter = parse_address(fields.get_field(Column::Exporter));
     row.is_scaled = get_text(Column::Sampled) == b"1";
-    let hash_column = |seed, column| xxhash_rust::xxh3::xxh3_64_with_seed(get_text(column), seed);
     let is_ipv6 = StandardFields(fields).is_ipv6();
-    row.sampling_scope = (!get_text(Column::Sampled).is_empty())
-        .then(|| SAMPLING_SCOPE_COLUMNS.into_iter().fold(is_ipv6.into(), hash_column));
+    row.sampling_scope =
+        (!get_text(Column::Sampled).is_empty()).then(|| hash_columns(fields, &SAMPLING_SCOPE_COLUMNS, is_ipv6.into()));
     row.type_of_service = parse_integer(fields.get_field(Column::TypeOfService), u8::MAX.into()).unwrap_or(0) as u8;
-    row.end_ms = parse_end(parser, fields)?;
+    (row.start_ms, row.end_ms) = (times.start_ms, times.end_ms);
+    row.is_inverted = row.start_ms > row.end_ms;
+    row.received_ms = parser.parse_time(fields, Column::ReceiveTime).ok();
     let tcp_flags = parse_flag_letters(fields.get_field(Column::TcpFlags)).ok_or(FieldError {
         column: Column::TcpFlags,
         expected: "TCP flags such as ...AP.SF",
     })?;
     parser.parse_standard_record(&StandardFields(fields), |record| {
         let Record {
-            start_ms,
             byte_count,
             packet_count,
             protocol,
@@ -296,10 +410,8 @@ fn fill_row<'a>(
             destination,
             ..
         } = *record;
-        row.start_ms = start_ms;
-        row.is_inverted = start_ms > row.end_ms;
         let values = [
-            start_ms,
+            row.start_ms,
             row.end_ms,
             byte_count,
             packet_count,
@@ -314,7 +426,9 @@ fn fill_row<'a>(
             .for_each(|(id, value)| row.push_integer(restore_id(id), value));
     })?;
     for (column, id) in ADDRESS_ELEMENTS {
-        if let Some(address) = parse_address(StandardFields(fields).get_field(column)) {
+        // The CSV has this address in a row without a translation.
+        let is_absent = matches!(id, 225 | 226) && get_text(column) == b"0.0.0.0";
+        if let Some(address) = parse_address(StandardFields(fields).get_field(column)).filter(|_| !is_absent) {
             row.push_address(id, address);
         }
     }
@@ -330,50 +444,6 @@ fn fill_row<'a>(
         row.push_integer(restore_id(id), value);
     }
     Ok(())
-}
-
-/// The duration is preferred, because the CSV of nfdump before 1.7.5 has its times in whole seconds.
-fn parse_end<'a>(parser: &mut RecordParser, fields: &impl Fields<'a>) -> Result<u64, FieldError> {
-    let get_text = |column| fields.get_field(column).trim_whitespace();
-    let start_ms = parser.parse_time(fields, Column::Start)?;
-    if ABSENT_TIME_PREFIXES
-        .iter()
-        .any(|prefix| get_text(Column::End).starts_with(prefix))
-    {
-        let expected = "an end time (for firewall events, which have none, use nfdump -o json)";
-        return parse_event_time(parser, get_text(Column::EventTime)).ok_or(FieldError {
-            column: Column::End,
-            expected,
-        });
-    }
-    match get_text(Column::Duration) {
-        b"" if get_text(Column::End).is_empty() && !fields.is_missing(Column::Duration) => Err(FieldError {
-            column: Column::Duration,
-            expected: "a duration in seconds",
-        }),
-        b"" => parser.parse_time(fields, Column::End),
-        text => Ok(start_ms
-            + parse_duration(text).ok_or(FieldError {
-                column: Column::Duration,
-                expected: "a duration in seconds",
-            })?),
-    }
-}
-
-/// nfdump writes the milliseconds of `t_event` without leading zeros: `.15` is 15 ms.
-fn parse_event_time(parser: &mut RecordParser, text: &[u8]) -> Option<u64> {
-    let mut parts = text.splitn(2, |&byte| byte == b'.').map(TextField::from_value);
-    Some(parser.times.parse_field(parts.next()?).ok()? + parse_integer(parts.next().unwrap_or(TextField::EMPTY), 999)?)
-}
-
-/// Parses decimal seconds, optionally after `HH:MM:`, as milliseconds.
-fn parse_duration(text: &[u8]) -> Option<u64> {
-    let (whole, fraction) = text.split_at(text.iter().take_while(|byte| matches!(byte, b'0'..=b':')).count());
-    let (fraction_ms, []) = split_fraction(fraction) else {
-        return None;
-    };
-    let add_part = |sum: u64, part| Some(sum * 60 + parse_integer(TextField::from_value(part), u32::MAX.into())?);
-    Some(whole.splitn(3, |&byte| byte == b':').try_fold(0, add_part)? * 1000 + fraction_ms)
 }
 
 fn parse_flag_letters(field: TextField) -> Option<u8> {

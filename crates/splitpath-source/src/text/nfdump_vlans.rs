@@ -1,10 +1,9 @@
 //! Reads a VLAN id of 0 beside another id. nfdump prints it both for an untagged side and for an absent element.
 
 use crate::DecodeOptions;
-use crate::defects::{Defects, log_warning};
+use crate::defects::Defects;
 use splitpath_netflow::Collector;
-use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_record::{DatedQuality, SourceQuality};
+use splitpath_record::SourceQuality;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::Range;
@@ -46,24 +45,16 @@ impl VlanEvidence {
     }
 }
 
-/// Makes estimates of the intervals of an ambiguous row on every link, since it can belong to another one.
+/// Makes the intervals of an ambiguous row partial on every link, since it can belong to another one.
 pub(super) fn report_ambiguous_row(time_ms: Range<u64>, byte_count: u64, defects: &mut Defects) {
-    const RECENT_ENTRY_COUNT: usize = 16;
-    let cause = "a VLAN id of 0 beside another id is read as an absent element, so the bytes are estimates; if the exporter \
-                 sends only one id, give --field ignore=59 or --field ignore=58 for the other";
-    let quality = SourceQuality {
+    let cause = "a VLAN id of 0 beside another id is read as an absent element, so its intervals are partial; if the exporter \
+                 sends only one id, give --field ignore=59 or --field ignore=58 for the other. If it sends both in \
+                 NetFlow v9, nfcapd may have stored the second as the first; export IPFIX";
+    let estimate = SourceQuality {
         estimated_bytes: byte_count.into(),
         ..SourceQuality::default()
     };
-    for start_ms in (align_down(time_ms.start, INTERVAL_MS)..=time_ms.end).step_by(INTERVAL_MS as usize) {
-        let time_ms = start_ms..start_ms + INTERVAL_MS;
-        let mut recent = defects.dated_quality.iter_mut().rev().take(RECENT_ENTRY_COUNT);
-        match recent.find(|dated| dated.time_ms == time_ms && !dated.quality.has_loss()) {
-            Some(dated) => dated.quality += quality,
-            None => {
-                log_warning(&"nfdump", cause);
-                defects.dated_quality.push(DatedQuality { time_ms, quality });
-            }
-        }
+    for quality in [estimate, SourceQuality::new_mark()] {
+        defects.add_interval_quality(time_ms.clone(), quality, &"nfdump", cause);
     }
 }

@@ -3,7 +3,7 @@
 use crate::scan_output::ScanOutput;
 use crate::{DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES, RecordSink};
 use memchr::memchr2;
-use splitpath_netflow::{Collector, RecordOutput};
+use splitpath_netflow::{Collector, ExporterOptions, RecordOutput};
 
 pub(crate) trait TextDecoder: Decoder {
     /// Returns the number of the next line, from 1.
@@ -66,6 +66,10 @@ impl<D: TextDecoder> Decoder for RowLimiter<D> {
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {
         self.read_unit(input, |decoder| decoder.scan_unit(input, is_last, output))
+    }
+
+    fn set_exporter_options(&mut self, options: &ExporterOptions) {
+        self.decoder.set_exporter_options(options);
     }
 
     fn swap_collector(&mut self, collector: &mut Collector) {

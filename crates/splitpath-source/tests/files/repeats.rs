@@ -210,13 +210,15 @@ fn a_withdrawn_file_is_refused_while_a_patch_of_one_record_counts() {
 }
 
 #[test]
-fn a_withdrawn_file_is_accepted_if_only_a_late_record_of_a_larger_file_resembles_it() {
+fn a_withdrawn_file_needs_allows_duplicates_if_a_late_record_of_a_larger_file_resembles_it() {
     let mut fixture = FileFixture::new(1000);
     fixture.send_file(format_file(4..8));
     fixture.withdraw_records(HOUR_START_MS..HOUR_START_MS + INTERVAL_MS);
     let later_rows = (1000..1050).map(|id| format_row(HOUR_START_MS + 6 * INTERVAL_MS, id));
     fixture.send_file(format_changed_file(7..8, 7..8) + &String::from_iter(later_rows));
     let saved_count = fixture.saved_ids.len();
+    fixture.assert_file_refused(format_file(4..8), "--allow-duplicates");
+    fixture.options.allows_duplicates = true;
     fixture.send_file(format_file(4..8));
     assert_eq!(fixture.saved_ids[saved_count..], [4, 5, 6, 7]);
 }

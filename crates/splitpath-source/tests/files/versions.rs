@@ -95,8 +95,9 @@ fn copies_of_three_keys_are_refused_and_independent_files_are_accepted() {
     }
 }
 
+/// A distinct record with the key and the seconds of a saved one cannot be told from a correction.
 #[test]
-fn rotated_files_with_whole_seconds_are_accepted_at_200000_records_per_second() {
+fn rotated_files_with_whole_seconds_are_exact_with_allows_duplicates_at_200000_records_per_second() {
     let mut random = Rng::with_seed(0);
     let mut fixture = FileFixture::new(20_000);
     let mut distinct_rows = BTreeSet::new();
@@ -115,7 +116,15 @@ fn rotated_files_with_whole_seconds_are_accepted_at_200000_records_per_second() 
             row.round_times(1000)
         };
         let rows = (0..100_000).map(generate_row).filter(|&row| distinct_rows.insert(row));
-        fixture.send_file(format_rows(&Vec::from_iter(rows)));
+        let paths = [fixture.write_file("flows", format_rows(&Vec::from_iter(rows)))];
+        let saved_count = fixture.saved_ids.len();
+        if let Err(error) = fixture.run_batches(&paths, usize::MAX) {
+            assert!(format!("{error:#}").contains("--allow-duplicates"), "{error:#}");
+            assert_eq!(fixture.saved_ids.len(), saved_count);
+            fixture.options.allows_duplicates = true;
+            fixture.run_command(&paths);
+            fixture.options.allows_duplicates = false;
+        }
     }
     assert_saved_bytes(&fixture, &Vec::from_iter(distinct_rows), 0);
 }
@@ -133,4 +142,80 @@ fn rotated_files_with_whole_seconds_and_periodic_flows_are_accepted() {
     let rows = Vec::from_iter((1..3601).map(create_row));
     rows.chunks(1200).for_each(|rows| fixture.send_file(format_rows(rows)));
     assert_saved_bytes(&fixture, &rows, 0);
+}
+
+#[test]
+fn one_corrected_record_is_refused_among_new_records() {
+    for seed in 0..300 {
+        let mut random = Rng::with_seed(seed);
+        let mut fixture = FileFixture::new(50);
+        let mut rows = generate_rows(&mut random, 100, HOUR_START_MS);
+        if seed % 5 == 0 {
+            // Its last two pieces end less than a second apart.
+            (rows[0].start_ms, rows[0].end_ms) = (HOUR_START_MS - 5001, HOUR_START_MS + 301);
+        }
+        fixture.send_file(format_rows(&rows));
+        if seed % 2 == 1 {
+            (fixture.ledger).expire_records(HOUR_START_MS + random.u64(..4) * INTERVAL_MS);
+        }
+        let corrected = match seed % 3 {
+            0 => Row {
+                byte_count: 2 * rows[0].byte_count,
+                ..rows[0]
+            },
+            1 => Row {
+                start_ms: rows[0].start_ms - 2,
+                ..rows[0]
+            },
+            _ => rows[0].round_times(1000),
+        };
+        let mut copy = generate_rows(&mut random, 300, HOUR_START_MS);
+        copy.insert(random.usize(..=300), corrected);
+        let result = fixture.run_batches(&[fixture.write_file("copy", format_rows(&copy))], usize::MAX);
+        assert!(
+            format!("{result:?}").contains("records withdraw"),
+            "seed {seed}: {result:?}"
+        );
+        assert_saved_bytes(&fixture, &rows, seed);
+    }
+}
+
+#[test]
+fn other_evidence_is_refused_and_a_copy_without_evidence_is_a_repeat() {
+    let format_file = |columns: &str, values: &str| {
+        let row = format!(
+            "{HOUR_START_MS},{},tcp,192.0.2.1,192.0.2.2,1,2,600",
+            HOUR_START_MS + 2 * INTERVAL_MS
+        );
+        format!("{},{columns}\n{row},{values}\n", HEADER.trim_end())
+    };
+    let mut fixture = FileFixture::new(50);
+    fixture.send_file(format_file("server_name,app_protocol", "video.example,tls"));
+    fixture.send_file(format_file("app_protocol,server_name", "TLS,video.example:443"));
+    for expected in ["by their evidence", "cannot identify its records"] {
+        fixture.send_file(format_file("comment", expected));
+        for (columns, values) in [
+            ("server_name,app_protocol", "other.example,tls"),
+            ("server_name,app_protocol", "video.example,quic"),
+            ("server_name,app_protocol,content_type", "video.example,tls,video/mp4"),
+            ("server_name,app_protocol,inspected", "video.example,tls,false"),
+        ] {
+            fixture.assert_file_refused(format_file(columns, values), expected);
+        }
+        fixture.ledger.expire_records(HOUR_START_MS + 3 * INTERVAL_MS);
+    }
+    assert_eq!(fixture.saved_ids, [300, 300]);
+}
+
+#[test]
+fn expired_records_are_refused_if_the_live_tap_does_not_acknowledge_the_reservation() {
+    let mut random = Rng::with_seed(0);
+    let mut fixture = FileFixture::new(50);
+    fixture.ledger.add_unresponsive_live_tap();
+    fixture.ledger.expire_records(HOUR_START_MS + 6 * INTERVAL_MS);
+    let expired_rows = generate_rows(&mut random, 10, HOUR_START_MS);
+    fixture.assert_file_refused(format_rows(&expired_rows), "cannot identify its records");
+    let retained_rows = generate_rows(&mut random, 10, HOUR_START_MS + 12 * INTERVAL_MS);
+    fixture.send_file(format_rows(&retained_rows));
+    assert_saved_bytes(&fixture, &retained_rows, 0);
 }

@@ -2,6 +2,7 @@
 
 use super::commit_history::CommitHistory;
 use super::manifest::Manifest;
+use super::nested_files::{NestedFiles, schedule_next_search};
 use crate::files::FileVersion;
 use crate::live::LiveOptions;
 use crate::live::reject_file::RejectFile;
@@ -13,18 +14,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const SENT_DIRECTORY: &str = "sent";
-const REFUSED_DIRECTORY: &str = "refused";
+pub(super) const SENT_DIRECTORY: &str = "sent";
+pub(super) const REFUSED_DIRECTORY: &str = "refused";
 /// Shows that `refused/` was deleted if it is missing. Otherwise the file system may be unmounted.
 const REFUSAL_MARKER_NAME: &str = ".splitpath-refusals";
+/// A symbolic link with such a name, before any extension, follows the files of its writer.
+const IGNORED_LINK_NAMES: [&str; 2] = ["latest", "current"];
 const TEMPORARY_LINK_NAME: &str = ".splitpath-link.tmp";
 /// The manifest, in the spool directory, of the sent files that could not be moved.
 const UNMOVED_MANIFEST_NAME: &str = "unmoved-manifest-1";
-/// The search of `sent/` takes at most this fraction of the time.
-const SENT_SEARCH_DIVISOR: u32 = 200;
-const MIN_SENT_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How one link has finished a file.
 pub(super) struct FileOutcome {
@@ -36,7 +36,7 @@ pub(super) struct FileOutcome {
 pub(super) struct WatchedDirectory {
     pub path: PathBuf,
     pub reject_file: RejectFile,
-    spool: SpoolDirectory,
+    _spool: SpoolDirectory,
     _directory_lock: File,
     link_count: usize,
     /// The files in `refused/` at the start, if only earlier releases have refused any. 0.2.0 made no marks.
@@ -47,12 +47,13 @@ pub(super) struct WatchedDirectory {
     manifest: Mutex<Manifest>,
     unmoved_files: Mutex<Manifest>,
     next_sent_search_at: Mutex<Instant>,
+    pub nested_files: NestedFiles,
     /// See `Manifest::is_unverified`. These files are read in place, which tells them from delivered ones.
     unverified_paths: Mutex<Vec<PathBuf>>,
 }
 
 /// Returns whether the writer of the file `name` will rename it.
-fn is_temporary_name(name: &str) -> bool {
+pub(super) fn is_temporary_name(name: &str) -> bool {
     let last_extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
     // A final name can have `.part1` or `.partner` before its extension.
     name.starts_with('.')
@@ -62,29 +63,30 @@ fn is_temporary_name(name: &str) -> bool {
         })
 }
 
-/// Returns whether the symbolic link `path` in `directory` is only another name of a file that is or was listed there.
-fn is_alias(directory: &Path, path: &Path) -> bool {
-    let find_target_directory = || directory.join(path.read_link().ok()?).parent()?.canonicalize().ok();
-    find_target_directory().is_some_and(|target_directory| {
-        directory
-            .canonicalize()
-            .is_ok_and(|own_directory| own_directory == target_directory)
-            || ([SENT_DIRECTORY, REFUSED_DIRECTORY].iter())
-                .flat_map(|name| directory.join(name).canonicalize())
-                .any(|archive_directory| target_directory.starts_with(archive_directory))
-    })
+/// Returns the canonical directory that has the target of the symbolic link `path`, and the target's name.
+fn locate_target(path: &Path) -> Option<(PathBuf, String)> {
+    let target = path.parent()?.join(path.read_link().ok()?);
+    Some((
+        target.parent()?.canonicalize().ok()?,
+        target.file_name()?.to_string_lossy().into_owned(),
+    ))
 }
 
-/// Returns whether the symbolic link `path` in `directory` names an input file.
+/// Returns whether the symbolic link `path` in `directory` names an input file that has no other entry there.
 fn is_input_link(directory: &Path, path: &Path) -> bool {
-    let target = path.read_link().unwrap_or_default();
-    ![SENT_DIRECTORY, REFUSED_DIRECTORY]
+    let is_alias = locate_target(path).is_some_and(|(target_directory, name)| {
+        let mut listed_directories = ["", SENT_DIRECTORY, REFUSED_DIRECTORY]
+            .into_iter()
+            .flat_map(|name| directory.join(name).canonicalize());
+        !is_temporary_name(&name) && listed_directories.any(|listed| listed == target_directory)
+    });
+    let has_ignored_name = [SENT_DIRECTORY, REFUSED_DIRECTORY]
         .iter()
         .any(|name| path.ends_with(name))
-        && !target
-            .file_name()
-            .is_some_and(|name| is_temporary_name(&name.to_string_lossy()))
-        && !is_alias(directory, path)
+        || IGNORED_LINK_NAMES
+            .iter()
+            .any(|name| path.file_prefix() == Some(name.as_ref()));
+    !has_ignored_name && !is_alias
 }
 
 /// If `path` is a relative symbolic link, replaces it by an absolute one, which keeps its target when it is moved.
@@ -115,36 +117,6 @@ fn list_directory(directory: &Path) -> io::Result<Vec<FileVersion>> {
         }
     }
     Ok(files)
-}
-
-/// Returns a nonempty file below `directory` that is older than `min_age` and has no temporary name in its path. Skips
-/// the directories for which `is_excluded` holds, and follows only those symbolic links that are in `directory` itself.
-fn find_nested_file(directory: &Path, min_age: Duration, is_excluded: impl Fn(&Path) -> bool) -> Option<PathBuf> {
-    let iter_entries = |directory: &Path| {
-        (directory.read_dir().into_iter().flatten().flatten())
-            .filter(|entry| !is_temporary_name(&entry.file_name().to_string_lossy()))
-    };
-    let mut subdirectories = Vec::from_iter(
-        iter_entries(directory)
-            .filter(|entry| entry.file_type().is_ok_and(|file_type| !file_type.is_file()))
-            .map(|entry| entry.path())
-            .filter(|path| path.is_dir()),
-    );
-    while let Some(subdirectory) = subdirectories.pop() {
-        if is_excluded(&subdirectory) {
-            continue;
-        }
-        for path in iter_entries(&subdirectory).map(|entry| entry.path()) {
-            if let Ok(file) = FileVersion::read_metadata(&path) {
-                if file.length > 0 && file.modified_at.elapsed().is_ok_and(|age| age > min_age) {
-                    return Some(path);
-                }
-            } else if path.is_dir() && !path.is_symlink() {
-                subdirectories.push(path);
-            }
-        }
-    }
-    None
 }
 
 /// Identifies the name of `path` in `subdirectory`. Manifests and positions store the result.
@@ -214,7 +186,8 @@ impl WatchedDirectory {
                 .into(),
             path: path.to_owned(),
             reject_file,
-            spool,
+            nested_files: NestedFiles::new(path, &spool.path),
+            _spool: spool,
             _directory_lock: directory_lock,
             link_count,
             outcomes: Mutex::default(),
@@ -276,7 +249,7 @@ impl WatchedDirectory {
             files.insert(id, (!is_modified).then_some(file));
         }
         // The manifest's sync is rare, and must not multiply the interval.
-        *next_search_at = started_at + MIN_SENT_SEARCH_INTERVAL.max(started_at.elapsed() * SENT_SEARCH_DIVISOR);
+        *next_search_at = schedule_next_search(started_at);
         let mut manifest = self.manifest.lock();
         manifest.retain_files(&files);
         // A file that is sent again after a restore needs its earlier commit if another backup is restored.
@@ -308,9 +281,17 @@ impl WatchedDirectory {
         Ok(())
     }
 
-    /// Returns whether `file` is read in a subdirectory, or again only because an earlier process could not move it.
+    /// Returns whether `file` is read in a subdirectory, is a symbolic link into one, or is read again only because an earlier
+    /// process could not move it.
     pub fn is_possible_archive(&self, file: &FileVersion) -> bool {
-        file.path.parent() != Some(&self.path)
+        let is_archive_link = locate_target(&file.path).is_some_and(|(target_directory, _)| {
+            let mut archives = [SENT_DIRECTORY, REFUSED_DIRECTORY]
+                .into_iter()
+                .flat_map(|name| self.path.join(name).canonicalize());
+            archives.any(|archive| target_directory.starts_with(archive))
+        });
+        is_archive_link
+            || file.path.parent() != Some(&self.path)
             || self
                 .unmoved_files
                 .lock()
@@ -408,23 +389,6 @@ impl WatchedDirectory {
         ignore_not_found(fs::rename(&file.path, path))?;
         self.unverified_paths.lock().retain(|path| *path != file.path);
         File::open(&self.path)?.sync_all()
-    }
-
-    /// Returns the text of the alarm that lasts while a subdirectory has a file that is older than `min_age`.
-    pub fn describe_nested_files(&self, min_age: Duration) -> Option<String> {
-        let spool_path = self.spool.path.canonicalize().ok();
-        let path = find_nested_file(&self.path, min_age, |directory| {
-            [SENT_DIRECTORY, REFUSED_DIRECTORY].iter().any(|name| directory.ends_with(name))
-                // Another tap watches it.
-                || directory.join(SENT_DIRECTORY).is_dir()
-                || directory.canonicalize().ok() == spool_path
-        })?;
-        Some(format!(
-            "files in subdirectories, such as {}, are not counted. Move them to {} to be sent, or begin the \
-             subdirectory's name with a dot if it has no input",
-            path.display(),
-            self.path.display()
-        ))
     }
 
     /// Returns the text of the alarm that lasts while refused files remain.

@@ -1,0 +1,57 @@
+//! Remembers when a firewall's connections began, for a collector that prints the time of each event as the start.
+//!
+//! The entries are in the table of running totals, so they are stored and evicted with the sums of the connections' updates.
+
+use crate::Collector;
+use crate::continuation::MIN_UPDATE_INTERVAL_MS;
+use crate::interim::{OpenHalf, TotalState};
+use splitpath_record::mix_words;
+use splitpath_record::time::HOUR_MS;
+use std::ops::Range;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ConnectionEvent {
+    Creation,
+    Update,
+    Teardown,
+}
+
+impl Collector {
+    /// Returns the start of a connection, or `None` for a teardown without a known one. `ids` has a hash of the exporter
+    /// and one of the connection. `time_ms` is from the row's stated start to its event.
+    pub fn find_connection_start(&mut self, ids: [u64; 2], event: ConnectionEvent, time_ms: Range<u64>) -> Option<u64> {
+        let [exporter_key, connection_key] = ids.map(|id| [id, mix_words(id, id)]);
+        let table = &mut self.interim_table;
+        let event_ms = time_ms.end;
+        let create_entry = |start_ms| OpenHalf {
+            stated_start: Some(start_ms),
+            end_ms: event_ms,
+            state: TotalState::default(),
+        };
+        // One earlier start shows that the exporter's rows keep their starts.
+        if table.totals.remove_half(exporter_key).is_some() || !time_ms.is_empty() {
+            table.totals.insert_half(exporter_key, create_entry(time_ms.start));
+            return Some(time_ms.start);
+        }
+        let known_ms = (table.totals.remove_half(connection_key))
+            .and_then(|entry| entry.stated_start)
+            .filter(|&start_ms| start_ms <= event_ms);
+        let start_ms = match (event, known_ms) {
+            (ConnectionEvent::Creation, _) => event_ms,
+            (_, Some(start_ms)) => start_ms,
+            (ConnectionEvent::Teardown, None) => return None,
+            (ConnectionEvent::Update, None) => {
+                // A start before a recent loss of the table keeps the teardown from counting earlier updates again.
+                let lost_ms = table.overflowed_until_ms.max(table.unknown_until_ms);
+                let latest_ms = event_ms - MIN_UPDATE_INTERVAL_MS;
+                if lost_ms + HOUR_MS > event_ms {
+                    latest_ms.min(lost_ms)
+                } else {
+                    latest_ms
+                }
+            }
+        };
+        table.totals.insert_half(connection_key, create_entry(start_ms));
+        Some(start_ms)
+    }
+}
