@@ -144,6 +144,19 @@ groups:
         annotations:
           summary: Link {{ $labels.tap }} counts traffic above its capacity.
 
+      - alert: SplitpathCounterMismatch
+        expr: max by (job, tap) (splitpath_alarm{kind="counter_mismatch"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The flows of link {{ $labels.tap }} disagree with its interface counters.
+
+      - alert: SplitpathUnreadCounters
+        expr: max by (job, tap) (splitpath_alarm{kind="unread_counters"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The interface counters of link {{ $labels.tap }} cannot be polled.
+
       - alert: SplitpathStorageAlarm
         expr: max by (job) (splitpath_alarm{kind="storage"}) > 0
         for: 5m

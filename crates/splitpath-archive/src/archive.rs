@@ -11,7 +11,6 @@ use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use splitpath_control::Control;
 use splitpath_report::range::QueryError;
-use splitpath_report::{HourContent, SectionReader};
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use splitpath_state::PublicationId;
 use tokio::time::Instant;
@@ -219,15 +218,23 @@ impl Archive {
 
     /// Reads `version` for the coordinator, which cannot be forwarded to a peer like a query. While the disk hangs, this
     /// downloads the whole publication, so the abandoned read still ends this node's leadership.
-    pub(crate) async fn read_hedged_content(&self, version: Arc<ArchivedVersion>) -> Result<HourContent> {
+    pub(crate) async fn read_hedged<T: Send + 'static>(
+        &self,
+        version: Arc<ArchivedVersion>,
+        read: fn(&ArchivedVersion) -> Result<T>,
+    ) -> Result<T> {
         let local_read = async {
             let guard = self.read_lock.clone().lock_owned().await;
             let (archive, versions) = (self.clone(), vec![version.clone()]);
-            let read = tokio::spawn(async move {
+            let task = tokio::spawn(async move {
                 let _guard = guard;
-                archive.control.resign_if_stalled(archive.read_contents(versions)).await
+                let fold = archive.fold_versions(versions, (read, None), |(read, value), version| {
+                    *value = Some(read(version)?);
+                    Ok(())
+                });
+                archive.control.resign_if_stalled(fold).await
             });
-            Ok(read.await??.remove(0))
+            Ok(task.await??.1.expect("the version was visited"))
         };
         let hedged_read = async {
             let _pinned_content = loop {
@@ -238,10 +245,7 @@ impl Archive {
                 }
             };
             let version = version.clone();
-            (self
-                .environment
-                .run_blocking(WorkClass::Urgent, move || version.read_content()))
-            .await
+            (self.environment.run_blocking(WorkClass::Urgent, move || read(&version))).await
         };
         tokio::select! {
             biased;

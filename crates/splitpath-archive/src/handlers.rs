@@ -6,7 +6,7 @@ use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery}
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::Control;
-use splitpath_report::range::{QueryError, TrafficQuery};
+use splitpath_report::range::{QueryError, ReconciliationQuery, TrafficQuery};
 use splitpath_runtime::{
     Access, Authorize, Environment, MemoryBudget, Peer, Request, Router, Rpc, RpcError, get_limits,
 };
@@ -94,6 +94,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<crate::FeedQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);
     register_query::<TrafficQuery>(archive, router);
+    register_query::<ReconciliationQuery>(archive, router);
 }
 
 /// Lets clients run `Q` with [`fetch_result`](crate::fetch_result).

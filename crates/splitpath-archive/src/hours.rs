@@ -164,9 +164,10 @@ impl Archive {
             .select_versions(HourQuery::for_hour(hour_start_ms, selection))
             .await?;
         match versions.last() {
-            Some(version) if self.read_class == WorkClass::Io => {
-                self.read_hedged_content(version.clone()).await.map(Some)
-            }
+            Some(version) if self.read_class == WorkClass::Io => self
+                .read_hedged(version.clone(), ArchivedVersion::read_content)
+                .await
+                .map(Some),
             _ => Ok(self.read_contents(versions).await?.pop()),
         }
     }

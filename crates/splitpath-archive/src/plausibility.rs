@@ -1,11 +1,13 @@
 //! Finds the implausible traffic that the latest versions still count.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
+use splitpath_record::TapId;
 use splitpath_record::time::DAY_MS;
 use splitpath_report::{ImplausibleTraffic, PlausibilityCheck, SectionReader};
 use splitpath_runtime::{Request, Router, WorkClass, define_rpc};
@@ -13,6 +15,8 @@ use splitpath_state::PublicationId;
 use tokio::sync::Mutex;
 
 use crate::Archive;
+use crate::catalog::ArchivedVersion;
+use crate::interface_counters::has_counter_checks;
 
 /// Covers a billing month until its bill is issued. A statement notes older traffic above a capacity.
 const CAPACITY_CHECK_DURATION_MS: u64 = 40 * DAY_MS;
@@ -59,13 +63,31 @@ async fn list_findings(archive: Archive, cache: Arc<Mutex<CachedFindings>>) -> R
         let check = archive
             .fold_versions(versions, PlausibilityCheck::default(), PlausibilityCheck::add_version)
             .await?;
-        *cache = (
-            key,
-            archive
-                .environment
-                .run_blocking(WorkClass::Urgent, move || check.finish(&links))
-                .await,
-        );
+        let mut findings = archive
+            .environment
+            .run_blocking(WorkClass::Urgent, move || check.finish(&links))
+            .await;
+        findings.extend(list_counter_mismatches(&archive).await?.into_values());
+        *cache = (key, findings);
     }
     Ok(cache.1.clone())
+}
+
+/// Returns the latest mismatch of each link.
+async fn list_counter_mismatches(archive: &Archive) -> Result<BTreeMap<TapId, ImplausibleTraffic>> {
+    let versions = {
+        let catalog = archive.catalog.read();
+        let end_ms = catalog.get_stored_range(u64::MAX).map_or(0, |stored_ms| stored_ms.end);
+        let latest =
+            (catalog.iter_hours(end_ms.saturating_sub(CAPACITY_CHECK_DURATION_MS)..end_ms)).filter_map(<[_]>::last);
+        let marked =
+            latest.filter(|version| has_counter_checks(version) && version.get_header().source_quality.has_loss());
+        marked.cloned().collect()
+    };
+    let add_mismatches = |mismatches: &mut BTreeMap<_, _>, version: &ArchivedVersion| {
+        let checks = version.read_counter_checks()?.into_iter();
+        mismatches.extend(checks.filter_map(|(tap, check)| Some((tap, check.describe_mismatch()?))));
+        Ok(())
+    };
+    archive.fold_versions(versions, BTreeMap::new(), add_mismatches).await
 }

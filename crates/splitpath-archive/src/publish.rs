@@ -1,6 +1,6 @@
 //! Numbers new versions and syncs them to enough nodes for their publication to be committed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use futures::future::{join, maybe_done, pending, select};
 use futures::{StreamExt, stream};
-use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
-use splitpath_report::{HourContent, ReportVersion, SectionReader};
+use splitpath_record::{LinkSettings, NodeId, TapId};
+use splitpath_report::{HourContent, LinkCounters, ReportVersion, SectionReader};
 use splitpath_runtime::{RetryPolicy, WorkClass};
 use splitpath_state::restores::RestoreHistory;
 use splitpath_state::{ArchiveCommand, ArchiveState, ClusterState, Member, PublicationId};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Archive;
 use crate::catalog::ArchivedVersion;
+use crate::interface_counters::{merge_counters, select_counters};
 use crate::protocol::CopyPublication;
 use crate::publication::encode_publication;
 
@@ -46,6 +47,10 @@ pub struct PublicationDraft<'a> {
     published_until_ms: u64,
     hours_ms: BTreeSet<u64>,
     versions: Vec<ReportVersion>,
+    tap_names: BTreeMap<TapId, String>,
+    links: Arc<LinkSettings>,
+    /// The interface counters that the versions get in addition to those of their predecessors.
+    added_counters: LinkCounters,
 }
 
 impl PublicationDraft<'_> {
@@ -74,13 +79,42 @@ impl PublicationDraft<'_> {
             .collect()
     }
 
+    /// Replaces the interface counters of the same links and intervals in the hours that are added next.
+    pub fn add_counters(&mut self, counters: LinkCounters) {
+        merge_counters(&mut self.added_counters, counters);
+    }
+
+    pub fn has_versions(&self) -> bool {
+        !self.versions.is_empty()
+    }
+
+    async fn prepare_hour(&self, mut content: HourContent) -> Result<PreparedHour> {
+        let hour_start_ms = content.hour_start_ms;
+        let previous = self.archive.find_latest_version(&self.expected, hour_start_ms);
+        let checks = self.archive.read_counter_checks(previous.clone()).await?;
+        let mut counters = LinkCounters::from_iter(checks.into_iter().map(|(tap, check)| (tap, check.samples)));
+        merge_counters(
+            &mut counters,
+            select_counters(&self.added_counters, hour_start_ms..hour_start_ms + HOUR_MS),
+        );
+        counters.retain(|tap, _| self.tap_names.contains_key(tap));
+        content
+            .tap_names
+            .extend(counters.keys().map(|tap| (*tap, self.tap_names[tap].clone())));
+        Ok(PreparedHour {
+            content,
+            counters,
+            previous,
+        })
+    }
+
     async fn add_changed_hours(&mut self, hours: Vec<HourContent>, compares_notes: bool) -> Result<()> {
         check_hours(&hours, self.published_until_ms, &mut self.hours_ms)?;
-        let pair_with_previous = |content: HourContent| {
-            let previous = self.archive.find_latest_version(&self.expected, content.hour_start_ms);
-            (content, previous)
-        };
-        let hours: Vec<_> = hours.into_iter().map(pair_with_previous).collect();
+        let mut prepared = Vec::new();
+        for content in hours {
+            prepared.push(self.prepare_hour(content).await?);
+        }
+        let links = self.links.clone();
         let environment = &self.archive.environment;
         let reason = self.reason.clone();
         let wall_time_ms = environment.host.get_wall_time_ms();
@@ -88,7 +122,7 @@ impl PublicationDraft<'_> {
         self.versions.extend(
             environment
                 .run_blocking(WorkClass::Urgent, move || {
-                    build_versions(hours, &restores, &reason, wall_time_ms, compares_notes)
+                    build_versions(prepared, &links, &restores, &reason, wall_time_ms, compares_notes)
                 })
                 .await?,
         );
@@ -99,7 +133,16 @@ impl PublicationDraft<'_> {
     ///
     /// Nothing is published until the returned command is committed. It is rejected if another publication was
     /// committed in between.
-    pub async fn finish(self) -> Result<ArchiveCommand> {
+    pub async fn finish(mut self) -> Result<ArchiveCommand> {
+        let starts_ms = self.added_counters.values().flat_map(|samples| samples.keys());
+        let counted_hours_ms = BTreeSet::from_iter(starts_ms.map(|&start_ms| align_down(start_ms, HOUR_MS)));
+        let empty_hours = (counted_hours_ms.range(self.expected.published_until_ms..))
+            .filter(|hour_start_ms| !self.hours_ms.contains(hour_start_ms))
+            .map(|&hour_start_ms| HourContent::new(hour_start_ms));
+        let empty_hours = Vec::from_iter(empty_hours);
+        if !empty_hours.is_empty() {
+            self.add_hours(empty_hours).await?;
+        }
         let Self {
             archive,
             expected,
@@ -139,7 +182,13 @@ impl Archive {
         let published_until_ms = expected.published_until_ms.max(align_down(published_until_ms, HOUR_MS));
         self.extend_catalog(expected.latest_id).await?;
         self.load_report_documents(state).await?;
+        let closing_ms = expected.published_until_ms..published_until_ms;
         Ok(PublicationDraft {
+            tap_names: (state.streams.taps.iter())
+                .map(|(&id, tap)| (id, tap.name.clone()))
+                .collect(),
+            links: self.get_links(state),
+            added_counters: self.list_pending_counters(state, closing_ms).await?,
             archive: self,
             expected,
             reason: reason.to_owned(),
@@ -288,16 +337,29 @@ fn check_hours(hours: &[HourContent], published_until_ms: u64, seen_hours: &mut 
 }
 
 /// Encodes the next version of each hour that differs from its previous version.
+struct PreparedHour {
+    content: HourContent,
+    counters: LinkCounters,
+    previous: Option<Arc<ArchivedVersion>>,
+}
+
 fn build_versions(
-    hours: Vec<(HourContent, Option<Arc<ArchivedVersion>>)>,
+    hours: Vec<PreparedHour>,
+    links: &LinkSettings,
     restores: &RestoreHistory,
     reason: &str,
     wall_time_ms: u64,
     compares_notes: bool,
 ) -> Result<Vec<ReportVersion>> {
     let mut versions = Vec::new();
-    for (content, previous) in hours {
-        let mut version = ReportVersion::new(&content, reason, Some(wall_time_ms))?;
+    for PreparedHour {
+        mut content,
+        counters,
+        previous,
+    } in hours
+    {
+        let checks = content.check_counters(counters, links);
+        let mut version = ReportVersion::new_checked(&mut content, &checks, reason, Some(wall_time_ms))?;
         let is_needed = match previous {
             Some(previous) => {
                 version.header.link_after(previous.get_header());

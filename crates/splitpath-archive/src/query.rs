@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitpath_control::ControlClient;
-use splitpath_report::range::{TrafficQuery, TrafficReport};
+use splitpath_report::range::{Reconciliation, ReconciliationQuery, TrafficQuery, TrafficReport};
 use splitpath_report::{HourDiff, VersionFeed, VersionInfo};
 use splitpath_runtime::{Access, WorkClass};
 
@@ -68,6 +68,10 @@ define_query!(
 define_query!(
     TrafficQuery => TrafficReport, Archive::aggregate_range,
     method = 413, timeout_seconds = 300, access = Read
+);
+define_query!(
+    ReconciliationQuery => Reconciliation, Archive::aggregate_range,
+    method = 422, timeout_seconds = 120, access = Read
 );
 define_query!(
     FeedQuery => VersionFeed, Archive::read_feed,

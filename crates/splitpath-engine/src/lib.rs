@@ -19,6 +19,7 @@ mod exporters;
 mod holder;
 mod holder_client;
 mod holder_history;
+mod interface_counters;
 mod join_budget;
 mod live_flows;
 mod load;
@@ -39,6 +40,7 @@ pub use config::EngineConfig;
 pub use coordinator::benchmark::plan_reads;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use exporters::{GetLinkProof, LinkEvidence};
+pub use interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_status};
 

@@ -40,6 +40,9 @@ pub struct EngineStatus {
     pub waiting_for: String,
     /// Activities that keep failing, each with its node and latest error.
     pub alarms: Vec<String>,
+    /// Failed polls of interface counters, and mismatches in the unpublished hours.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub counter_findings: Vec<splitpath_report::ImplausibleTraffic>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

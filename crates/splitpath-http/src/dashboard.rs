@@ -22,7 +22,8 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8" => ["style.css", "vendor/uplot.css"],
     "image/svg+xml" => ["icon.svg"],
     SCRIPT_TYPE => [
-        "api.js", "chart.js", "colors.js", "columns.js", "controls.js", "coverage.js", "dom.js", "form.js", "format.js",
+        "api.js", "chart.js", "colors.js", "columns.js", "controls.js", "counters.js", "coverage.js", "dom.js", "form.js",
+        "format.js",
         "health.js", "link-settings.js", "loader.js", "main.js", "pages.js", "range.js", "route.js", "series.js",
         "time.js", "pages/bill.js", "pages/bills.js", "pages/capacity.js", "pages/changes.js", "pages/cluster.js",
         "pages/contracts.js", "pages/dispute.js", "pages/hour-versions.js", "pages/hour.js", "pages/hours.js",

@@ -68,7 +68,7 @@ impl AlarmInput<'_> {
         );
         let storage_messages = self.replication.alarms.iter().cloned().chain(repair_alarms);
         // An unreadable archive raises the repair alarm, and must not hide the other conditions.
-        let implausible = findings.into_iter().flatten();
+        let implausible = (findings.into_iter().flatten()).chain(self.engine.counter_findings.iter().cloned());
         let mut alarms: Vec<_> = (self.iter_replication_alarms())
             .chain(storage_messages.map(|message| Alarm::new(AlarmKind::Storage, message)))
             .chain(

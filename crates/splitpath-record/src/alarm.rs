@@ -34,6 +34,10 @@ pub enum AlarmKind {
     Processing,
     /// The certificate of a node or of a connected tap expires soon.
     ExpiringCertificate,
+    /// A link's flows disagree with its interface counters.
+    CounterMismatch,
+    /// A tap cannot poll the interface counters of a link.
+    UnreadCounters,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

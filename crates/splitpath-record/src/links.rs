@@ -37,6 +37,9 @@ pub struct LinkSettings {
     /// The published time of each link whose late records a restore may have lost, until the operator confirms it.
     #[serde(with = "crate::since_v5")]
     pub restored_periods: BTreeMap<String, Timeline<bool>>,
+    /// By how much a link's flows may differ from its interface counters, in hundredths of a percent.
+    #[serde(with = "crate::since_v5")]
+    pub counter_tolerances: BTreeMap<String, Timeline<Option<u16>>>,
 }
 
 /// One operator action on the [`LinkSettings`].
@@ -64,6 +67,10 @@ pub enum LinkChange {
     /// States that the hours from before a restore lack no late record. Without `from`, it covers all of the past.
     ConfirmRestore {
         links: BTreeSet<String>,
+    },
+    SetCounterTolerance {
+        links: BTreeSet<String>,
+        counter_tolerance_percent: f64,
     },
 }
 
@@ -154,6 +161,16 @@ impl LinkSettings {
             LinkChange::RemoveGroup { name } if !self.groups.contains_key(name) => bail!("there is no group {name:?}"),
             LinkChange::SetGroup { name, .. } | LinkChange::RemoveGroup { name } => &BTreeSet::from([name.clone()]),
             LinkChange::SetCapacity { links, .. } | LinkChange::ConfirmRestore { links } => links,
+            LinkChange::SetCounterTolerance {
+                links,
+                counter_tolerance_percent: percent,
+            } => {
+                ensure!(
+                    (0.0..=100.0).contains(percent),
+                    "expected a tolerance from 0 to 100 percent, got {percent}"
+                );
+                links
+            }
             LinkChange::DeclareOutage { links } | LinkChange::CancelOutage { links } => {
                 ensure!(
                     dates.from_ms.is_some() && dates.to_ms.is_some(),
@@ -166,6 +183,14 @@ impl LinkSettings {
             LinkChange::SetCapacity { bits_per_second, .. } => {
                 dates.set_value(&mut self.capacities, name, *bits_per_second)
             }
+            LinkChange::SetCounterTolerance {
+                counter_tolerance_percent: percent,
+                ..
+            } => dates.set_value(
+                &mut self.counter_tolerances,
+                name,
+                Some((percent * 100.0).round() as u16),
+            ),
             LinkChange::SetGroup { links, .. } => dates.set_value(&mut self.groups, name, links.clone()),
             LinkChange::RemoveGroup { .. } => dates.set_value(&mut self.groups, name, BTreeSet::new()),
             LinkChange::DeclareOutage { .. } => dates.set_value(&mut self.outages, name, true),
@@ -210,6 +235,7 @@ impl LinkSettings {
             version: self.version,
             capacities: select_changed_values(&previous.capacities, &self.capacities),
             groups: select_changed_values(&previous.groups, &self.groups),
+            counter_tolerances: select_changed_values(&previous.counter_tolerances, &self.counter_tolerances),
             outages: select_changed_values(&previous.outages, &self.outages),
             inactive_periods: select_changed_values(&previous.inactive_periods, &self.inactive_periods),
             restored_periods: select_changed_values(&previous.restored_periods, &self.restored_periods),
@@ -222,6 +248,7 @@ impl LinkSettings {
         self.version = difference.version;
         replace_values(&mut self.capacities, &difference.capacities);
         replace_values(&mut self.groups, &difference.groups);
+        replace_values(&mut self.counter_tolerances, &difference.counter_tolerances);
         replace_values(&mut self.outages, &difference.outages);
         replace_values(&mut self.inactive_periods, &difference.inactive_periods);
         replace_values(&mut self.restored_periods, &difference.restored_periods);
@@ -242,7 +269,11 @@ impl LinkSettings {
             self.groups.len(),
             members.len()
         );
-        let links = self.capacities.keys().chain(self.outages.keys());
+        let links = self
+            .capacities
+            .keys()
+            .chain(self.outages.keys())
+            .chain(self.counter_tolerances.keys());
         for link in links.chain(self.exporters.keys()).chain(members) {
             ensure!(is_tap(link), "link {link:?} is not a registered tap");
         }

@@ -8,7 +8,7 @@ use crate::codec::{DecodeError, Versioned, decode_body};
 use crate::hour_report::HourSummary;
 use crate::legacy::{HourSummaryV2, HourSumsV2, VersionHeaderV2};
 use crate::version::{CellSection, DerivedMarkSection, OutcomeSection, TapCounterSection};
-use crate::{HourContent, Interval, Totals, VersionHeader};
+use crate::{CounterChecks, HourContent, Interval, SectionKind, Totals, VersionHeader};
 
 /// Of totals, and of the sections of a report that hold the same tables.
 const TOTALS_FORMAT_VERSION: u8 = 2;
@@ -45,9 +45,10 @@ declare_formats! {
     BTreeMap<u64, HourContent>: SUMS_FORMAT_VERSION or 3 unless |hours| {
         (hours.values()).any(|hour| has_bytes_without_packets([&hour.tap_counters, &hour.withdrawn]))
     }, 2 => HourSumsV2;
+    CounterChecks: REPORT_FORMAT_VERSION;
     DerivedMarkSection: REPORT_FORMAT_VERSION;
     VersionHeader: REPORT_FORMAT_VERSION or 3 unless |header| {
-        header.find_section(crate::SectionKind::DerivedMarks).is_some()
+        header.find_section(SectionKind::DerivedMarks).or(header.find_section(SectionKind::CounterChecks)).is_some()
     }, 2 => VersionHeaderV2;
     HourSummary: REPORT_FORMAT_VERSION or 3 unless |_| false, 2 => HourSummaryV2;
     // The conversion of version 2 needs the hour, so `read_tap_counters` does it.

@@ -16,6 +16,8 @@ pub enum SectionKind {
     Cells(Dimensions),
     /// The loss marks of `TapCounters` that no tap has saved. A version without any lacks this section.
     DerivedMarks,
+    /// Only in a version whose hour has interface counters.
+    CounterChecks,
 }
 
 /// A byte range of a version's body.

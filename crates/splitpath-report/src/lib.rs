@@ -9,6 +9,8 @@
 mod cell;
 mod codec;
 mod content;
+mod counter_check;
+mod counter_comparison;
 mod counters;
 mod formats;
 mod header;
@@ -30,6 +32,8 @@ mod version;
 pub use cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
 pub use codec::{DecodeError, Versioned, decode_body, decode_concatenated, decode_versioned, encode_versioned};
 pub use content::{BatchRange, CheckError, HourContent};
+pub use counter_check::{CounterCheck, CounterChecks, LinkCounters};
+pub use counter_comparison::{ComparisonSettings, CounterComparison};
 pub use counters::Counters;
 pub use header::{Section, SectionKind, VersionHeader};
 pub use history::{Change, HourDiff, VersionFeed, VersionInfo};

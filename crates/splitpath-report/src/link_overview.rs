@@ -74,10 +74,12 @@ pub enum LinkSettingKind {
     Capacity,
     Group,
     Outage,
+    #[serde(rename = "counter_tolerance")]
+    CounterTolerance,
 }
 
-/// One capacity, one membership of a group, or one outage.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// One capacity, one membership of a group, one outage, or one tolerance.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DatedLinkSetting {
     pub kind: LinkSettingKind,
     /// The link or group.
@@ -86,10 +88,12 @@ pub struct DatedLinkSetting {
     pub capacity_bits_per_second: Option<u64>,
     /// The members of a group.
     pub links: BTreeSet<String>,
+    #[serde(default, with = "splitpath_record::since_v5")]
+    pub counter_tolerance_percent: Option<f64>,
 }
 
 /// The capacities and groups that apply now, and all values with their dates.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LinkOverview {
     /// 0 for a new cluster. Each change has the next number.
@@ -116,11 +120,16 @@ impl LinkOverview {
             ..setting
         });
         let outages = iter_settings(LinkSettingKind::Outage, &settings.outages).map(|(setting, _)| setting);
+        let tolerances = iter_settings(LinkSettingKind::CounterTolerance, &settings.counter_tolerances);
+        let tolerances = tolerances.map(|(setting, hundredths)| DatedLinkSetting {
+            counter_tolerance_percent: hundredths.map(|hundredths| f64::from(hundredths) / 100.0),
+            ..setting
+        });
         Self {
             version: settings.version,
             capacities: collect_values(&settings.capacities, now_ms),
             groups: collect_values(&settings.groups, now_ms),
-            history: capacities.chain(groups).chain(outages).collect(),
+            history: capacities.chain(groups).chain(outages).chain(tolerances).collect(),
         }
     }
 
@@ -186,6 +195,7 @@ fn iter_settings<T: Clone + Default + PartialEq>(
                 period,
                 capacity_bits_per_second: None,
                 links: BTreeSet::new(),
+                counter_tolerance_percent: None,
             },
             value,
         )

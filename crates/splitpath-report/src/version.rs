@@ -11,8 +11,8 @@ use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_c
 use crate::rollup::{Rollup, build_rollups, find_smallest_rollup};
 use crate::table::PackedTable;
 use crate::{
-    CheckError, ClassDetail, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval, OutcomeKey, Section,
-    SectionKind, Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
+    CheckError, ClassDetail, CounterChecks, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval,
+    OutcomeKey, Section, SectionKind, Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
@@ -45,7 +45,14 @@ pub trait SectionReader {
         ))
     }
 
-    /// Reads everything that the version was made from.
+    fn read_counter_checks(&self) -> Result<CounterChecks, Self::Error> {
+        match self.get_header().find_section(SectionKind::CounterChecks) {
+            Some(_) => decode_section(self, SectionKind::CounterChecks),
+            None => Ok(CounterChecks::new()),
+        }
+    }
+
+    /// Reads everything that the version was made from, apart from its interface counters and their marks.
     fn read_content(&self) -> Result<HourContent, Self::Error> {
         let summary: HourSummary = decode_section(self, SectionKind::Summary)?;
         let (tap_counters, mut source_quality, withdrawn) = read_tap_counters(self)?;
@@ -65,7 +72,7 @@ pub trait SectionReader {
                 .map(|(name, range)| (range.stream.tap, name.clone())),
         );
         let header = self.get_header();
-        Ok(HourContent {
+        let mut content = HourContent {
             hour_start_ms: header.hour_start_ms,
             totals: Totals::from_tables(table, outcomes)?,
             tap_names,
@@ -76,7 +83,9 @@ pub trait SectionReader {
             rules_digests: header.rules_digests.clone(),
             batches: summary.batches.into_iter().map(|(_, range)| range).collect(),
             notes: header.notes.clone(),
-        })
+        };
+        content.remove_counter_checks(&self.read_counter_checks()?);
+        Ok(content)
     }
 }
 
@@ -164,6 +173,21 @@ impl ReportVersion {
         Ok(version)
     }
 
+    /// Like `new`, with the marks of `checks`. It adds them to `content` too.
+    pub fn new_checked(
+        content: &mut HourContent,
+        checks: &CounterChecks,
+        reason: &str,
+        published_at_ms: Option<u64>,
+    ) -> Result<Self, CheckError> {
+        content.apply_counter_checks(checks);
+        let mut version = Self::new(content, reason, published_at_ms)?;
+        if !checks.is_empty() {
+            version.append_section(SectionKind::CounterChecks, checks);
+        }
+        Ok(version)
+    }
+
     /// Version 1 of an hour that closed without records. It depends only on the hour, so it is never stored.
     pub fn new_empty(hour_start_ms: u64) -> Self {
         Self::new_empty_with_number(hour_start_ms, 1)
@@ -178,13 +202,14 @@ impl ReportVersion {
         }
     }
 
-    /// Whether this version, which was made from `content`, has the cells, outcomes and tap counters of `other`.
+    /// Whether this version, which was made from `content`, has the cells, outcomes, checks and tap counters of `other`.
     pub fn has_same_counters(&self, content: &HourContent, other: &VersionHeader) -> bool {
         let find_digest = |header: &VersionHeader, kind| header.find_section(kind).map(|section| section.digest);
         let is_equal = |kind| find_digest(&self.header, kind) == find_digest(other, kind);
         is_equal(SectionKind::Cells(Dimensions::ALL))
             && is_equal(SectionKind::Outcomes)
             && is_equal(SectionKind::DerivedMarks)
+            && is_equal(SectionKind::CounterChecks)
             && (is_equal(SectionKind::TapCounters)
                 || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))
     }

@@ -43,6 +43,8 @@ pub enum Command {
         wall_time_ms: u64,
     },
     Proof(super::proof::ProofCommand),
+    /// Replaces the document [`documents::COUNTERS_KEY`].
+    WriteCounters(bytes::Bytes),
 }
 
 impl Command {
@@ -54,6 +56,7 @@ impl Command {
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
             Self::Proof(_) => 5,
+            Self::WriteCounters(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::Processing(processing::ProcessingCommand::ReportLosses(_)) => 5,
@@ -86,9 +89,9 @@ impl ClusterState {
         for name in next.groups.keys().filter(|name| !current.groups.contains_key(*name)) {
             splitpath_record::check_path_segment(name).map_err(|error| Rejection::Invalid(error.to_string()))?;
         }
-        if self.cluster_version < 5 && !next.exporters.is_empty() {
+        if self.cluster_version < 5 && !(next.exporters.is_empty() && next.counter_tolerances.is_empty()) {
             return Err(Rejection::Invalid(
-                "exporter profiles need cluster version 5; run `splitpath nodes finish-upgrade` first".into(),
+                "exporter profiles and counter tolerances need cluster version 5; run `splitpath nodes finish-upgrade` first".into(),
             ));
         }
         let tap_names: BTreeSet<&str> = self.streams.taps.values().map(|tap| tap.name.as_str()).collect();
@@ -183,6 +186,10 @@ impl ClusterState {
                 Ok(())
             }
             Command::Proof(command) => self.apply_proof_command(command),
+            Command::WriteCounters(content) => {
+                self.documents.insert(documents::COUNTERS_KEY.to_owned(), content);
+                Ok(())
+            }
             Command::Archive(command) => self.archive.apply_command(command),
             Command::Credentials(command) => self.credentials.apply_command(command),
             Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),

@@ -11,6 +11,9 @@ use splitpath_record::Digest;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// The document with the imported interface counters of unpublished hours.
+pub const COUNTERS_KEY: &str = "counters";
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DocumentsState {
     /// The newest publication of documents.

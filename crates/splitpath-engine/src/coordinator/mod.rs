@@ -6,6 +6,7 @@ mod clock;
 mod clock_offsets;
 mod corrections;
 mod derived_marks;
+mod interface_counters;
 mod inventories;
 mod late_arrival;
 mod legacy_defects;
@@ -49,6 +50,7 @@ struct Coordinator {
     publication_lock: Mutex<()>,
     proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
+    counter_status: parking_lot::Mutex<interface_counters::CounterStatus>,
     owner_clock_offsets: parking_lot::Mutex<Vec<ClockOffset>>,
 }
 
@@ -60,11 +62,13 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         publication_lock: Mutex::new(()),
         proofs: Default::default(),
         clock: Default::default(),
+        counter_status: Default::default(),
         owner_clock_offsets: Default::default(),
     });
     clock_offsets::register_handler(coordinator.services.clone(), router);
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
+    interface_counters::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header));
     let handle = coordinator.clone();
@@ -106,7 +110,11 @@ impl Coordinator {
         join5(
             tracks,
             self.run_scheduler(),
-            join(self.drive_corrections(), self.report_archived_losses()),
+            join3(
+                self.drive_corrections(),
+                self.report_archived_losses(),
+                self.follow_counter_checks(),
+            ),
             join3(self.publish_losses(), self.track_proofs(), self.publish_derived_marks()),
             join3(self.track_tap_loads(), self.track_clock_offsets(), self.follow_clock()),
         )

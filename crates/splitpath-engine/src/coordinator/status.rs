@@ -71,7 +71,9 @@ impl Coordinator {
             .map(|correction| describe_correction(&state, correction, &inventories, self.get_cluster_time_ms()));
         let ready_until_ms = saved.ready_until_ms.max(live.ready_until_ms);
         let taps: Vec<_> = taps.collect();
+        let counter_status = self.counter_status.lock();
         EngineStatus {
+            counter_findings: counter_status.list_findings(),
             ready_until_ms,
             processed_until_ms: live.summed_until_ms,
             pending_bytes: live.spans.iter().map(|span| span.size_bytes).sum(),
@@ -80,6 +82,7 @@ impl Coordinator {
                 && !has_pending_changes(&state)
                 && correction.is_none()
                 && proofs.is_caught_up(&state)
+                && counter_status.is_caught_up(&state)
                 && !has_batches_beyond(&state, |stream| live.get_batch_count(stream)),
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
             alarms: alarms

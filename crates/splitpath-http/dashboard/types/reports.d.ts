@@ -81,6 +81,7 @@ interface Statement {
   discarded_sample_count: number;
   usage: LinkUsage[];
   bill_notes: string[];
+  checked_periods: (TimeRange & { link: string })[];
   range: Coverage;
 }
 
@@ -120,4 +121,15 @@ interface HourDiff extends Record<"labels" | "applications" | "links", Change[]>
   old_version: number;
   new_version: number;
   total: Change;
+}
+
+interface ReconciliationRow {
+  link: string;
+  direction: string;
+  hour: string;
+  counter_bytes: bigint;
+  flow_bytes: bigint;
+  framing_bytes: bigint;
+  difference_percent: number | null;
+  partial_interval_count: number;
 }

@@ -13,7 +13,8 @@ use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery}
 use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
 use splitpath_report::range::{
-    RangeParameters, Statement, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery, TrafficReport,
+    RangeParameters, Reconciliation, ReconciliationOptions, ReconciliationQuery, Statement, StatementOptions,
+    StatementQuery, TrafficOptions, TrafficQuery, TrafficReport,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -145,4 +146,22 @@ pub async fn get_breakdown(
             BreakdownQuery { range, options }.send_to(&state.client).await?,
         )
         .await
+}
+
+/// The flows of each link, direction and hour, beside the routers' interface counters.
+#[utoipa::path(get, path = "/api/v1/reconciliation", params(RangeParameters, ReconciliationOptions, OutputParameters),
+    responses((status = OK, body = Reconciliation), ApiError))]
+pub async fn get_reconciliation(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<ReconciliationOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let query = ReconciliationQuery {
+        range,
+        options,
+        omits_rows: false,
+    };
+    let reconciliation = state.node.archive.run_query(query).await?;
+    output.build_response(&state, "reconciliation", reconciliation).await
 }

@@ -31,7 +31,7 @@ impl CoverageOptions {
         })
     }
 
-    pub(super) fn is_confirmed(&self, index: u32, name: &str) -> bool {
+    pub fn is_confirmed(&self, index: u32, name: &str) -> bool {
         let mut interfaces = self.confirmed_interfaces.iter();
         interfaces.any(|interface| interface.index == index && interface.name == name)
     }

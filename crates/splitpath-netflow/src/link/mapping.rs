@@ -72,6 +72,14 @@ impl InterfaceMapping {
         self.index
     }
 
+    pub fn vlan(&self) -> Option<u16> {
+        self.vlan
+    }
+
+    pub fn link(&self) -> Option<&str> {
+        self.link.as_deref()
+    }
+
     fn get_key(&self) -> (Option<IpAddr>, u32, Option<u16>) {
         (self.exporter, self.index, self.vlan)
     }

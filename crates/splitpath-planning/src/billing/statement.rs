@@ -7,7 +7,9 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, define_query};
 use splitpath_record::time::DAY_MS;
-use splitpath_report::range::{Statement, StatementQuery, UsageKind, parse_utc_time};
+use splitpath_report::range::{
+    ReconciliationOptions, ReconciliationQuery, Statement, StatementQuery, UsageKind, parse_utc_time,
+};
 
 use super::contract::{Contract, ContractTerms};
 use super::period::{iter_months, merge_priced_periods};
@@ -24,7 +26,16 @@ async fn compute_statement(
     archive: &Archive,
     AnnotatedStatementQuery(query): AnnotatedStatementQuery,
 ) -> Result<Statement> {
+    let mut checks = ReconciliationQuery {
+        range: query.range.clone(),
+        options: ReconciliationOptions {
+            link: query.options.link.clone(),
+        },
+        omits_rows: true,
+    };
     let mut statement = archive.aggregate_range(query).await?;
+    checks.range.as_of = Some(statement.range.as_of);
+    statement.checked_periods = archive.aggregate_range(checks).await?.checked_periods;
     let state = archive.synchronize_catalog().await?;
     let contracts = BillingStore { archive, state: &state }.list_contracts().await?;
     let time_ms = parse_utc_time(&statement.range.from)?..parse_utc_time(&statement.range.to)?;

@@ -26,13 +26,22 @@ impl Report for LinkOverview {
                     .capacity_bits_per_second
                     .map_or(Value::Empty, |capacity| Value::Rate(capacity.into())),
                 Vec::from_iter(setting.links.iter().cloned()).join(", ").into(),
+                setting.counter_tolerance_percent.map_or(Value::Empty, Value::Percent),
             ]
         });
         vec![
             Sheet::new("Links", &["link", "capacity_bits_per_second", "groups"], rows),
             Sheet::new(
                 "History",
-                &["kind", "name", "from", "to", "capacity_bits_per_second", "links"],
+                &[
+                    "kind",
+                    "name",
+                    "from",
+                    "to",
+                    "capacity_bits_per_second",
+                    "links",
+                    "counter_tolerance_percent",
+                ],
                 history,
             ),
         ]

@@ -1,6 +1,7 @@
 //! Renderings of statements.
 
 use super::hours::{OUTCOME_COLUMNS, list_outcome_values};
+use super::reconciliation::describe_periods;
 use super::traffic::build_traffic_sheet;
 use super::{
     Report, Sheet, Value, format_bytes, format_count, format_line, format_quantity, format_rate, format_variant,
@@ -166,6 +167,9 @@ impl Report for Statement {
             ("link", self.link.as_ref().map_or(Value::Empty, Value::from)),
         ];
         properties.extend(self.bill_notes.iter().map(|note| ("note", Value::from(note))));
+        let checked =
+            (self.checked_periods.iter()).map(|period| ("checked_against_counters", period.to_string().into()));
+        properties.extend(checked);
         let coverage_sheets = self.range.build_sheets(properties);
         let sheets = [usage, self.build_application_sheet(usize::MAX)]
             .into_iter()
@@ -235,6 +239,7 @@ impl Report for Statement {
             ));
         }
         text.extend(self.bill_notes.iter().map(|note| format_line(note)));
+        text += &describe_periods(&self.checked_periods);
         text + &self.range.format_footer()
     }
 

@@ -6,6 +6,7 @@ mod coverage;
 mod error;
 mod hour_samples;
 mod quality_sum;
+mod reconciliation;
 mod samples;
 mod series;
 mod statement;
@@ -18,6 +19,9 @@ pub use context::{RangeContext, RegisteredTap};
 pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
 pub use error::QueryError;
 pub use hour_samples::HourSamples;
+pub use reconciliation::{
+    CheckedPeriod, Reconciliation, ReconciliationOptions, ReconciliationQuery, ReconciliationRow,
+};
 pub use samples::{SampleBatchQuery, SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
 pub use statement::{

@@ -94,6 +94,9 @@ pub struct Statement {
     /// Why the bill of a link or group with a contract can have another billable rate.
     #[serde(with = "splitpath_record::since_v3")]
     pub bill_notes: Vec<String>,
+    /// The time in which each link's flows were compared with its interface counters.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub checked_periods: Vec<super::CheckedPeriod>,
 }
 
 /// The traffic of one direction.
@@ -289,6 +292,7 @@ impl Aggregator for StatementAggregator {
             samples: sample_rows,
             range: applications.range,
             bill_notes: Vec::new(),
+            checked_periods: Vec::new(),
         })
     }
 }

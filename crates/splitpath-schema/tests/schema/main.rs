@@ -69,6 +69,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
             "#HourSummary;",
             "#TapCounterSection;",
             "#DerivedMarkSection;",
+            "#CounterCheck;",
         ],
     ),
     (

@@ -54,6 +54,12 @@ enum Action {
         #[command(flatten)]
         target: LinkArguments,
     },
+    /// Set by how much the flows of an hour may differ from the interface counters. The default is 3
+    SetCounterTolerance {
+        percent: f64,
+        #[command(flatten)]
+        target: LinkArguments,
+    },
     /// Create a group, such as the links to one peer, or replace its members
     SetGroup {
         /// The name of the group, which `--link` then accepts
@@ -113,6 +119,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             LinkChange::SetGroup {
                 name,
                 links: links.into_iter().collect(),
+            },
+            change,
+        ),
+        Action::SetCounterTolerance {
+            percent,
+            target: LinkArguments { links, change },
+        } => (
+            LinkChange::SetCounterTolerance {
+                links: links.into_iter().collect(),
+                counter_tolerance_percent: percent,
             },
             change,
         ),

@@ -6,6 +6,7 @@ mod cluster;
 mod confirmation;
 mod convert;
 mod corrections;
+mod counters;
 mod credential;
 mod demo;
 mod exporters;
@@ -64,6 +65,11 @@ pub enum CliCommand {
     Bills(billing::BillCommand),
     /// Explain why a peer's billable rate differs from ours. The default range is that of its file
     Dispute(range::DisputeArguments),
+    /// Save the interface counters of a link
+    #[command(subcommand)]
+    Counters(counters::Command),
+    /// Compare the flows of each link, direction and hour with the interface counters
+    Reconcile(range::ReconciliationArguments),
     /// Print each link's trend and upgrade date, and each group's load after a failure. The default range is a year
     Capacity(range::CapacityArguments),
     /// Rank the applications and links that moved most between two periods
@@ -118,6 +124,8 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Bills(command) => billing::run_bill_command(command).await,
         CliCommand::Dispute(arguments) => range::print_dispute(arguments).await,
         CliCommand::Capacity(arguments) => range::print_capacity(arguments).await,
+        CliCommand::Counters(command) => counters::run_command(command).await,
+        CliCommand::Reconcile(arguments) => range::print_reconciliation(arguments).await,
         CliCommand::Compare(arguments) => range::print_comparison(arguments).await,
         CliCommand::Breakdown(arguments) => range::print_breakdown(arguments).await,
         CliCommand::Versions(arguments) => versions::run_command(arguments).await,

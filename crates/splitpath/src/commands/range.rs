@@ -1,4 +1,4 @@
-//! `splitpath traffic`, `statement`, `capacity`, `compare`, `breakdown` and `dispute`: reports over a range of time.
+//! `splitpath traffic`, `statement`, `capacity`, `compare`, `breakdown`, `dispute` and `reconcile`: reports over a range of time.
 
 use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
@@ -8,10 +8,13 @@ use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
-use splitpath_report::range::{RangeParameters, StatementOptions, StatementQuery, TrafficOptions, TrafficQuery};
+use splitpath_report::range::{
+    RangeParameters, ReconciliationOptions, ReconciliationQuery, StatementOptions, StatementQuery, TrafficOptions,
+    TrafficQuery,
+};
 use std::fs::File;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
@@ -32,6 +35,7 @@ pub type StatementArguments = Arguments<StatementOptions>;
 pub type CapacityArguments = Arguments<CapacityOptions>;
 pub type ComparisonArguments = Arguments<ComparisonOptions>;
 pub type BreakdownArguments = Arguments<BreakdownOptions>;
+pub type ReconciliationArguments = Arguments<ReconciliationOptions>;
 pub type DisputeArguments = Arguments<SampleFileArguments>;
 
 #[derive(clap::Args)]
@@ -104,16 +108,11 @@ pub async fn print_dispute(
     }: DisputeArguments,
 ) -> Result<()> {
     let SampleFileArguments { options, file, import } = options;
-    let mut content = Vec::new();
-    // One byte above the limit is enough for the node to refuse the file.
-    File::open(&file)
-        .and_then(|file| file.take(MAX_SAMPLE_FILE_BYTES as u64 + 1).read_to_end(&mut content))
-        .with_context(|| format!("cannot read {}", file.display()))?;
     let query = DisputeQuery {
         range,
         options,
         import,
-        content: content.into(),
+        content: read_sample_file(&file)?.into(),
     };
     output.write_report(&fetch_result(&cluster.connect()?, query).await?)
 }
@@ -127,4 +126,29 @@ pub async fn print_breakdown(
     }: BreakdownArguments,
 ) -> Result<()> {
     output.write_report(&BreakdownQuery { range, options }.send_to(&cluster.connect()?).await?)
+}
+
+pub async fn print_reconciliation(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: ReconciliationArguments,
+) -> Result<()> {
+    let query = ReconciliationQuery {
+        range,
+        options,
+        omits_rows: false,
+    };
+    output.write_report(&fetch_result(&cluster.connect()?, query).await?)
+}
+
+pub(super) fn read_sample_file(file: &Path) -> Result<Vec<u8>> {
+    let mut content = Vec::new();
+    // One byte above the limit is enough for a refusal.
+    File::open(file)
+        .and_then(|file| file.take(MAX_SAMPLE_FILE_BYTES as u64 + 1).read_to_end(&mut content))
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(content)
 }

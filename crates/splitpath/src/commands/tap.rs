@@ -1,10 +1,11 @@
 //! `splitpath tap`: saves the flow records of one or more links in the cluster.
 
 use crate::arguments::{DecodeArguments, LiveArguments, LiveInput};
+use crate::counter_polls::run_poller;
 use crate::live_tap::{TapLink, run_live_tap};
 use crate::watched_links::prepare_watched_links;
-use anyhow::{Result, ensure};
-use futures::future::{join_all, try_join_all};
+use anyhow::{Context, Result, ensure};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::SenderArguments;
 use splitpath_deployment::signals::{run_interruptible, wait_for_termination};
@@ -12,6 +13,7 @@ use splitpath_netflow::{CoverageOptions, FieldMapping, InterfaceMapping, LinkOpt
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::Authorize;
 use splitpath_runtime::WorkClass;
+use splitpath_snmp::Poller;
 use splitpath_source::{DecodeOptions, FileOptions, FileSource, SharedPositionSource, SourceKind};
 use splitpath_tap::{
     TapConfig, TapObserver, TapSummary, WatermarkOptions, check_final_watermark, fetch_clock, fetch_join_settings,
@@ -48,6 +50,9 @@ pub struct Arguments {
     /// Records on no such interface are not saved [default LINK: --name]
     #[arg(long = "interface", value_name = "[EXPORTER/]INDEX[.VLAN][=LINK]")]
     interfaces: Vec<InterfaceMapping>,
+    /// Poll the counters of the mapped interfaces from the routers in this file, and check the flows against them
+    #[arg(long, value_name = "FILE", requires = "live", requires = "interfaces")]
+    snmp_config: Option<PathBuf>,
     #[command(flatten)]
     coverage: CoverageOptions,
     #[command(flatten)]
@@ -92,6 +97,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if !config.is_live {
         return send_files(&client, &links, &arguments, options).await;
     }
+    let create_poller = |path: &PathBuf| {
+        (std::fs::read_to_string(path).map_err(Into::into))
+            .and_then(|text| Poller::new(&text, &config.name, &options.decode.link))
+            .with_context(|| format!("--snmp-config {}", path.display()))
+    };
+    let poller = arguments.snmp_config.as_ref().map(create_poller).transpose()?;
     // The handlers come first, so that a signal never discards what a socket has accepted.
     let mut termination = std::pin::pin!(wait_for_termination()?);
     let mut input = arguments.live.open_input(&config, &options)?;
@@ -102,15 +113,18 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             () = &mut termination => return Ok(()),
         }
     }
-    match run_live_tap(
+    let run = run_live_tap(
         &client,
         &links,
         input,
         arguments.sender.create_save_observer(),
         termination,
-    )
-    .await?
-    {
+    );
+    let summaries = tokio::select! {
+        summaries = run => summaries?,
+        Some(never) = OptionFuture::from(poller.map(|poller| run_poller(&client, poller))) => match never {},
+    };
+    match summaries {
         Some(summaries) => links
             .iter()
             .zip(&summaries)

@@ -6,6 +6,7 @@ import { createChart } from "../chart.js";
 import { assignColors, CAPACITY_COLOR, THRESHOLD_COLOR } from "../colors.js";
 import { createUtilisationBar, OUTCOME_CAPTION, OUTCOME_COLUMNS } from "../columns.js";
 import { createParameterSelect } from "../controls.js";
+import { loadCounterSection } from "../counters.js";
 import { createRangeFooter, createRangeNotices, formatPeriod } from "../coverage.js";
 import {
   createBadge,
@@ -170,6 +171,7 @@ async function loadResults(statement) {
       createCaption(`Byte definition: ${statement.byte_definition}.`),
     ),
     range.gaps.length > 0 && createSection("Samples", createTable(usage, COVERAGE_COLUMNS, tableOptions)),
+    await loadCounterSection(statement),
     createSection(
       "Paths and inspection",
       createTable(

@@ -1,0 +1,303 @@
+//! Saves interface counters, and checks hours against them. See journal/design/interface-counters.md.
+
+use super::Coordinator;
+use super::sums::HourSums;
+use crate::interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};
+use anyhow::{Context, Result, ensure};
+use splitpath_archive::{CounterDocument, merge_counters, select_counters};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down};
+use splitpath_record::{AlarmKind, CounterSamples, TapId};
+use splitpath_report::{CounterCheck, ImplausibleTraffic, LinkCounters};
+use splitpath_runtime::{Authorize, Peer, Request, Router, Rpc, WorkClass};
+use splitpath_state::encoding::encode_with_version;
+use splitpath_state::{ClusterState, Command, Rejection};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A year of one link, or a month of 12.
+const MAX_IMPORTED_SAMPLE_COUNT: usize = 110_000;
+const MAX_FAILURE_CHARACTERS: usize = 500;
+/// A tap that has not repeated its failure for this long has stopped.
+const FAILURE_RETENTION: Duration = Duration::from_secs(60);
+const OPEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What the coordinator knows beyond the published versions.
+#[derive(Default)]
+pub(super) struct CounterStatus {
+    /// The published checks agree with this version of the link settings.
+    checked_links_version: u32,
+    open_mismatches: Vec<ImplausibleTraffic>,
+    poll_failures: BTreeMap<String, (Instant, String)>,
+}
+
+impl CounterStatus {
+    pub fn is_caught_up(&self, state: &ClusterState) -> bool {
+        self.checked_links_version >= state.links.get_version()
+    }
+
+    pub fn list_findings(&self) -> Vec<ImplausibleTraffic> {
+        let recent = (self.poll_failures.iter()).filter(|(_, (time, _))| time.elapsed() < FAILURE_RETENTION);
+        let failures = recent.map(|(link, (_, cause))| ImplausibleTraffic {
+            kind: AlarmKind::UnreadCounters,
+            link: link.clone(),
+            message: format!("link {link:?} is not checked against its interface counters: {cause}"),
+        });
+        failures.chain(self.open_mismatches.iter().cloned()).collect()
+    }
+}
+
+pub(super) fn register_handlers(coordinator: &Arc<Coordinator>, router: &Router) {
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<ImportCounters>| {
+        let coordinator = handle.clone();
+        async move {
+            match coordinator.forward_to_leader(&request).await? {
+                Some(response) => Ok(response),
+                None => coordinator.import_counters(request.header).await,
+            }
+        }
+    });
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<ReportPolls>| {
+        let coordinator = handle.clone();
+        async move {
+            request.peer.authorize_tap(&request.header.link)?;
+            match coordinator.forward_to_leader(&request).await? {
+                Some(response) => Ok(response),
+                None => coordinator.add_polls(request.header).await,
+            }
+        }
+    });
+}
+
+fn list_hours(samples: &CounterSamples) -> BTreeSet<u64> {
+    samples.keys().map(|&start_ms| align_down(start_ms, HOUR_MS)).collect()
+}
+
+/// Returns the tap of `link`, if the cluster can store `samples` for it.
+fn check_samples(state: &ClusterState, link: &str, samples: &CounterSamples) -> Result<TapId, Rejection> {
+    let is_valid =
+        |start_ms: &u64| start_ms.is_multiple_of(INTERVAL_MS) && (MIN_TIME_MS..MAX_TIME_MS).contains(start_ms);
+    let cause = if state.cluster_version < 5 {
+        "interface counters need cluster version 5; run `splitpath nodes finish-upgrade` first".to_owned()
+    } else if !samples.keys().all(is_valid) || list_hours(samples).len() > MAX_COUNTER_HOUR_COUNT {
+        format!("expected the samples of at most {MAX_COUNTER_HOUR_COUNT} hours in the years 2000 to 2099")
+    } else {
+        return state.streams.require_tap(link);
+    };
+    Err(Rejection::Invalid(cause))
+}
+
+impl Coordinator {
+    /// Returns `None` on the leader.
+    async fn forward_to_leader<R: Rpc>(&self, request: &Request<R>) -> Result<Option<R::Response>> {
+        let control = &self.services.control;
+        if control.is_leader() {
+            return Ok(None);
+        }
+        ensure!(
+            !matches!(request.peer, Peer::Node(_)),
+            "this node is no longer the leader"
+        );
+        let leader = (*control.subscribe_leader().borrow()).context("the cluster has no leader")?;
+        Ok(Some(
+            self.services
+                .call_node(leader, &request.header, COUNTERS_TIMEOUT)
+                .await?
+                .0,
+        ))
+    }
+
+    async fn import_counters(
+        &self,
+        ImportCounters { link, mut samples }: ImportCounters,
+    ) -> Result<Result<(), Rejection>> {
+        let _publication_guard = self.publication_lock.lock().await;
+        let state = self.services.archive.synchronize_catalog().await?;
+        let tap = match check_samples(&state, &link, &samples) {
+            Ok(tap) => tap,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        let unpublished = samples.split_off(&state.archive.published_until_ms);
+        if !unpublished.is_empty() {
+            let mut document = self.services.archive.read_counter_document(&state).await?;
+            merge_counters(&mut document.imported, [(tap, unpublished)].into());
+            if let Err(rejection) = self.write_counter_document(&state, document).await? {
+                return Ok(Err(rejection));
+            }
+        }
+        self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
+            .await
+            .map(Ok)
+    }
+
+    async fn add_polls(
+        &self,
+        ReportPolls {
+            link,
+            mut samples,
+            failure,
+        }: ReportPolls,
+    ) -> Result<Result<u64, Rejection>> {
+        let archive = &self.services.archive;
+        let state = self.services.control.get_state();
+        let tap = match check_samples(&state, &link, &samples) {
+            Ok(tap) => tap,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        match failure.map(|cause| (Instant::now(), format!("{cause:.MAX_FAILURE_CHARACTERS$}"))) {
+            Some(failure) => self.counter_status.lock().poll_failures.insert(link, failure),
+            None => self.counter_status.lock().poll_failures.remove(&link),
+        };
+        let published_until_ms = state.archive.published_until_ms;
+        archive.add_polled_counters(&state, tap, samples.split_off(&published_until_ms));
+        if samples.is_empty() {
+            return Ok(Ok(published_until_ms));
+        }
+        let state = archive.synchronize_catalog().await?;
+        for hour_start_ms in list_hours(&samples) {
+            let stored = archive
+                .read_published_counters(&state, hour_start_ms)
+                .await?
+                .remove(&tap);
+            samples.retain(|start_ms, _| stored.as_ref().is_none_or(|stored| !stored.contains_key(start_ms)));
+        }
+        if !samples.is_empty() {
+            let _publication_guard = self.publication_lock.lock().await;
+            let state = self.services.control.get_state();
+            self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
+                .await?;
+        }
+        Ok(Ok(published_until_ms))
+    }
+
+    async fn write_counter_document(
+        &self,
+        state: &ClusterState,
+        mut document: CounterDocument,
+    ) -> Result<Result<(), Rejection>> {
+        document.imported = select_counters(&document.imported, state.archive.published_until_ms..u64::MAX);
+        let sample_count: usize = document.imported.values().map(CounterSamples::len).sum();
+        if sample_count > MAX_IMPORTED_SAMPLE_COUNT {
+            return Ok(Err(Rejection::Invalid(format!(
+                "{sample_count} samples of unpublished hours exceed the limit of {MAX_IMPORTED_SAMPLE_COUNT}; send their \
+                 records first"
+            ))));
+        }
+        let command = Command::WriteCounters(encode_with_version(state.cluster_version, &document));
+        Ok(Ok(self.services.control.propose(command).await?))
+    }
+
+    /// Checks the published `hours_ms` again, with the `added` samples. The caller holds the publication lock.
+    async fn publish_checks(&self, state: &ClusterState, hours_ms: BTreeSet<u64>, added: LinkCounters) -> Result<()> {
+        let archive = &self.services.archive;
+        let mut draft = archive.begin_publication(state, "interface counters", 0).await?;
+        draft.add_counters(added);
+        for hour_start_ms in hours_ms {
+            let hour = archive.read_latest_content(hour_start_ms).await?;
+            draft.add_hours(Vec::from_iter(hour)).await?;
+        }
+        if draft.has_versions() {
+            self.services
+                .control
+                .propose(Command::Archive(draft.finish().await?))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Decides the marks of published hours again whenever the link settings change, and keeps the alarms of open hours.
+    pub(super) async fn follow_counter_checks(&self) {
+        let follow_settings = async {
+            let mut states = self.services.control.subscribe();
+            while (states
+                .wait_for(|state| !self.counter_status.lock().is_caught_up(state))
+                .await)
+                .is_ok()
+            {
+                let activity = "checking interface counters".to_owned();
+                self.services
+                    .retry_until_success(activity, || self.apply_link_settings())
+                    .await;
+            }
+        };
+        let follow_open_hours = async {
+            let mut checked_input = None;
+            loop {
+                tokio::time::sleep(self.services.environment.host.align_delay(OPEN_CHECK_INTERVAL)).await;
+                if let Err(error) = self.check_open_hours(&mut checked_input).await {
+                    tracing::debug!("cannot check the open hours against interface counters: {error:#}");
+                }
+            }
+        };
+        futures::future::join(follow_settings, follow_open_hours).await;
+    }
+
+    async fn apply_link_settings(&self) -> Result<()> {
+        let archive = &self.services.archive;
+        let state = archive.synchronize_catalog().await?;
+        let links_version = state.links.get_version();
+        let stored_version = archive.read_counter_document(&state).await?.links_version;
+        let checked_version = stored_version.max(self.counter_status.lock().checked_links_version);
+        let hours_ms = archive.list_outdated_checks(&state, checked_version);
+        // Other publications can take place between these.
+        for hours_ms in hours_ms.chunks(MAX_COUNTER_HOUR_COUNT) {
+            let _publication_guard = self.publication_lock.lock().await;
+            let state = self.services.control.get_state();
+            self.publish_checks(&state, hours_ms.iter().copied().collect(), LinkCounters::new())
+                .await?;
+        }
+        if !hours_ms.is_empty() {
+            let _publication_guard = self.publication_lock.lock().await;
+            let state = self.services.control.get_state();
+            let document = CounterDocument {
+                links_version,
+                ..archive.read_counter_document(&state).await?
+            };
+            self.write_counter_document(&state, document).await??;
+        }
+        self.counter_status.lock().checked_links_version = links_version;
+        Ok(())
+    }
+
+    /// Compares the counted intervals of the unpublished hours, unless `checked_input` shows that nothing has changed.
+    async fn check_open_hours(&self, checked_input: &mut Option<(LinkCounters, u64, u32)>) -> Result<()> {
+        let services = &*self.services;
+        let state = services.control.get_state();
+        let live = &state.processing.live;
+        let counted_ms = state.archive.published_until_ms..align_down(live.summed_until_ms, INTERVAL_MS);
+        let counters = services.archive.list_pending_counters(&state, counted_ms).await?;
+        let input = (counters, state.processing.sums_version, state.links.get_version());
+        if checked_input.as_ref() == Some(&input) {
+            return Ok(());
+        }
+        let mut mismatches = Vec::new();
+        if !input.0.is_empty() {
+            let links = services
+                .archive
+                .get_links(&*services.archive.synchronize_catalog().await?);
+            let mut sums = HourSums::load_blobs(services, &live.open_hours).await?;
+            let first_open_ms = live.closed_hours.back().map_or(0, |closed| closed.until_ms);
+            let counters = select_counters(&input.0, first_open_ms..u64::MAX);
+            let tap_names = BTreeMap::from_iter(state.streams.taps.iter().map(|(&id, tap)| (id, tap.name.clone())));
+            let check_hours = move || {
+                let hours_ms = BTreeSet::from_iter(counters.values().flat_map(list_hours));
+                let checks = hours_ms.into_iter().flat_map(|hour_start_ms| {
+                    let hour = sums.get_hour_mut(hour_start_ms);
+                    hour.tap_names = tap_names.clone();
+                    hour.check_counters(
+                        select_counters(&counters, hour_start_ms..hour_start_ms + HOUR_MS),
+                        &links,
+                    )
+                });
+                Vec::from_iter(checks.filter_map(|(_, check)| CounterCheck::describe_mismatch(&check)))
+            };
+            mismatches = services.environment.run_blocking(WorkClass::Compute, check_hours).await;
+        }
+        self.counter_status.lock().open_mismatches = mismatches;
+        *checked_input = Some(input);
+        Ok(())
+    }
+}

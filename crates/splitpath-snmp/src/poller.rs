@@ -1,0 +1,151 @@
+//! Polls all routers just before and just after each interval boundary.
+
+use crate::config::parse_routers;
+use crate::plan::{LinkPlan, PolledInterface, plan_links};
+use crate::reading::{BoundaryReadings, Reading, add_samples, compute_sample};
+use crate::router::Router;
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use splitpath_netflow::{CoverageOptions, LinkOptions};
+use splitpath_record::CounterSample;
+use splitpath_record::time::INTERVAL_MS;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The distance of both polls from the boundary.
+const POLL_OFFSET_MS: u64 = 3000;
+/// A later response counts as a missed poll.
+const MAX_POLL_DELAY_MS: u64 = 20_000;
+/// The wall clock can step, so a long sleep could miss its time.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 8;
+
+/// What the polls at one boundary have found for one link.
+pub struct LinkPoll {
+    pub link: String,
+    /// The start of the interval that has ended, and its sample. `None` after a reset or a missed poll.
+    pub sample: Option<(u64, CounterSample)>,
+    /// Why the link's counters cannot be read.
+    pub failure: Option<String>,
+}
+
+type PollResults<T> = BTreeMap<PolledInterface, Result<T, String>>;
+
+pub struct Poller {
+    routers: Vec<Router>,
+    plans: BTreeMap<String, LinkPlan>,
+    interfaces: BTreeSet<PolledInterface>,
+    options: CoverageOptions,
+    previous: PollResults<BoundaryReadings>,
+}
+
+impl Poller {
+    pub fn new(config_text: &str, tap_name: &str, options: &LinkOptions) -> Result<Self> {
+        let configs = parse_routers(config_text)?;
+        ensure!(!configs.is_empty(), "it has no [[router]]");
+        let addresses = BTreeSet::from_iter(configs.iter().map(|config| &config.address));
+        ensure!(addresses.len() == configs.len(), "two routers have the same address");
+        let plans = plan_links(&configs, options.mappings(), tap_name);
+        Ok(Self {
+            routers: configs.iter().map(Router::new).collect::<Result<_>>()?,
+            interfaces: plans.values().flatten().flatten().copied().collect(),
+            options: options.coverage.clone(),
+            plans,
+            previous: BTreeMap::new(),
+        })
+    }
+
+    /// Polls each router once, so that a wrong address or secret shows at the start. No result has a sample.
+    pub async fn check_routers(&self, get_time_ms: &impl Fn() -> u64) -> Vec<LinkPoll> {
+        let readings = self.poll_routers(get_time_ms).await;
+        self.describe_links(&readings, |_| None)
+    }
+
+    /// Waits for the next boundary of the wall clock `get_time_ms`, and polls around it.
+    pub async fn poll_next_boundary(&mut self, get_time_ms: &impl Fn() -> u64) -> Vec<LinkPoll> {
+        let boundary_ms = loop {
+            let now_ms = get_time_ms();
+            let boundary_ms = (now_ms + 1).next_multiple_of(INTERVAL_MS);
+            if boundary_ms - now_ms <= POLL_OFFSET_MS {
+                break boundary_ms;
+            }
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+        };
+        let before = self.poll_routers(get_time_ms).await;
+        while (boundary_ms - POLL_OFFSET_MS..boundary_ms + POLL_OFFSET_MS).contains(&get_time_ms()) {
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+        }
+        let after = self.poll_routers(get_time_ms).await;
+        let combine_readings = |before: Result<Reading, _>, after: Result<Reading, _>| {
+            let readings = [before?, after?];
+            let [before_ms, after_ms] = readings.map(|reading| reading.time_ms);
+            ((boundary_ms - POLL_OFFSET_MS..=boundary_ms).contains(&before_ms)
+                && (boundary_ms..=boundary_ms + MAX_POLL_DELAY_MS).contains(&after_ms))
+            .then_some(BoundaryReadings { boundary_ms, readings })
+            .ok_or_else(|| "the poll was late, or the tap's clock has stepped".to_owned())
+        };
+        let pairs = before.into_iter().zip(after.into_values());
+        let current = BTreeMap::from_iter(pairs.map(|((key, before), after)| (key, combine_readings(before, after))));
+        let start_ms = boundary_ms - INTERVAL_MS;
+        let find_sample = |interface| {
+            let start = self.previous.get(interface)?.as_ref().ok();
+            compute_sample(
+                start.filter(|start| start.boundary_ms == start_ms)?,
+                current[interface].as_ref().ok()?,
+            )
+        };
+        let polls = self.describe_links(&current, |interfaces| {
+            let samples: Vec<_> = interfaces.iter().map(&find_sample).collect::<Option<_>>()?;
+            Some((start_ms, samples.into_iter().reduce(add_samples)?))
+        });
+        self.previous = current;
+        polls
+    }
+
+    fn describe_links<'a, T>(
+        &'a self,
+        results: &PollResults<T>,
+        find_sample: impl Fn(&'a BTreeSet<PolledInterface>) -> Option<(u64, CounterSample)>,
+    ) -> Vec<LinkPoll> {
+        let describe_link = |(link, plan): (&String, &'a LinkPlan)| LinkPoll {
+            link: link.clone(),
+            sample: plan.as_ref().ok().and_then(&find_sample),
+            failure: match plan {
+                Ok(interfaces) => interfaces.iter().find_map(|key| results[key].as_ref().err().cloned()),
+                Err(cause) => Some(cause.clone()),
+            },
+        };
+        self.plans.iter().map(describe_link).collect()
+    }
+
+    /// A router that does not answer delays no other.
+    async fn poll_routers(&self, get_time_ms: &impl Fn() -> u64) -> PollResults<Reading> {
+        let polls = (0..self.routers.len()).map(|router_index| self.poll_router(router_index, get_time_ms));
+        join_all(polls).await.into_iter().flatten().collect()
+    }
+
+    async fn poll_router(&self, router_index: usize, get_time_ms: &impl Fn() -> u64) -> PollResults<Reading> {
+        let router = &self.routers[router_index];
+        let session = &router.open_session().await;
+        let read_interface = |&interface: &PolledInterface| async move {
+            let time_ms = get_time_ms();
+            let result = match session {
+                Ok(session) => session.read_interface(interface.snmp_index, &self.options).await,
+                Err(error) => Err(anyhow::anyhow!("{error:#}")),
+            };
+            let describe_error = |error| format!("interface {} of {}: {error:#}", interface.snmp_index, router.address);
+            (
+                interface,
+                result
+                    .map(|reading| Reading { time_ms, ..reading })
+                    .map_err(describe_error),
+            )
+        };
+        let interfaces = (self.interfaces.iter()).filter(|interface| interface.router_index == router_index);
+        stream::iter(interfaces.map(read_interface))
+            .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
+            .collect()
+            .await
+    }
+}
