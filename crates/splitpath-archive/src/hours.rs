@@ -56,7 +56,6 @@ pub struct HourQuery {
     pub to_ms: u64,
     pub versions: VersionSelection,
     /// Skips the lower versions of the hour at `from_ms`. Only with a value can a page end inside an hour.
-    #[serde(with = "splitpath_record::since_v3")]
     pub from_version: Option<u32>,
 }
 

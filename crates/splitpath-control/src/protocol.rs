@@ -47,7 +47,6 @@ pub struct Identification {
     pub has_joined: bool,
     pub seeds_checksum: u32,
     /// A node of an existing cluster has called this node recently.
-    #[serde(with = "splitpath_record::since_v4")]
     pub is_called_by_member: bool,
     /// The node has not joined a cluster, and has the operator's creation marker.
     #[serde(with = "splitpath_record::since_v5")]
@@ -74,7 +73,6 @@ pub struct Follow {
     /// Always true. A leader of 0.4.0 would otherwise answer with [`Update::State`].
     pub accepts_pages: bool,
     /// Returned in the response, so that the heartbeat fails on a path that drops only large packets.
-    #[serde(with = "splitpath_record::since_v4")]
     pub padding: Bytes,
 }
 
@@ -86,9 +84,7 @@ pub struct ForwardHeartbeats(pub BTreeSet<NodeId>);
 pub struct FollowResponse<U = Update> {
     pub leader: NodeId,
     pub update: U,
-    #[serde(with = "splitpath_record::since_v4")]
     pub group: Option<CommittedGroup>,
-    #[serde(with = "splitpath_record::since_v4")]
     pub padding: Bytes,
 }
 
@@ -127,7 +123,6 @@ pub struct VoterList {
     /// During a change, both the former and the new voters.
     pub voters: BTreeSet<NodeId>,
     /// The voters that are up, but do not store new entries.
-    #[serde(with = "splitpath_record::since_v4")]
     pub stalled: BTreeSet<NodeId>,
 }
 
@@ -154,6 +149,5 @@ pub struct ReadState {
     /// After a restore or a forced quorum, a later term reuses versions.
     pub term: u64,
     pub version: u64,
-    #[serde(with = "splitpath_record::since_v3")]
     pub scope: StateScope,
 }

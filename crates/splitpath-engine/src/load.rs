@@ -19,10 +19,8 @@ pub(crate) struct OwnerLoad {
     classified_bytes: f64,
     classification_time: Duration,
     /// The rules of those steps.
-    #[serde(with = "splitpath_record::since_v4")]
     pub rules: Option<Digest>,
     /// The end of the current backlog, and `busy_time` when this owner first worked on it. A new planner continues it.
-    #[serde(with = "splitpath_record::since_v4")]
     pub backlog: (u64, Duration),
 }
 

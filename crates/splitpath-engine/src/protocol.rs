@@ -63,7 +63,6 @@ pub(crate) struct ReadSliceIndex {
     /// A multiple of [`BUCKET_MS`]. The slices from this time on are combined into one entry per bucket.
     pub bucketed_from_ms: u64,
     /// Whether the caller reads [`SliceIndexPage::remainder`].
-    #[serde(with = "splitpath_record::since_v4")]
     pub accepts_remainder: bool,
 }
 
@@ -71,7 +70,6 @@ pub(crate) struct ReadSliceIndex {
 pub(crate) struct SliceIndexPage {
     pub index: SliceIndex,
     /// The later time of the page's batches, which `index` has no space for. The caller requests it again.
-    #[serde(with = "splitpath_record::since_v4")]
     pub remainder: Option<BlockSelection>,
 }
 

@@ -22,7 +22,6 @@ pub struct ChangeRules {
     /// The default is the next interval for an activation, and otherwise the first retained one.
     pub from_ms: Option<u64>,
     pub until_ms: Option<u64>,
-    #[serde(with = "splitpath_record::since_v4")]
     pub request_id: Option<RequestId>,
 }
 
@@ -51,7 +50,6 @@ impl Rpc for ChangeRules {
 pub struct GetDryRun {
     pub id: u64,
     /// The first hour to return. With `None`, the result is never a `Page`.
-    #[serde(with = "splitpath_record::since_v4")]
     pub from_ms: Option<u64>,
 }
 

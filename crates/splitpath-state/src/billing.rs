@@ -2,6 +2,7 @@
 
 use super::Rejection;
 use super::encoding::encode_with_version;
+use crate::effect::Effect;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::ClusterVersion;
@@ -43,8 +44,9 @@ impl BillingState {
         write: BillingWrite,
         cluster_version: ClusterVersion,
     ) -> Result<(), Rejection> {
-        let digest =
-            (cluster_version >= 3).then(|| Digest::from_content(&encode_with_version(cluster_version, &write)));
+        let digest = Effect::Documents
+            .applies_at(cluster_version)
+            .then(|| Digest::from_content(&encode_with_version(cluster_version, &write)));
         if digest.is_some() && digest == self.last_write_digest {
             return Ok(());
         }

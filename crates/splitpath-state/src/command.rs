@@ -4,6 +4,7 @@ use super::{
     ClusterState, Rejection, archive, billing, credentials, documents, initialization, links, membership, processing,
     recovery, requests, settings, stream_changes, streams,
 };
+use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
 use splitpath_record::LinkSettings;
 use splitpath_record::{ClusterVersion, NEWEST_CLUSTER_VERSION, OLDEST_STORED_VERSION};
@@ -120,7 +121,7 @@ impl ClusterState {
             _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
             command => self.dispatch_command(command),
         }?;
-        if self.cluster_version >= 3 {
+        if Effect::Documents.applies_at(self.cluster_version) {
             self.move_content_to_documents();
         }
         self.version += 1;
@@ -164,7 +165,7 @@ impl ClusterState {
                 }
                 Ok(())
             }
-            Command::Membership(command) if self.cluster_version >= 4 => self
+            Command::Membership(command) if Effect::DisplacedMembers.applies_at(self.cluster_version) => self
                 .membership
                 .apply_keeping_displaced_members(command)
                 .map(|()| processing::reassign_pending(self)),
@@ -194,7 +195,7 @@ impl ClusterState {
             Command::Credentials(command) => self.credentials.apply_command(command),
             Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),
             Command::ArchiveDocuments(archived) => Ok(self.documents.remove_archived(archived)?),
-            Command::SetLinks(_) if self.cluster_version >= 3 => Err(Rejection::Invalid(
+            Command::SetLinks(_) if Effect::Documents.applies_at(self.cluster_version) => Err(Rejection::Invalid(
                 "the cluster was upgraded meanwhile; repeat the command".into(),
             )),
             Command::SetLinks(settings) => self.links.set_settings(settings, &self.streams),

@@ -13,6 +13,7 @@ mod compaction;
 pub mod credentials;
 pub mod decoder_checkpoint;
 pub mod documents;
+mod effect;
 pub mod encoding;
 pub mod file_ledger;
 #[cfg(test)]

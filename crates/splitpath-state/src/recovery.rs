@@ -4,6 +4,7 @@ use super::ClusterState;
 use super::processing::{ReportedLoss, get_known_watermark_ms, report_lost_records, report_unknown_batches};
 use super::restores::ForgottenBatches;
 use super::streams::{StreamKind, StreamStatus, Tap};
+use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{LinkSettings, NodeId, SequenceSet, TapId, Timeline};
@@ -128,7 +129,7 @@ impl ClusterState {
     }
 
     fn skip_used_names(&mut self, wall_time_ms: u64, is_lossless: bool) {
-        if self.cluster_version >= 3 {
+        if Effect::SkippedNumbers.applies_at(self.cluster_version) {
             // Only a tap with `--allow-future`, or a clock that is behind, puts a published hour after the present.
             let is_ahead = self.archive.published_until_ms > wall_time_ms + HOUR_MS;
             let unpublished_from_ms = if is_ahead { u64::MAX } else { wall_time_ms };
@@ -140,7 +141,7 @@ impl ClusterState {
                 self.cluster_version,
             );
         }
-        if self.cluster_version >= 4 && !is_lossless {
+        if Effect::RecordedRecoveries.applies_at(self.cluster_version) && !is_lossless {
             let versions = self
                 .streams
                 .taps
@@ -162,7 +163,7 @@ impl ClusterState {
 
     /// Returns the lowest epoch that no tap can have used in a lost part of the log.
     fn get_first_epoch(&self) -> u32 {
-        if self.cluster_version >= 4 {
+        if Effect::RecordedRecoveries.applies_at(self.cluster_version) {
             self.restores.raise_number(0)
         } else {
             0
@@ -185,7 +186,7 @@ impl ClusterState {
                 .get_awaited_from_ms(self.archive.published_until_ms)
                 .filter(|_| marks_unpublished_hours);
             let late_from_ms = late_from_ms.into_iter().chain(unpublished_from_ms).min();
-            if self.cluster_version >= 4 {
+            if Effect::RecordedRecoveries.applies_at(self.cluster_version) {
                 let first_number = live.map_or((next_epoch, 0), |(id, stream)| {
                     (id.epoch, stream.saved_prefix.batch_count)
                 });

@@ -5,6 +5,7 @@
 //! publication and bill numbers continue from the Unix time of the restore, in seconds.
 
 use super::archive::{ArchiveState, PublicationId};
+use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
 use splitpath_record::ClusterVersion;
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS};
@@ -57,7 +58,7 @@ impl RestoreHistory {
         let mut previous_number = self.0.last().map_or(FALLBACK_GAP, |restore| restore.first_number);
         let unix_seconds = (wall_time_ms.min(MAX_TIME_MS) / 1000) as u32;
         let mut gap = FALLBACK_GAP;
-        if cluster_version >= 4 {
+        if Effect::RecordedRecoveries.applies_at(cluster_version) {
             let last_number = self.get_publication_number(archive.latest_id);
             previous_number = previous_number.max(last_number.try_into().unwrap_or(u32::MAX));
             // Two restores of one backup differ by the seconds between them, as they do with a right clock.

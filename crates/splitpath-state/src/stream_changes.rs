@@ -5,6 +5,7 @@ use super::streams::{COPY_COUNT, StreamKind, StreamStatus, StreamsCommand, Tap, 
 use super::tap_changes::{TapChange, TapChangeKind};
 use super::tap_registry::change_tap;
 use super::{ClusterState, Rejection};
+use crate::effect::Effect;
 use splitpath_record::{NodeId, SavedPrefix, SequenceSet, StreamId, TapId};
 use std::collections::BTreeSet;
 
@@ -66,7 +67,7 @@ impl ClusterState {
         for (stream_id, stream) in self.streams.list_unsealed_streams(tap) {
             let prefix = &stream.saved_prefix;
             let is_planned = prefix.batch_count <= self.processing.get_planned_batch_count(stream_id);
-            if self.cluster_version >= 4 && is_planned && prefix.batch_count > 0 {
+            if Effect::PlannedPrefixes.applies_at(self.cluster_version) && is_planned && prefix.batch_count > 0 {
                 let prefix = SavedPrefix {
                     source_position: Default::default(),
                     ..prefix.clone()
@@ -88,7 +89,7 @@ impl ClusterState {
         };
         stream.is_paused = false;
         stream.status = StreamStatus::Sealed;
-        if self.cluster_version >= 3 {
+        if Effect::CompactStreams.applies_at(self.cluster_version) {
             stream.saved_prefix.source_position = Default::default();
         }
         if stream.saved_prefix.batch_count == 0 {
@@ -150,12 +151,12 @@ fn change_registry(
     let known_tap = state.streams.find_tap(name).map(|tap| &state.streams.taps[&tap]);
     let inactive_ms = known_tap.map_or_else(|| (0..u64::MAX).into(), Tap::get_inactive_ms);
     change_tap(&mut state.streams, name, change_index, change, state.cluster_version)?;
-    if state.cluster_version >= 4 && !is_repeated && kind != TapChangeKind::Retired {
+    if Effect::RetirementSchedules.applies_at(state.cluster_version) && !is_repeated && kind != TapChangeKind::Retired {
         let tap = state.streams.require_tap(name)?;
         super::tap_changes::repeat_scheduled_retirements(&mut state.streams.get_tap_mut(tap)?.changes);
         state.record_tap_activation(tap, time_ms..u64::MAX);
         record_closed_hours(state, tap, &inactive_ms)?;
-    } else if state.cluster_version >= 4 && !is_repeated {
+    } else if Effect::RetirementSchedules.applies_at(state.cluster_version) && !is_repeated {
         // A postponed retirement activates the tap too.
         let tap = state.streams.require_tap(name)?;
         for active_ms in inactive_ms
@@ -166,7 +167,7 @@ fn change_registry(
             record_closed_hours(state, tap, &inactive_ms)?;
         }
     }
-    if state.cluster_version < 3 {
+    if !Effect::Documents.applies_at(state.cluster_version) {
         state.links.record_inactive_periods(&state.streams);
     } else if !is_repeated {
         let version = state.get_next_links_version();

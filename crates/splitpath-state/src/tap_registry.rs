@@ -3,6 +3,7 @@
 use super::Rejection;
 use super::streams::StreamsState;
 use super::tap_changes::{TapChange, TapChangeKind};
+use crate::effect::Effect;
 use splitpath_record::ClusterVersion;
 use splitpath_record::time::{MAX_TIME_MS, format_time};
 
@@ -26,7 +27,7 @@ pub(super) fn change_tap(
     if tap.changes.get(change_index) == Some(&change) {
         return Ok(());
     }
-    let shortens_retirement = cluster_version >= 4
+    let shortens_retirement = Effect::RetirementSchedules.applies_at(cluster_version)
         && tap.get_inactive_ms().contains(change.time_ms)
         && tap.changes.iter().any(|earlier| earlier.kind == TapChangeKind::Retired);
     let cause = match change.kind {

@@ -35,7 +35,6 @@ pub struct AppendBatches {
     /// The node is not in the zone of the tap.
     pub crosses_zones: bool,
     /// The tap runs on the machine of the node.
-    #[serde(with = "splitpath_record::since_v3")]
     pub is_from_home_tap: bool,
     pub first_sequence: u64,
     pub headers: Vec<BatchHeader>,
@@ -49,10 +48,8 @@ pub enum AppendResponse {
         /// The first sequence, at or after the node's saved prefix, that the node has not synced.
         synced_until: u64,
         /// From the arrival of the whole request to this response.
-        #[serde(with = "splitpath_record::since_v3")]
         node_duration: Duration,
         /// A part of `node_duration`.
-        #[serde(with = "splitpath_record::since_v3")]
         disk_durations: DiskDurations,
     },
     /// The stream is fenced or sealed. The node checks this again after the sync, just before it acknowledges.
@@ -89,7 +86,6 @@ pub struct ReadStreamTail {
     pub node: NodeId,
     pub stream: StreamId,
     /// The stream may be open. The response then does not show its end, only what this node could prove after a fence.
-    #[serde(with = "splitpath_record::since_v4")]
     pub is_dry_run: bool,
 }
 
@@ -104,10 +100,8 @@ pub struct StreamTail {
     /// It is kept in memory only, because a restarted node cannot tell whether its disk is old.
     pub is_authoritative: bool,
     /// Lasting read errors may hide further batches.
-    #[serde(with = "splitpath_record::since_v4")]
     pub has_read_errors: bool,
     /// See [`Log::list_damaged_batches`](splitpath_log::Log::list_damaged_batches).
-    #[serde(with = "splitpath_record::since_v4")]
     pub damaged_batches: std::collections::BTreeMap<u64, u64>,
 }
 

@@ -23,10 +23,8 @@ pub struct ReplicationStatus {
     /// Conditions that need an operator's attention.
     pub alarms: Vec<String>,
     /// How many of their two complete copies the reports and documents lack. The caller asks the archive for it.
-    #[serde(with = "splitpath_record::since_v4")]
     pub missing_archive_copy_count: u64,
     /// The names of the nodes whose read errors may hide some of the unavailable data.
-    #[serde(with = "splitpath_record::since_v4")]
     pub unreadable_nodes: Vec<String>,
 }
 

@@ -35,7 +35,6 @@ pub struct Inventory {
     pub streams: BTreeMap<StreamId, StreamInventory>,
     pub usage: DiskUsage,
     /// See [`StorageCounters::home_tap_bytes`].
-    #[serde(with = "splitpath_record::since_v3")]
     pub home_tap_bytes: u64,
 }
 

@@ -51,7 +51,6 @@ struct RequestVote {
 struct InstallSnapshot {
     vote: Vote,
     meta: SnapshotMeta,
-    #[serde(with = "splitpath_record::since_v3")]
     paged: Option<PagedContent>,
 }
 

@@ -23,7 +23,6 @@ pub struct BackUpControlState {
 #[derive(Serialize, Deserialize)]
 pub struct ControlBackup {
     files: ControlFiles,
-    #[serde(with = "splitpath_record::since_v3")]
     paged_files: Vec<(String, PagedContent)>,
 }
 

@@ -29,10 +29,8 @@ pub struct ForceVoters {
     /// The request is refused if the log has changed since the diagnosis.
     last_log_id: LogId,
     /// Every majority includes a remaining voter whose disk is known to be current, so no command is lost.
-    #[serde(with = "splitpath_record::since_v4")]
     has_all_commands: bool,
     /// Always true. A node of 0.4.0 would otherwise expect older ones beside it.
-    #[serde(with = "splitpath_record::since_v4")]
     is_upgraded: bool,
     /// The current time according to the operator. Required unless `has_all_commands`.
     #[serde(with = "splitpath_record::since_v5")]

@@ -24,10 +24,8 @@ pub struct RecoveringVoter {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReadVoterState {
     /// Set if the caller may end its recovery with the response.
-    #[serde(with = "splitpath_record::since_v4")]
     pub recovering_voter: Option<RecoveringVoter>,
     /// The caller's address, if it searches for a leader. The callee may know only a former one.
-    #[serde(with = "splitpath_record::since_v4")]
     pub source_address: Option<String>,
 }
 
@@ -43,16 +41,12 @@ pub struct VoterState {
     pub is_recovering: bool,
     pub has_leader: bool,
     /// The node's log comes from a backup, and has had no leader yet.
-    #[serde(with = "splitpath_record::since_v4")]
     pub is_restored: bool,
     /// Always true. A client of 0.4.0 would otherwise take this node for an older one.
-    #[serde(with = "splitpath_record::since_v4")]
     pub records_recovery: bool,
     /// What the recovering voter of the request has left at its last shutdown.
-    #[serde(with = "splitpath_record::since_v4")]
     pub shutdown_record: Option<ShutdownRecord>,
     /// The last configuration that a leader has reported to the node, which need not have a log.
-    #[serde(with = "splitpath_record::since_v4")]
     pub reported_group: Option<CommittedGroup>,
 }
 

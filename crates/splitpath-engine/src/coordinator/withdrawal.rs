@@ -48,7 +48,6 @@ pub struct WithdrawRecords {
     /// The name of `request.tap`, for the audit log.
     pub tap_name: String,
     pub ledger_version: u64,
-    #[serde(with = "splitpath_record::since_v4")]
     pub request_id: Option<RequestId>,
 }
 

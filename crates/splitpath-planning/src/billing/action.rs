@@ -83,7 +83,6 @@ pub struct BillingRequest {
     pub action: BillingAction,
     pub confirmation: Confirmation,
     /// Set by `send_to` and `run_on`.
-    #[serde(with = "splitpath_record::since_v4")]
     pub request_id: Option<RequestId>,
     /// A change of a contract fails with an [`OutdatedVersionError`] unless the contract has this version.
     #[serde(with = "splitpath_record::since_v5")]

@@ -45,7 +45,7 @@ pub struct BillOptions {
     pub adjustment: Option<usize>,
     /// Show the period's bill with this number, which can be void. Default: its valid bill, or else its draft
     #[arg(long)]
-    #[serde(default, with = "splitpath_record::since_v3")]
+    #[serde(default)]
     pub number: Option<u64>,
 }
 

@@ -54,7 +54,6 @@ pub struct Dispute {
     pub samples: Vec<DisputeSample>,
     pub range: Coverage,
     /// The pattern of the unexplained rest, if it has one.
-    #[serde(with = "splitpath_record::since_v3")]
     pub unexplained_description: Option<String>,
 }
 

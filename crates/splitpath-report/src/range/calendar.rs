@@ -46,7 +46,7 @@ pub struct RangeParameters {
     pub links_version: Option<u32>,
     /// Treat this hour, in RFC 3339, and all later ones as unpublished, which reproduces an incomplete result
     #[arg(long, value_name = "HOUR")]
-    #[serde(default, with = "splitpath_record::since_v4")]
+    #[serde(default)]
     pub unpublished_from: Option<String>,
 }
 

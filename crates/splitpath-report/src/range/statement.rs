@@ -92,7 +92,6 @@ pub struct Statement {
     pub samples: Option<Vec<SampleRow>>,
     pub range: Coverage,
     /// Why the bill of a link or group with a contract can have another billable rate.
-    #[serde(with = "splitpath_record::since_v3")]
     pub bill_notes: Vec<String>,
     /// The time in which each link's flows were compared with its interface counters.
     #[serde(with = "splitpath_record::since_v5")]
@@ -162,7 +161,6 @@ pub struct LinkUsage {
     pub peak_utilisation_percent: Option<f64>,
     pub outcomes: OutcomeBytes,
     /// The capacities that the utilisations refer to, oldest first.
-    #[serde(with = "splitpath_record::since_v3")]
     pub capacity_periods: Vec<CapacityPeriod>,
 }
 

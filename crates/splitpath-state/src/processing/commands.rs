@@ -11,6 +11,7 @@ use super::track_changes::{TrackChange, change_track};
 use super::withdrawal::WithdrawalCommand;
 use super::{loss_reporting, withdrawal_changes};
 use crate::archive::ArchiveCommand;
+use crate::effect::Effect;
 use crate::recovery::describe_restore;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
@@ -108,7 +109,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
             loss::release_lost_data(state, &lost, start_ms, notes)?
         }
-        ProcessingCommand::RecordRestore { .. } if state.cluster_version >= 4 => {}
+        ProcessingCommand::RecordRestore { .. } if Effect::RecordedRecoveries.applies_at(state.cluster_version) => {}
         ProcessingCommand::RecordRestore { wall_time_ms } => {
             state.skip_lost_commands(wall_time_ms, Some(describe_restore(wall_time_ms)), false)
         }

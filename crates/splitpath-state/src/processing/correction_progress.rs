@@ -10,6 +10,7 @@ use super::retention::record_expired_counts;
 use super::state::ProcessingState;
 use super::track::{Revision, StoredSums, get_closed_until_ms};
 use crate::archive::ArchiveCommand;
+use crate::effect::Effect;
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{NodeId, PartitionSet, SequenceSet, StreamId};
@@ -312,7 +313,7 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
     if correction.is_expired() {
         record_expired_counts(state, sums.consumed);
     } else {
-        let max_excess_blob_count = if state.cluster_version >= 4 {
+        let max_excess_blob_count = if Effect::ExpiredCorrections.applies_at(state.cluster_version) {
             MAX_EXCESS_BLOB_COUNT
         } else {
             0

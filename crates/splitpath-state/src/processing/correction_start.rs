@@ -7,6 +7,7 @@ use super::state::{ProcessingState, TrackState};
 use super::track::Revision;
 use super::withdrawal::Withdrawal;
 use super::withdrawal_changes::cancel_withdrawals;
+use crate::effect::Effect;
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -168,7 +169,8 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
         .filter(|running| discriminant(&*running.kind) == discriminant(&kind));
     let is_allowed = running.count() < max_count && processing.get_track_state() != TrackState::Replaying;
     let time_ms = time_ms.filter(|_| is_allowed).ok_or(Conflict::Correction)?;
-    if state.cluster_version >= 4 && matches!(kind, CorrectionKind::ExpiredRecords(_)) {
+    if Effect::ExpiredCorrections.applies_at(state.cluster_version) && matches!(kind, CorrectionKind::ExpiredRecords(_))
+    {
         processing.expired.until_ms = processing.expired.until_ms.max(time_ms.end);
     }
     processing.add_correction(kind, time_ms, reasons.join(", "));

@@ -9,6 +9,7 @@ use super::reported_losses::ReportedLoss;
 use super::retention::advance_floor;
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
+use crate::effect::Effect;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId, TapId};
@@ -268,7 +269,7 @@ pub(super) fn release_lost_data(
     }
     live.checkpoints
         .retain(|_, checkpoint| !lost.contains_any(checkpoint.list_blobs()));
-    if state.cluster_version >= 3 {
+    if Effect::LedgerLosses.applies_at(state.cluster_version) {
         let published_until_ms = state.archive.published_until_ms;
         let unpublished_ms = published_until_ms.min(state.processing.get_joinable_from_ms())..u64::MAX;
         for (tap, registration) in &mut state.streams.taps {
@@ -285,7 +286,7 @@ pub(super) fn release_lost_data(
         state.streams.extend_saved_prefix(stream, prefix)?;
     }
     for loss in notes {
-        if state.cluster_version >= 3 && !loss.taps.is_empty() {
+        if Effect::LedgerLosses.applies_at(state.cluster_version) && !loss.taps.is_empty() {
             report_lost_records(state, loss, state.archive.published_until_ms);
         } else {
             report_loss(state, loss);

@@ -2,6 +2,7 @@
 
 use super::reported_losses::ReportedLoss;
 use crate::archive::ArchiveCommand;
+use crate::effect::Effect;
 use crate::{ClusterState, Rejection};
 use splitpath_record::time::{DAY_MS, format_time};
 use splitpath_record::{SequenceSet, StreamId, TapId};
@@ -31,9 +32,9 @@ pub fn get_known_watermark_ms(state: &ClusterState, tap: TapId) -> u64 {
         .list_streams(tap)
         .map(|(_, stream)| stream.saved_prefix.watermark_ms);
     let watermark_ms = watermarks_ms.fold(registration.last_seal.watermark_ms, u64::max);
-    let awaited_from_ms = match state.cluster_version {
-        4.. => registration.get_awaited_from_ms(watermark_ms),
-        _ => (registration.changes.last()).map(|change| change.time_ms.max(watermark_ms)),
+    let awaited_from_ms = match Effect::RetirementSchedules.applies_at(state.cluster_version) {
+        true => registration.get_awaited_from_ms(watermark_ms),
+        false => (registration.changes.last()).map(|change| change.time_ms.max(watermark_ms)),
     };
     let mut ready_until_ms = state.processing.live.ready_until_ms;
     if ready_until_ms <= registration.ready_at_activation_ms {

@@ -2,6 +2,7 @@
 
 use super::correction::{Correction, CorrectionKind};
 use super::track::get_closed_until_ms;
+use crate::effect::Effect;
 use crate::{ClusterState, Conflict};
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ pub fn find_replay_start_ms(state: &ClusterState, correction: &Correction) -> Op
         && correction.time_ms.start >= start_ms.max(get_replayable_from_ms(state));
     // A restart discards the other corrections, and replacements of withdrawn records must follow the withdrawal.
     let is_only_change = processing.corrections.len() == 1 && processing.withdrawals.find_pending_from_ms().is_none();
-    (is_replayable && is_only_change && state.cluster_version >= 3).then_some(start_ms)
+    (is_replayable && is_only_change && Effect::LiveReplay.applies_at(state.cluster_version)).then_some(start_ms)
 }
 
 /// Ends the correction at `index`. Its blocks, and all other replayable late blocks, become ordinary input.

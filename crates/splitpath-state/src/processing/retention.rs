@@ -6,6 +6,7 @@
 use super::plan::LogPosition;
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Track, get_closed_until_ms};
+use crate::effect::Effect;
 use crate::streams::StreamStatus;
 use crate::{ClusterState, Conflict};
 use splitpath_record::{SequenceSet, StreamId};
@@ -32,10 +33,10 @@ impl Track {
             let windows = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3);
             let closest = windows.min_by_key(|window| {
                 let (first_ms, last_ms) = (window[0].1.wall_time_ms, window[2].1.wall_time_ms);
-                match cluster_version {
+                match Effect::FutureCheckpoints.applies_at(cluster_version) {
                     // Otherwise each successor of a checkpoint with a future date would be dropped.
-                    4.. => last_ms.abs_diff(first_ms),
-                    _ => last_ms.saturating_sub(first_ms),
+                    true => last_ms.abs_diff(first_ms),
+                    false => last_ms.saturating_sub(first_ms),
                 }
             });
             let (time_ms, _) = closest.expect("there are more than three old checkpoints")[1];
@@ -130,7 +131,7 @@ pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(
         .find(|&(time_ms, _)| time_ms == floor_ms)
         .ok_or(Conflict::Floor)?;
     let joinable_from_ms = processing.get_joinable_from_ms();
-    if state.cluster_version >= 4 {
+    if Effect::RuleHistory.applies_at(state.cluster_version) {
         processing.rules.known_from_ms = Some(processing.get_rules_known_from_ms());
     }
     processing.live.checkpoints = processing.live.checkpoints.split_off(&floor_ms);

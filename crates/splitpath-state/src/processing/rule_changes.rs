@@ -5,6 +5,7 @@ use super::correction_start::{list_stale_policies, start_dry_run};
 use super::policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 use super::rules::{RULE_PERIOD_KEY_PREFIX, get_rules_at};
 use super::state::ProcessingState;
+use crate::effect::Effect;
 use crate::encoding::encode_with_version;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,7 @@ pub fn get_next_step_policy(state: &ClusterState) -> (LabelPolicy, u64) {
 /// Returns the first interval whose flows can still be reclassified.
 pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
     let (floor_ms, _) = state.processing.live.get_floor();
-    let frozen_until_ms = if state.cluster_version >= 3 {
+    let frozen_until_ms = if Effect::FrozenLabels.applies_at(state.cluster_version) {
         state.processing.released.frozen_until_ms
     } else {
         0
@@ -79,7 +80,7 @@ pub fn get_reclassifiable_from_ms(state: &ClusterState) -> u64 {
 /// From cluster version 4 on, each removed period becomes a document, for the records that arrive past retention.
 pub(super) fn drop_unused_rules(state: &mut ClusterState) {
     let oldest_ms = state.processing.get_rules_retained_from_ms();
-    if state.cluster_version >= 4 {
+    if Effect::RuleHistory.applies_at(state.cluster_version) {
         let schedule = &state.processing.rules.schedule;
         for (digest, (&end_ms, _)) in schedule.values().zip(schedule.range(..=oldest_ms).skip(1)) {
             let key = format!("{RULE_PERIOD_KEY_PREFIX}{end_ms:020}");
@@ -157,7 +158,7 @@ pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Resu
     let rules = &mut state.processing.rules;
     let schedule = change.apply_to_schedule(&rules.schedule, digest);
     // An activation must outlast the cancellation of a reclassification that has the same rules.
-    let changes_replaced_schedule = state.cluster_version >= 4
+    let changes_replaced_schedule = Effect::RuleHistory.applies_at(state.cluster_version)
         && change.mode == RuleChangeMode::Activate
         && (rules.replaced_schedule.as_ref())
             .is_some_and(|replaced| change.apply_to_schedule(replaced, digest) != *replaced);
@@ -201,7 +202,11 @@ fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Diges
     let rules = &mut processing.rules;
     let replaced_schedule = match rules.replaced_schedule.take() {
         replaced if is_retroactive => replaced.or_else(|| Some(rules.schedule.clone())),
-        replaced if state.cluster_version >= 4 && change.mode == RuleChangeMode::Reclassify => replaced,
+        replaced
+            if Effect::RuleHistory.applies_at(state.cluster_version) && change.mode == RuleChangeMode::Reclassify =>
+        {
+            replaced
+        }
         replaced => replaced.map(|schedule| change.apply_to_schedule(&schedule, digest)),
     };
     rules.change_count += 1;

@@ -11,6 +11,7 @@ use super::rule_changes::get_next_step_policy;
 use super::state::TrackState;
 use super::track::{OwnerOutput, Revision, SpanSum, get_closed_until_ms};
 use crate::archive::ArchiveCommand;
+use crate::effect::Effect;
 use crate::streams::{StreamKind, StreamStatus};
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
@@ -51,7 +52,7 @@ pub(crate) fn reassign_pending(state: &mut ClusterState) {
     state.processing.live.reassign_pending(&state.membership.assignment);
     for correction in &mut state.processing.corrections {
         if let CorrectionPhase::Joining(stage) = &mut Arc::make_mut(correction).phase {
-            if stage.plan.is_filtered && state.cluster_version >= 3 {
+            if stage.plan.is_filtered && Effect::DividedStages.applies_at(state.cluster_version) {
                 // Each node that starts a filtered stage late can make the holders scan their log again.
                 stage.totals.reassign_pending_to_one(&state.membership.assignment);
             } else {
@@ -76,7 +77,7 @@ fn record_position(state: &mut ClusterState, plan: &Plan) -> Result<(), Rejectio
         }
         let planned_count = processing.get_planned_batch_count(stream_id);
         if let Some(slices_ms) = plan.late_slices_ms.get(&stream_id) {
-            if state.cluster_version >= 3
+            if Effect::LedgerLosses.applies_at(state.cluster_version)
                 && state.streams.streams[&stream_id].kind == StreamKind::Live
                 && let Some(tap) = state.streams.taps.get_mut(&stream_id.tap)
                 && !tap.ledger.value.withdrawals_ms.is_empty()
@@ -114,7 +115,7 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     if plan.adds_checkpoint && !state.processing.can_add_checkpoint() {
         return Err(Conflict::Plan.into());
     }
-    if state.cluster_version >= 4
+    if Effect::NarrowFloor.applies_at(state.cluster_version)
         && let Some(position) = state
             .processing
             .find_narrower_floor(&plan.position)

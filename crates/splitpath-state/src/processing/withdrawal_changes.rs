@@ -5,6 +5,7 @@ use super::late_blocks::LateBlocks;
 use super::retention::get_recomputable_from_ms;
 use super::state::ProcessingState;
 use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
+use crate::effect::Effect;
 use crate::streams::{StreamKind, StreamStatus};
 use crate::{ClusterState, Rejection};
 use splitpath_record::SequenceSet;
@@ -49,7 +50,9 @@ fn remove_expired_withdrawals(state: &mut ClusterState) {
                 };
                 state.processing.get_planned_batch_count(stream_id) < withdrawal.get_batch_count(stream_id).min(end)
                     || state.processing.list_uncounted_blocks().any(|late| {
-                        late.blocks.stream == stream_id && (state.cluster_version < 4 || overlaps_time(late))
+                        late.blocks.stream == stream_id
+                            && (!Effect::CancellableWithdrawals.applies_at(state.cluster_version)
+                                || overlaps_time(late))
                     })
             });
         let is_needed = withdrawal.is_mask_pending
@@ -91,20 +94,20 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
     }
     let is_live = (state.streams.list_unsealed_streams(request.tap)).any(|(_, stream)| stream.kind == StreamKind::Live);
     let floor_ms = state.processing.get_joinable_from_ms();
-    let live_from_ms = match (is_live, state.cluster_version) {
+    let live_from_ms = match (is_live, Effect::ExpiredCorrections.applies_at(state.cluster_version)) {
         (false, _) => u64::MAX,
         // The mask takes the floor's whole interval out of retention. Before `counted_until_ms`, further records are
         // late, so their plan adds their slices to `refilled_ms`.
-        (true, 4..) => (state.processing.counted_until_ms).clamp(floor_ms, floor_ms.next_multiple_of(INTERVAL_MS)),
-        (true, _) => floor_ms,
+        (true, true) => (state.processing.counted_until_ms).clamp(floor_ms, floor_ms.next_multiple_of(INTERVAL_MS)),
+        (true, false) => floor_ms,
     };
     let tap = state.streams.get_tap_mut(request.tap)?;
     let ledger = tap.ledger.get_unchanged_mut(ledger_version)?;
-    let removed_refilled_ms = match state.cluster_version {
-        4.. => ledger.refilled_ms.intersection(&request.time_ms.clone().into()),
-        _ => SequenceSet::default(),
+    let removed_refilled_ms = match Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
+        true => ledger.refilled_ms.intersection(&request.time_ms.clone().into()),
+        false => SequenceSet::default(),
     };
-    if state.cluster_version >= 3 {
+    if Effect::LedgerLosses.applies_at(state.cluster_version) {
         ledger.add_withdrawal(request.time_ms.clone(), live_from_ms);
     } else {
         ledger.withdrawals_ms.push(request.time_ms.clone());
@@ -139,9 +142,9 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         is_mask_pending: start < floor_ms,
         pending_ms: start.max(processing.live.get_floor().0)..end.min(processing.counted_until_ms),
         removed_refilled_ms,
-        loss_count: match state.cluster_version {
-            4.. => processing.losses.count_liftable(tap_id, start..end),
-            _ => 0,
+        loss_count: match Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
+            true => processing.losses.count_liftable(tap_id, start..end),
+            false => 0,
         },
     };
     // The planner sees a conflict, and reads the log's index again.
@@ -157,18 +160,17 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
 /// Before cluster version 4, it also undoes those that await a later correction.
 pub(super) fn cancel_withdrawals(state: &mut ClusterState, correction: &Correction) -> Result<(), Rejection> {
     let processing = &mut state.processing;
-    let cancelled = Vec::from_iter(processing.withdrawals.entries.extract_if(
-        ..,
-        |entry| match state.cluster_version {
-            4.. => entry.is_applied_by(correction),
-            _ => !entry.pending_ms.is_empty(),
-        },
-    ));
+    let cancelled = Vec::from_iter(processing.withdrawals.entries.extract_if(.., |entry| {
+        match Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
+            true => entry.is_applied_by(correction),
+            false => !entry.pending_ms.is_empty(),
+        }
+    }));
     for withdrawal in cancelled.iter().rev() {
         let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
         let is_unapplied = withdrawal.get_mask_ms().is_empty()
             && withdrawal.pending_ms.end == time_ms.end.min(processing.counted_until_ms);
-        if state.cluster_version >= 4
+        if Effect::CancellableWithdrawals.applies_at(state.cluster_version)
             && processing
                 .withdrawals
                 .list_for_tap(*tap)
@@ -185,7 +187,7 @@ pub(super) fn cancel_withdrawals(state: &mut ClusterState, correction: &Correcti
             .map(|(id, _)| id)
             .max();
         let ledger = &mut state.streams.get_tap_mut(*tap)?.ledger;
-        let is_cancelled = if state.cluster_version >= 4 {
+        let is_cancelled = if Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
             if let Some(stream) = last_withdrawn_stream {
                 let batch_count = withdrawal.get_batch_count(stream);
                 (ledger.restored_input).add_cancellation(time_ms.clone(), stream.epoch, batch_count);

@@ -33,13 +33,10 @@ pub(crate) struct NodeInventory {
     pub additional_blobs: BTreeSet<Digest>,
     pub alarms: Vec<String>,
     /// The node may have batches that `log` does not list.
-    #[serde(with = "splitpath_record::since_v4")]
     pub has_unreadable_segments: bool,
     /// The blobs that the node cannot read now, but may have intact.
-    #[serde(with = "splitpath_record::since_v4")]
     pub unreadable_blobs: BTreeSet<Digest>,
     /// The streams of `log` without a known end whose writers have stopped sending requests to the node.
-    #[serde(with = "splitpath_record::since_v4")]
     pub silent_streams: BTreeSet<StreamId>,
 }
 
