@@ -20,6 +20,4 @@ def test_wrapped_total_that_grows_is_counted_or_marked(cluster, counter_length):
     cluster.export_datagrams(datagrams, "--running-totals")
     cluster.publish_hours()
     total_bytes = cluster.get_total_bytes()
-    assert total_bytes == 1_500_000_000 + PERIOD_BYTES or cluster.has_estimate() or not cluster.is_complete(), (
-        total_bytes
-    )
+    assert total_bytes == 1_500_000_000 + PERIOD_BYTES or not cluster.is_complete(), total_bytes

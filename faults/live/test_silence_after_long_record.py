@@ -37,6 +37,13 @@ def test_hours_before_silence_stay_complete(cluster, case):
         cluster.declare_exporter(active_timeout="60s")
         cluster.wait_until_published()
         assert not cluster.is_complete()
+    if case == "first-total":
+        # Without a declaration, that total can include an earlier one with another key.
+        assert not cluster.is_complete(start=FIRST_TIME, end=START - HOUR) and cluster.list_unproven("active_timeout")
+        for start, active_timeout in [(0, "60s"), (START + 600, "7h"), (START + 900, "60s")]:
+            cluster.declare_exporter(start=start, active_timeout=active_timeout)
+        cluster.wait_until_published()
+        assert not cluster.is_complete()
     samples = cluster.get_statement("a", "--samples", start=FIRST_TIME, end=START - HOUR)["samples"]
     marked_times = [sample["time"] for sample in samples if sample["coverage"] != "measured"]
     assert not marked_times, f"{len(marked_times)} of {len(samples)} intervals are not measured"

@@ -65,6 +65,13 @@ impl<const WORD_COUNT: usize> Default for HalfMap<WORD_COUNT> {
 }
 
 impl<const WORD_COUNT: usize> HalfMap<WORD_COUNT> {
+    /// Returns the number of entries that a map can have without growing beyond `max_bytes`.
+    #[inline]
+    pub fn compute_capacity(max_bytes: usize) -> usize {
+        let bucket_count = 1 << (max_bytes / size_of::<HashBucket<WORD_COUNT>>()).max(1).ilog2();
+        bucket_count * SLOT_COUNT * MAX_LOAD_SIXTEENTHS / 16
+    }
+
     #[inline]
     pub fn len(&self) -> usize {
         self.entry_count

@@ -48,6 +48,9 @@ pub(crate) struct ProcessMetadata {
     /// The current message has announced a sampling rate.
     #[serde(skip)]
     pub has_new_rates: bool,
+    /// The rates that it has changed, each with the export times since its last announcement.
+    #[serde(skip)]
+    pub replaced_rates: Vec<(Range<u64>, Sampling)>,
 }
 
 impl ProcessMetadata {
@@ -56,6 +59,7 @@ impl ProcessMetadata {
             sampling: self.sampling.clone(),
             expired_scopes: self.expired_scopes.clone(),
             application_names: ApplicationNames::default(),
+            replaced_rates: Vec::new(),
             ..*self
         }
     }
@@ -125,6 +129,12 @@ pub(crate) struct Metadata {
     /// The elements of each options template with sampling fields, by its id.
     #[serde(with = "splitpath_record::since_v4")]
     pub announcing_elements: BTreeMap<u16, Vec<Element>>,
+    /// An options template has application ids and names.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub has_application_table: bool,
+    /// Records no longer wait for unknown application ids.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub has_application_timed_out: bool,
 }
 
 fn hash_meter_scope(values: Values) -> u64 {
@@ -192,10 +202,27 @@ impl Metadata {
         if template.is_options() {
             self.is_sampling_announced |= template.definition.announces_sampling();
             self.is_boot_time_announced |= template.has_target(Target::BootTime);
+            self.has_application_table |=
+                template.has_target(Target::ApplicationId) && template.has_target(Target::AppProtocol);
         }
     }
 
-    pub fn add_options_record(&mut self, values: Values, domain: u32, export_ms: u64, process: &mut ProcessMetadata) {
+    /// Returns whether the records of `template` get their application's name from options records.
+    #[inline]
+    pub fn needs_application_names(&self, template: &Template) -> bool {
+        self.has_application_table
+            && template.has_target(Target::ApplicationId)
+            && !template.has_target(Target::AppProtocol)
+    }
+
+    /// Takes the export times of the session's first message and of `values`.
+    pub fn add_options_record(
+        &mut self,
+        values: Values,
+        domain: u32,
+        [first_export_ms, export_ms]: [u64; 2],
+        process: &mut ProcessMetadata,
+    ) {
         let get_positive = |target| values.get_integer(target).filter(|&value| value > 0);
         let scope_domain = values.get_integer(Target::DomainScope).map(|id| id as u32);
         let is_confined = scope_domain.is_some() || values.template.has_scope(Target::MeterScope);
@@ -246,11 +273,12 @@ impl Metadata {
                 .filter(|_| narrow_scope.is_none());
             let previous = meter_rate.copied().or(self.sampling.get_rate(scope, exporter));
             let is_repeated = previous.is_none_or(|previous| previous.has_same_ratio(sampling));
-            let missed_change_ms = self.take_missed_change_ms((scope, exporter), previous, sampling, export_ms);
-            self.stale_rate_since_ms = self
-                .rate_history
-                .add_announcement((scope, exporter), is_repeated, export_ms)
-                .or(missed_change_ms);
+            self.stale_rate_since_ms = self.take_missed_change_ms((scope, exporter), previous, sampling, export_ms);
+            let announced_ms = (self.rate_history).add_announcement((scope, exporter), is_repeated, export_ms);
+            // Without a time, the rate is from an earlier file or another input.
+            let since_ms = announced_ms.unwrap_or(first_export_ms);
+            let replaced = previous.filter(|_| !is_repeated && since_ms < export_ms);
+            (process.replaced_rates).extend(replaced.map(|rate| (since_ms..export_ms, rate)));
             process.expired_scopes.remove(&scope);
             self.has_sampler_timed_out &= previous.is_some();
             self.sampling.insert_exporter_rate(scope, exporter, sampling);
@@ -448,7 +476,10 @@ impl Metadata {
 
     /// Returns a number that changes whenever waiting records may have become decodable.
     pub fn count_options(&self, process: &ProcessMetadata) -> usize {
-        self.sampling.count_rates() + process.sampling.count_rates() + usize::from(self.get_boot_ms(process).is_some())
+        self.sampling.count_rates()
+            + process.sampling.count_rates()
+            + process.application_names.len()
+            + usize::from(self.get_boot_ms(process).is_some())
     }
 
     /// Returns whether any options record affects, or is about to affect, how flow records are read.
@@ -457,7 +488,6 @@ impl Metadata {
             || self.is_sampling_announced
             || self.previous_sampling.is_some()
             || self.active_timeout_ms.or(process.active_timeout_ms).is_some()
-            || !process.application_names.is_empty()
     }
 
     /// Returns whether the sampling of a record can depend on its interface.

@@ -4,12 +4,15 @@ use crate::element::{Element, Target};
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, ValueEnum};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{ALL_TIME_MS, ExportStream, ExporterProfile, LinkExporters};
+use splitpath_record::{ALL_TIME_MS, CounterKind, ExportStream, ExporterProfile, LinkExporters};
 use std::fmt;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::sync::Arc;
+
+/// Holds both halves of the 3.75 million flows a minute of a link at peak, for almost two minutes.
+const DEFAULT_TOTALS_MEMORY_MIB: u32 = 3072;
 
 #[derive(Args, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExporterOptions {
@@ -22,6 +25,10 @@ pub struct ExporterOptions {
     /// The exporter's delta counters (elements 1 and 2) are really totals since the flow began
     #[arg(long = "running-totals")]
     pub has_running_totals: bool,
+    /// The most memory for running totals. 3072 holds 14 million flow directions, and is used only as needed [default: 3072]
+    #[arg(long, value_name = "MIB")]
+    #[serde(skip)]
+    pub totals_memory_mib: Option<NonZeroU32>,
     /// The exporter of the files or of standard input: its address, or the name of its profile
     #[arg(long = "exporter", value_name = "NAME")]
     #[serde(skip)]
@@ -101,6 +108,7 @@ impl ExporterOptions {
             .map(|interval| format!("--sampling-interval={interval}"));
         fields
             .chain(sampling)
+            .chain(self.totals_memory_mib.map(|size| format!("--totals-memory-mib={size}")))
             .chain(self.exporter_name.iter().map(|name| format!("--exporter={name}")))
             .chain(self.has_running_totals.then(|| "--running-totals".to_owned()))
             .collect()
@@ -121,6 +129,26 @@ impl ExporterOptions {
             .iter()
             .rfind(|mapping| mapping.element == element)
             .map(|mapping| mapping.target)
+    }
+
+    /// Returns the interval that the option, or else a profile, gives `stream` at the export time `time_ms`.
+    #[inline]
+    pub(crate) fn find_sampling_interval(&self, stream: ExportStream, time_ms: u64) -> Option<u32> {
+        (self.get_sampling_interval()).or_else(|| self.find_profile(stream, time_ms)?.sampling_interval)
+    }
+
+    /// Returns whether the option or any profile says that the elements 1 and 2 are running totals.
+    pub fn may_have_running_totals(&self) -> bool {
+        let mut profiles =
+            (self.exporters.profiles.iter_periods(ALL_TIME_MS)).flat_map(|(_, profiles)| profiles.values());
+        self.has_running_totals || profiles.any(|profile| profile.counters == Some(CounterKind::Totals))
+    }
+
+    pub(crate) fn get_totals_budget_bytes(&self) -> usize {
+        (self
+            .totals_memory_mib
+            .map_or(DEFAULT_TOTALS_MEMORY_MIB, NonZeroU32::get) as usize)
+            << 20
     }
 
     pub(crate) fn get_sampling_interval(&self) -> Option<u32> {

@@ -7,9 +7,7 @@ use std::ops::Range;
 
 /// Further queries extend the period of the last one.
 const MAX_PERIOD_COUNT: usize = 32;
-const MAX_MARK_COUNT: usize = 16;
-/// Limits how often a lasting cause is reported.
-const MARK_UNIT_MS: u64 = 30_000;
+const MAX_RANGE_COUNT: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct PresumedPeriod {
@@ -23,11 +21,11 @@ struct PresumedPeriod {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PresumedRates {
     periods: Vec<PresumedPeriod>,
-    /// The export times that are marked for an expired rate.
-    marked_ms: SequenceSet,
-    /// Those that are not yet reported.
+    /// The export times from the last announcement of a rate to its expiry.
+    unconfirmed_ms: SequenceSet,
+    /// Those that are not yet reported, with their rates.
     #[serde(skip)]
-    pub new_marks_ms: SequenceSet,
+    pub expired_rates: Vec<(Range<u64>, Sampling)>,
 }
 
 impl PresumedRates {
@@ -72,9 +70,11 @@ impl PresumedRates {
     }
 
     #[cold]
-    pub fn mark_expired_rate(&mut self, export_ms: Range<u64>) {
-        let added_ms = SequenceSet::from(export_ms.start..export_ms.end + 1).align_ranges(MARK_UNIT_MS);
-        self.new_marks_ms = self.new_marks_ms.union(&added_ms.difference(&self.marked_ms));
-        self.marked_ms = self.marked_ms.union(&added_ms).limit_range_count(MAX_MARK_COUNT);
+    pub fn add_expired_rate(&mut self, export_ms: Range<u64>, rate: Sampling) {
+        let added_ms = SequenceSet::from(export_ms.clone());
+        if !added_ms.is_subset(&self.unconfirmed_ms) {
+            self.expired_rates.push((export_ms, rate));
+            self.unconfirmed_ms = self.unconfirmed_ms.union(&added_ms).limit_range_count(MAX_RANGE_COUNT);
+        }
     }
 }

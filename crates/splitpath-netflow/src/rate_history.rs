@@ -38,8 +38,7 @@ pub(crate) struct RateHistory {
 }
 
 impl RateHistory {
-    /// `is_repeated` states that the rate of `key` is unchanged. If it has changed at a regular repetition, returns the
-    /// time of the previous one. An earlier announcement is that of an exporter which sends a change at once.
+    /// `is_repeated` states that the rate of `key` is unchanged. Returns the time of its previous announcement.
     pub fn add_announcement(
         &mut self,
         key: (SamplingScope, Option<IpAddr>),
@@ -50,16 +49,17 @@ impl RateHistory {
         if self.announcements.len() >= MAX_SCOPE_COUNT && !self.announcements.contains_key(&key) {
             return None;
         }
+        let previous_ms = self.announcements.get(&key).map(|latest| latest.export_ms);
         let latest = self.announcements.entry(key).or_insert(LatestAnnouncement {
             export_ms,
             clock: self.clock,
             period_ms: 0,
             max_period: ExportClock::default(),
         });
-        let period_ms = export_ms
-            .checked_sub(latest.export_ms)
-            .filter(|&period_ms| period_ms > 0)?;
-        let is_regular = latest.period_ms > 0 && period_ms + TIMER_JITTER_MS >= latest.period_ms;
+        let period_ms = export_ms.saturating_sub(latest.export_ms);
+        if period_ms == 0 {
+            return previous_ms;
+        }
         if is_repeated {
             let message_count = self.clock.template_message_count - latest.clock.template_message_count;
             latest.period_ms = period_ms;
@@ -72,7 +72,7 @@ impl RateHistory {
             };
         }
         (latest.export_ms, latest.clock) = (export_ms, self.clock);
-        (is_regular && !is_repeated).then_some(export_ms - period_ms)
+        previous_ms
     }
 
     /// Takes a message that directly follows one of `elapsed_ms` earlier. Returns the scopes that have expired with it.

@@ -47,3 +47,26 @@ impl HalfTracking {
         has_ended
     }
 }
+
+/// Learns whether an exporter's interim records repeat the SYN flag of their connection.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct SynRepetition {
+    score: i8,
+}
+
+impl SynRepetition {
+    /// An exporter that repeats flags has no SYN to repeat for a connection that it has sampled, or that was idle.
+    const SYN_WEIGHT: i8 = 16;
+
+    /// Takes a TCP record that continues an earlier one.
+    #[inline]
+    pub fn add_continuation(&mut self, has_syn: bool) {
+        let step = if has_syn { Self::SYN_WEIGHT } else { -1 };
+        self.score = (self.score + step).clamp(-2 * Self::SYN_WEIGHT, 4 * Self::SYN_WEIGHT);
+    }
+
+    #[inline]
+    pub fn is_repeated(self) -> bool {
+        self.score > 0
+    }
+}

@@ -18,6 +18,8 @@ pub(crate) enum Warning {
     WrongClock,
     SharedTransport,
     UnknownBootTime,
+    /// 0.4.0 lacks this variant.
+    UnknownApplication,
 }
 
 impl Warning {
@@ -74,6 +76,10 @@ impl Warning {
             Self::UnknownBootTime => {
                 "records state their times as uptime, and the exporter has sent no boot time, so they end at their \
                  export, as estimates; export element 160, or absolute times"
+            }
+            Self::UnknownApplication => {
+                "records have application ids whose names the exporter has not sent, so rules with a protocol cannot \
+                 label them; export the application table every minute"
             }
             Self::UnconfirmedTemplate => {
                 "the exporter seems to have restarted and has not sent its templates again, so its bytes are \

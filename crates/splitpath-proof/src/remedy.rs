@@ -201,6 +201,7 @@ impl CommandWriter<'_> {
             Cause::Assumption(assumption) if assumption != Assumption::Cold => Some(assumption),
             _ => None,
         };
+        get_assumption(finding)?;
         let address = finding.stream.exporter;
         let of_exporter = self.findings.iter().filter(|other| other.stream.exporter == address);
         let group =
@@ -292,7 +293,7 @@ impl CommandWriter<'_> {
                 let (cause, text) = describe_assumption(assumption);
                 match self.format_confirmation(finding) {
                     Some(command) => (cause, format!("{text}. If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again"), command),
-                    None => (cause, format!("{text}. Withdraw the records, and send their files in order"), self.format_withdrawal(finding)),
+                    None => (cause, format!("{text}. Declare its active_timeout with `splitpath exporters set`, withdraw the records, and send their files in order"), self.format_withdrawal(finding)),
                 }
             }
         };

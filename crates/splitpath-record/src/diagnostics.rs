@@ -28,6 +28,9 @@ pub struct ExporterActivity {
     /// The export time of the first input that the bytes cover. They start again when the mappings change.
     #[serde(with = "crate::since_v5")]
     pub counted_from: Option<String>,
+    /// The bytes of the tap's own link that state their meter, with copies. By `is_outbound`, then ingress and egress.
+    #[serde(with = "crate::since_v5")]
+    pub meter_bytes: [[u128; 2]; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

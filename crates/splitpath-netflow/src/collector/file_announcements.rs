@@ -301,16 +301,17 @@ fn find_previous_announcement<'a>(segments: &'a [Segment], mut segment: &'a Segm
     Some(segment)
 }
 
-/// Marks the records of `segments` that were counted without any rate, although their sequence had announced sampling
+/// Marks the records of `segments` that were counted at another rate than the one that their sequence had announced
 /// before a gap. In order, they would have had that rate.
-fn mark_unscaled_segments(segments: &mut [Segment], output: &mut dyn Output) {
+fn mark_wrongly_scaled_segments(segments: &mut [Segment], output: &mut dyn Output) {
     for index in 0..segments.len() {
         let segment = &segments[index];
-        let confirms_rate =
-            |next: &Segment| next.is_announced && !next.value.is_sampled() && segment.reaches_segment(next);
+        let confirms_rate = |next: &Segment| {
+            next.is_announced && next.value.has_same_effect(&segment.value) && segment.reaches_segment(next)
+        };
         if segment.counted_ms.is_some()
-            && segment.value == Announcement::Rates(SamplingTable::default())
-            && find_previous_announcement(segments, segment).is_some_and(|previous| previous.value.is_sampled())
+            && find_previous_announcement(segments, segment)
+                .is_some_and(|previous| !previous.value.has_same_effect(&segment.value))
             && !segments.iter().any(confirms_rate)
         {
             report_miscounted_times(segments[index].counted_ms.take(), output);
@@ -640,7 +641,8 @@ impl Collector {
             announce_value(open, RATES_ID);
         }
         let options = &self.settings.options;
-        let uses_rates = options.get_sampling_interval().is_none() && session.pending_bytes == 0;
+        let stated_interval = options.find_sampling_interval(key.to_stream(options), message.time.unix_ms);
+        let uses_rates = stated_interval.is_none() && session.pending_bytes == 0;
         let export_ms = message.time.unix_ms..message.time.unix_ms;
         while let Ok(Some((set_id, mut content))) = message.take_set() {
             while let (2 | 3, Some(&[high, low])) = (set_id, content.split_off(..2))
@@ -775,7 +777,7 @@ impl Collector {
         self.add_trailing_rates(output);
         let segments = &mut self.file_announcements.segments;
         for (_, segments) in segments.iter_mut().filter(|((_, id), _)| *id == RATES_ID) {
-            mark_unscaled_segments(segments, output);
+            mark_wrongly_scaled_segments(segments, output);
         }
         let count_items = |segments: &Vec<Segment>| {
             segments

@@ -52,10 +52,21 @@ pub(crate) struct FlowDestination<'a> {
 impl FlowDestination<'_> {
     /// States that each link's records of the current message, which has `export_ms`, depend on `value`.
     pub fn assume(&mut self, value: Assumption, export_ms: u64) {
+        self.assume_at(value, export_ms, 0..0);
+    }
+
+    /// Returns the interval that an option or a profile gives the records of `export_ms`.
+    #[inline]
+    pub fn find_sampling_interval(&self, export_ms: u64) -> Option<u32> {
+        self.options.find_sampling_interval(self.stream, export_ms)
+    }
+
+    /// Like `assume`, for the records of `record_time_ms`.
+    pub fn assume_at(&mut self, value: Assumption, export_ms: u64, record_time_ms: std::ops::Range<u64>) {
         self.output.state_assumption(StatedAssumption {
             stream: self.stream,
             export_time_ms: export_ms..=export_ms,
-            record_time_ms: 0..0,
+            record_time_ms,
             value,
         });
     }
@@ -112,7 +123,11 @@ impl FlowConverter<'_, '_> {
             ..
         } = self.context;
         let (chunk, extra_text) = &mut reader.split_extra_text();
-        let Some(layout) = CounterLayout::from_template(chunk.template, self.destination.options.has_running_totals)
+        let (options, stream) = (self.destination.options, self.destination.stream);
+        let declared = options.find_profile(stream, time.unix_ms);
+        let declares_totals =
+            declared.and_then(|profile| profile.counters) == Some(splitpath_record::CounterKind::Totals);
+        let Some(layout) = CounterLayout::from_template(chunk.template, options.has_running_totals || declares_totals)
         else {
             // The creation or denial of a connection or translation carries no traffic.
             if chunk.has_target(Target::FirewallEvent) || chunk.has_target(Target::NatEvent) {
@@ -191,7 +206,9 @@ impl FlowConverter<'_, '_> {
             domain: self.destination.domain,
             type_of_service: self.context.type_of_service,
             has_jitter: is_collected || chunk.has_target(Target::StartDelta),
-            active_timeout_ms: self.context.active_timeout_ms,
+            stream,
+            active_timeout_ms: (declared.and_then(|profile| profile.active_timeout_ms))
+                .or(self.context.active_timeout_ms),
             loss_end_ms: self.context.loss_end_ms,
             latest_skip_ms: self.context.latest_skip_ms,
         };
@@ -203,6 +220,12 @@ impl FlowConverter<'_, '_> {
             self.destination.interim_table,
             self.profile,
         );
+        rules.decide_deltas(self.destination.interim_table, self.profile);
+        if !self.destination.interim_table.new_assumptions.is_empty() {
+            for (time_ms, value) in std::mem::take(&mut self.destination.interim_table.new_assumptions) {
+                self.destination.assume_at(value, time.unix_ms, time_ms);
+            }
+        }
         if columns.has_totals {
             let is_from_file = is_collected || self.destination.exporter.is_none();
             let records = &columns.records;
@@ -240,6 +263,14 @@ impl FlowConverter<'_, '_> {
             run.process_index = self.destination.identity.process_index;
             (run.stream, run.export_ms) = (self.destination.stream, time.unix_ms);
             self.emit_run(&run, &reader.get_chunk());
+            if declares_totals && !options.has_running_totals {
+                let value = Assumption::Counters(splitpath_record::CounterKind::Totals);
+                self.destination.assume_at(
+                    value,
+                    time.unix_ms,
+                    run.summary.min_start_ms..run.summary.max_end_ms + 1,
+                );
+            }
         }
         Ok(())
     }

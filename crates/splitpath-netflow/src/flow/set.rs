@@ -3,6 +3,7 @@
 use super::columns::Scale;
 use super::converter::{FlowConverter, FlowDestination, SetContext};
 use crate::element::Target;
+use crate::evidence::hash_application_id;
 use crate::message::ExportTime;
 use crate::metadata::{Metadata, ProcessMetadata};
 use crate::profile::ExporterProfile;
@@ -66,7 +67,9 @@ impl FlowSet<'_> {
         };
         let has_own_rates = Sampling::TARGETS.iter().any(|&target| template.has_target(target));
         let has_interface_rates = metadata.has_interface_rates(process);
-        let has_selectors = template.has_target(Target::SamplerId) || template.has_target(Target::ExporterAddress);
+        let has_selectors = template.has_target(Target::SamplerId)
+            || template.has_target(Target::ExporterAddress)
+            || metadata.needs_application_names(template);
         let mut converter = FlowConverter {
             destination,
             profile,
@@ -122,7 +125,15 @@ impl FlowSet<'_> {
         let mut query = self.create_query(converter);
         // Consecutive rows mostly have the same query.
         let mut cached = None;
+        let needs_names = self.metadata.needs_application_names(chunk.template);
         let find_row_scale = |values: Values| {
+            if needs_names && self.has_unknown_application(values) {
+                // A table can lack an id for good, so only its first arrival is awaited.
+                if !self.metadata.has_application_timed_out && self.process.application_names.is_empty() {
+                    return None;
+                }
+                converter.profile.raise_warning(Warning::UnknownApplication);
+            }
             query.sampler = values.get_integer(Target::SamplerId);
             query.exporter = read_exporter(values, Target::ExporterAddress);
             if has_interface_rates {
@@ -139,6 +150,13 @@ impl FlowSet<'_> {
         scales
     }
 
+    /// The selector 0, which ends an id, stands for no application (RFC 6759).
+    fn has_unknown_application(&self, values: Values) -> bool {
+        let id = values.get_bytes(Target::ApplicationId);
+        id.iter().rev().take(3).any(|&byte| byte != 0)
+            && !self.process.application_names.contains_key(&hash_application_id(id))
+    }
+
     /// Returns `None` if the row `values` has to wait for its sampling rate.
     #[inline(always)]
     fn find_scale(
@@ -151,8 +169,13 @@ impl FlowSet<'_> {
         let FlowConverter {
             destination, profile, ..
         } = converter;
-        let stated_sampling = destination.options.get_sampling_interval().map(Sampling::from_interval);
-        let announced = own_sampling.or_else(|| self.find_current_rate(query, stated_sampling.is_some(), profile));
+        let stated_sampling = destination
+            .find_sampling_interval(self.time.unix_ms)
+            .map(Sampling::from_interval);
+        let current_rate = (own_sampling.is_none())
+            .then(|| self.find_current_rate(query, stated_sampling.is_some(), profile))
+            .flatten();
+        let announced = own_sampling.or(current_rate.map(|(rate, _)| rate));
         let may_wait = match query.sampler {
             Some(1..) => !self.metadata.has_sampler_timed_out,
             // A single router can state one address in its options and another in its records.
@@ -196,9 +219,19 @@ impl FlowSet<'_> {
             (None, None) if may_wait => return None,
             (None, None) => (self.metadata.estimate_sampling(query), Some(Warning::UnknownSampling)),
         };
+        let is_expired = current_rate.is_some_and(|(_, is_expired)| is_expired);
+        // The statement of a declared rate marks its records if the declaration is corrected.
+        if destination.options.sampling_interval.is_none()
+            && (warning.is_some() || is_expired || stated_sampling.is_some())
+        {
+            destination.assume(sampling.to_assumption(), self.time.unix_ms);
+        } else if current_rate.is_some() && stated_sampling.is_none() {
+            profile.announced_rate_used_ms = profile.announced_rate_used_ms.max(self.time.unix_ms);
+        }
         let is_estimate = self.is_unconfirmed || warning.is_some();
         warning.into_iter().for_each(|warning| profile.raise_warning(warning));
-        if !is_estimate && sampling.is_exact() && own_sampling.is_none() {
+        let is_declared = stated_sampling.is_some() && destination.options.sampling_interval.is_none();
+        if !is_estimate && sampling.is_exact() && own_sampling.is_none() && !is_declared {
             profile.exact_periods.add_export(query, self.time.unix_ms);
         }
         let is_presumed = match announced {
@@ -213,26 +246,24 @@ impl FlowSet<'_> {
         Some(Scale { sampling, is_estimate })
     }
 
-    /// Returns the announced rate of `query`, and marks the time for which that is in doubt because it has expired.
+    /// Returns the announced rate of `query`, and whether it is in doubt because an announcement has expired.
     #[inline(always)]
     fn find_current_rate(
         &self,
         query: SamplingQuery,
         has_stated_rate: bool,
         profile: &mut ExporterProfile,
-    ) -> Option<Sampling> {
+    ) -> Option<(Sampling, bool)> {
         let rate = self.metadata.find_announced_rate(query, self.process)?;
         let expiry = self.metadata.find_expiry(query, self.process);
         match expiry.filter(|(export_ms, _)| export_ms.start <= self.time.unix_ms) {
-            None => Some(rate),
-            Some((_, wider_rate)) if has_stated_rate => wider_rate,
-            Some((_, wider_rate)) if wider_rate.unwrap_or(Sampling::NONE).has_same_ratio(rate) => Some(rate),
+            None => Some((rate, false)),
+            Some((_, wider_rate)) if has_stated_rate => Some((wider_rate?, false)),
+            Some((_, wider_rate)) if wider_rate.unwrap_or(Sampling::NONE).has_same_ratio(rate) => Some((rate, false)),
             Some((export_ms, wider_rate)) => {
-                profile
-                    .presumed_rates
-                    .mark_expired_rate(export_ms.start..self.time.unix_ms);
+                profile.presumed_rates.add_expired_rate(export_ms, rate);
                 profile.raise_warning(Warning::UnknownSampling);
-                wider_rate.or(Some(rate))
+                Some((wider_rate.unwrap_or(rate), true))
             }
         }
     }

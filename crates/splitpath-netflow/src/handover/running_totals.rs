@@ -8,7 +8,7 @@ use splitpath_record::SourceQuality;
 
 /// Returns whether the session `key` may have counters that include those of earlier records.
 pub(super) fn has_totals(collector: &Collector, key: SessionKey) -> bool {
-    let has_running_totals = collector.settings.options.has_running_totals;
+    let has_running_totals = collector.settings.options.may_have_running_totals();
     let templates = collector.sessions.entries[&key].session.templates.values();
     let mut layouts = templates
         .filter(|template| !template.is_options())

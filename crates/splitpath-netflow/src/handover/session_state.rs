@@ -197,8 +197,11 @@ pub(super) fn restore_session_state(
     let process = collector.sessions.processes.entry(key.process_id).or_default();
     let session = &mut collector.sessions.entries[&key].session;
     let Ok(saved) = postcard::from_bytes::<SessionState>(encoded) else {
+        let options = &collector.settings.options;
         return key.version == 5
-            || collector.settings.options.get_sampling_interval().is_some()
+            || options
+                .find_sampling_interval(key.to_stream(options), saved_export_ms)
+                .is_some()
             || session.metadata.is_sampling_announced
             || session.metadata.first_export_ms.is_some()
             || session.profile.get_observed_duration_ms() >= MAX_OPTIONS_INTERVAL_MS;
@@ -258,6 +261,7 @@ pub(super) fn complete_session_state(
 
 fn add_missing_options(metadata: &mut Metadata, other_metadata: Metadata) {
     metadata.boot_ms = metadata.boot_ms.or(other_metadata.boot_ms);
+    metadata.has_application_table |= other_metadata.has_application_table;
     metadata.is_sampling_announced |= other_metadata.is_sampling_announced;
     add_missing_rates(&mut metadata.sampling, other_metadata.sampling);
 }

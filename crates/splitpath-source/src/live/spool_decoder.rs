@@ -174,6 +174,8 @@ impl SpoolDecoder {
             drained_ms,
             pipe,
         } = self;
+        // The budget is that of this process, also for the input of earlier ones.
+        collector.settings.options.totals_memory_mib = options.decode.exporter.totals_memory_mib;
         let entry = entry.map(SpoolEntry::into_current_format);
         if let Some(SpoolEntry::Start(RunSettings {
             mappings, started_ms, ..
@@ -189,6 +191,7 @@ impl SpoolDecoder {
             }
             *drained_ms = *started_ms;
             pipe.has_messages = false;
+            filter.selector.begin_run();
         }
         // The losses and watermarks of a run without this link say nothing about it.
         let has_input = filter.options.has_input();

@@ -174,6 +174,9 @@ impl TextDecoder for JsonDecoder {
 
 impl Decoder for JsonDecoder {
     fn decode_unit(&mut self, input: &[u8], is_last: bool, output: &mut dyn RecordOutput) -> DecodeResult {
+        if is_last && input.is_empty() {
+            self.nfdump.collector.state_final_assumptions(output);
+        }
         if let Some(reader) = &mut self.vector_reader
             && let Some(length) = reader.decode_row(input, &mut self.parser, &mut |record| output.emit_record(record))
         {

@@ -222,7 +222,7 @@ impl NfdumpReader {
             vlans,
             mapped_indexes,
             has_warned: false,
-            has_running_totals: options.has_running_totals,
+            has_running_totals: options.may_have_running_totals(),
             unusable_mapping: options.find_unusable_mapping(&Vec::from_iter(ids)),
         }
     }

@@ -1,0 +1,148 @@
+"""A pytest plugin that runs each case of declared-cases.tsv twice, because its input is ambiguous.
+
+The case itself gets the truth about its exporter as a profile, before any input. The second column has its TOML keys.
+`|` begins a later profile, whose key `start` is in seconds after START. The twin `NAME-undeclared` gets no profile.
+It checks that `status` names the missing setting, and that each measured interval is exact:
+
+- If the decoder assumes the truth, the twin declares it once the hours are published. That must change no byte, and the
+  case then continues with all its assertions.
+- Otherwise the row has a third column, and the twin ends at the first publication. `interval=N` gives the bytes of each
+  interval of the hour at START, and `total=N` those of a complete hour.
+"""
+
+import re
+import tomllib
+from collections.abc import Generator, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pytest
+
+from cluster_driver import Cluster, find_values
+from flow_encoding import START
+from interval_checker import list_samples
+
+DIRECTORY = Path(__file__).parent
+TWIN_SUFFIX = "-undeclared"
+
+
+class DeclaredCase(NamedTuple):
+    profiles: list[dict[str, Any]]
+    # Empty if the declaration lifts the marks.
+    expected_bytes: str
+
+
+class CaseFinishedError(Exception):
+    """Ends a twin whose remaining assertions need the declaration."""
+
+
+def read_declared_cases() -> dict[str, DeclaredCase]:
+    rows = (line.split("\t") for line in (DIRECTORY / "declared-cases.tsv").read_text().splitlines())
+    return {
+        case: DeclaredCase(
+            tomllib.loads(f"profiles = [{{ {keys.replace('|', '}, {')} }}]")["profiles"], "".join(expected_bytes)
+        )
+        for case, keys, *expected_bytes in rows
+    }
+
+
+DECLARED_CASES = read_declared_cases()
+
+
+def get_case_name(item: pytest.Item) -> str:
+    return f"{item.path.relative_to(DIRECTORY)}::{item.name}"
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_pycollect_makeitem() -> Generator[None, Any, Any]:
+    items = yield
+    if not isinstance(items, list):
+        return items
+    twins = [
+        pytest.Function.from_parent(
+            item.parent,
+            name=item.name + TWIN_SUFFIX,
+            callspec=getattr(item, "callspec", None),
+            fixtureinfo=item._fixtureinfo,
+            originalname=item.originalname,
+        )
+        for item in items
+        if get_case_name(item) in DECLARED_CASES
+    ]
+    return items + twins
+
+
+def declare_profile(cluster: Cluster, case: DeclaredCase) -> None:
+    for link in cluster.tap_names:
+        for keys in case.profiles:
+            cluster.declare_exporter(link, **keys | {"start": START + keys["start"] if "start" in keys else 0})
+
+
+def has_remedy(cluster: Cluster, case: DeclaredCase) -> bool:
+    """Returns whether `status` names the command and a setting of the case's profile."""
+    remedies = [
+        f"{finding['description']} {finding['command']}"
+        for findings in find_values(cluster.query_json("status"), "unproven")
+        for finding in findings
+    ]
+    keys = [re.sub("^meter.*", "meter", key) for key in case.profiles[0]]
+    return any("exporters set" in remedy and key in remedy for remedy in remedies for key in keys)
+
+
+def assert_exact_or_marked(cluster: Cluster, expected_bytes: str) -> None:
+    scope, _, byte_count = expected_bytes.partition("=")
+    if scope == "interval":
+        assert {count for _, coverage, count in list_samples(cluster) if coverage == "measured"} <= {int(byte_count)}
+    else:
+        assert not cluster.is_complete() or cluster.get_total_bytes() == int(byte_count)
+
+
+def declare_before_input(cluster: Cluster, case: DeclaredCase, monkeypatch: pytest.MonkeyPatch) -> None:
+    start_nodes = cluster.start_nodes
+
+    def start_and_declare(*tap_names: str, **options: int) -> None:
+        start_nodes(*tap_names, **options)
+        monkeypatch.setattr(cluster, "start_nodes", start_nodes)
+        declare_profile(cluster, case)
+
+    monkeypatch.setattr(cluster, "start_nodes", start_and_declare)
+
+
+def declare_after_remedy(cluster: Cluster, case: DeclaredCase, monkeypatch: pytest.MonkeyPatch) -> list[bool]:
+    """Returns a list that gets an element once `status` has named the remedy."""
+    wait_until_published, remedies = cluster.wait_until_published, []
+
+    def publish_and_declare(*arguments: float) -> None:
+        wait_until_published(*arguments)
+        if remedies or not has_remedy(cluster, case):
+            return
+        remedies.append(True)
+        if case.expected_bytes:
+            assert_exact_or_marked(cluster, case.expected_bytes)
+            raise CaseFinishedError
+        hourly_bytes = cluster.get_hourly_bytes()
+        declare_profile(cluster, case)
+        wait_until_published(*arguments)
+        assert cluster.get_hourly_bytes() == hourly_bytes
+
+    monkeypatch.setattr(cluster, "wait_until_published", publish_and_declare)
+    return remedies
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Iterator[None]:
+    name = get_case_name(pyfuncitem)
+    case = DECLARED_CASES.get(name.removesuffix(TWIN_SUFFIX))
+    if not case:
+        return (yield)
+    cluster = pyfuncitem.funcargs["cluster"]
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if name in DECLARED_CASES:
+            declare_before_input(cluster, case, monkeypatch)
+            return (yield)
+        remedies = declare_after_remedy(cluster, case, monkeypatch)
+        with suppress(CaseFinishedError):
+            yield
+    assert remedies, f"status has not named a setting of {case.profiles[0]}"
+    return True
