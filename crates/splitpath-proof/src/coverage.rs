@@ -174,11 +174,13 @@ impl<'a> Evaluation<'a> {
         match (succession, self.matching.step_silences_ms[start]) {
             (Succession::Join, _) => SequenceSet::default(),
             _ if is_expected => SequenceSet::default(),
-            // The enclosing run may have joined two numberings across one of its silences.
+            // The earlier run may have joined two numberings across one of its silences. In one of the later run, the
+            // clock can have been set, so that its first messages belong to that silence.
             (Succession::Overlap, _) => {
                 let reach_ms = self.get_max_age_ms(end) + end_run.max_silence_ms;
                 let last_ms = start_run.last_ms.min(end_run.last_ms);
-                align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..last_ms + end_run.max_silence_ms + 1)
+                let silence_ms = end_run.max_silence_ms.max(start_run.max_silence_ms);
+                align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..last_ms + silence_ms + 1)
             }
             (Succession::Gap, None) => self.mark_after_end(end, start_run.first_ms + 1),
             (Succession::Gap, Some(silence_ms)) => {
@@ -217,8 +219,7 @@ impl<'a> Evaluation<'a> {
         let closed_until_ms = self.proof.closed_until_ms;
         let is_closed = (run.ending == Ending::Closed || run.ending == Ending::Open && run.last_ms < closed_until_ms)
             && link_last_ms <= run.last_ms + BOUNDARY_TOLERANCE_MS;
-        let needs_end = self.matching.declared[end].is_some() || self.find_observed_age_ms(run.stream).is_some();
-        match needs_end && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
+        match self.needs_end(end) && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
             true => self.mark_after_end(end, MAX_TIME_MS),
             false => SequenceSet::default(),
         }
@@ -247,6 +248,15 @@ impl<'a> Evaluation<'a> {
                 );
             }
         }
+    }
+
+    /// Whether the run `end` is an open end that marks the time after it.
+    fn is_silence_marked(&self, end: usize) -> bool {
+        !self.matching.has_successor[end] && !self.retired_ends.contains_key(&end) && self.needs_end(end)
+    }
+
+    fn needs_end(&self, end: usize) -> bool {
+        self.matching.declared[end].is_some() || self.find_observed_age_ms(self.matching.runs[end].stream).is_some()
     }
 
     /// Marks the time from the start date of each declared stream to its first message.
@@ -281,16 +291,16 @@ impl<'a> Evaluation<'a> {
                     stream.domain == domain
                         && has_address.unwrap_or(true)
                         && (last_ms >= period_ms.start
-                            || !self.matching.has_successor[index] && !self.retired_ends.contains_key(&index))
+                            || self.is_silence_marked(index))
                 };
                 let first = (0..self.matching.runs.len()).find(is_of_stream);
                 let first_ms = first.map_or(u64::MAX, |index| self.matching.runs[index].first_ms);
-                // The first flows are exported up to their age after the start. Without a date, the link's first
-                // message is the start.
+                // An earlier message can have had records of any time since the start date, whatever the first saved
+                // number is. Without a date, the link's first message is the start.
                 let start_ms = period_ms.start.max(self.conditions.ranges_from_ms);
                 let expected_ms = match period_ms.start <= self.conditions.ranges_from_ms {
                     true => link_first_ms.map_or(u64::MAX, |time_ms| time_ms.max(start_ms) + BOUNDARY_TOLERANCE_MS),
-                    false => start_ms + first.map_or(0, |index| self.get_max_age_ms(index)).max(MAX_REORDER_MS),
+                    false => start_ms,
                 };
                 let retirements = exporters.retirements.iter().filter(|retirement| {
                     retirement.domain.is_none_or(|retired| retired == domain)

@@ -122,7 +122,10 @@ impl StatementCheck<'_> {
         let has_records_between = |first_ms: u64, last_ms: u64| {
             first_ms < start_ms + INTERVAL_MS + stream.get_max_age_ms() && start_ms < last_ms
         };
-        let hides_restart = messages.array_windows().any(|[last, first]| {
+        // Messages with a clock that is far behind are not between the others.
+        let mut dated = messages.clone();
+        dated.retain(|message| stream.get_clock_offset_ms(message.time_ms) == stream.get_step_ms(message.time_ms));
+        let hides_restart = dated.array_windows().any(|[last, first]| {
             stream.find_past_restart(last.time_ms).is_none()
                 && stream.find_past_restart(first.time_ms).is_some()
                 && last.sequences[1] == first.sequences[0]

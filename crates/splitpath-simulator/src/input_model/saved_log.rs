@@ -91,6 +91,9 @@ impl LogSummary {
             let times = Vec::from_iter(times_ms.map(|time_ms| format_time(time_ms.start)..format_time(time_ms.end)));
             tracing::info!("unproven: {:?} of {:?} in {times:?}", finding.cause, finding.stream);
         }
+        if disabled_rules.is_empty() {
+            tracing::trace!("{:?}", self.proof);
+        }
         let unproven_ms = unite_marks(&findings);
         let mut statement = self.bytes.clone();
         for (&start_ms, sample) in &mut statement {

@@ -177,6 +177,8 @@ impl StreamSettings {
                 choose_value(random, &[-50_000, -3000, 3000, 50_000]),
             )
         });
+        // The operator declares a rate change by the true time.
+        self.clock_step.take_if(|_| self.rate_change.is_some());
         if self.meters == MeterStyle::IngressAndEgress {
             self.meter_pause_ms = choose_period(random, &[0, 30_000, 4 * MINUTE_MS, HOUR_MS]);
         }
