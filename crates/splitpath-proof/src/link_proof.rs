@@ -249,7 +249,9 @@ impl LinkProof {
         };
         // A run that has no other records can be that of another link's router, and then never returns.
         let runs = Vec::from_iter(self.runs.extract_if(.., |run| withdrawal.has_all_records(run)));
-        withdrawal.add_withdrawn_ranges(&self.runs, history, export_time_ms);
+        let has_other_run = |run: &&Run| self.runs.iter().any(|other| other.stream == run.stream);
+        let expected_runs = Vec::from_iter(self.runs.iter().chain(runs.iter().filter(has_other_run)).cloned());
+        withdrawal.add_withdrawn_ranges(&expected_runs, history, export_time_ms);
         withdrawal.removed = Some(Removed {
             runs,
             doubts: self.doubts.take_withdrawn(&withdrawn_ms),
