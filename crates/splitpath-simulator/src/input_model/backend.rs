@@ -36,6 +36,8 @@ pub(super) struct Sample {
     /// Indexed by the discriminant of a `Direction`.
     pub bytes: [u64; 3],
     pub is_partial: bool,
+    /// It is partial although the coverage function proves it. Real nodes do not tell that.
+    pub has_only_tap_marks: bool,
 }
 
 /// By the start of the interval.

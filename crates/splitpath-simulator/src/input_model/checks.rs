@@ -54,28 +54,19 @@ pub(super) fn check_statement(statement: &Statement, link: &SimulatedLink, obser
         verdict.measured_count += u64::from(is_measured);
         verdict.partial_count += u64::from(is_partial);
         let failure = if is_measured && actual != expected {
-            match check.find_blind_spot(start_ms).filter(|_| !link.kind.is_healthy) {
-                Some(blind_spot) => _ = verdict.blind_spots.insert(blind_spot),
-                None => verdict.failures.push(describe_interval(
-                    "a measured interval is wrong",
-                    start_ms,
-                    actual,
-                    expected,
-                )),
-            }
-            continue;
+            let blind_spot = check.find_blind_spot(start_ms).filter(|_| !link.kind.is_healthy);
+            verdict.blind_spots.extend(blind_spot);
+            blind_spot.is_none().then_some("a measured interval is wrong")
+        } else if !link.kind.is_healthy || !observations.refusals.is_empty() {
+            None
         } else if actual != expected {
-            "healthy input is not exact"
-        } else if is_partial {
-            "healthy input is marked"
+            Some("healthy input is not exact")
+        } else if sample.is_some_and(|sample| sample.has_only_tap_marks) {
+            Some("a tap marks healthy input")
         } else {
-            continue;
+            is_partial.then_some("healthy input is partial")
         };
-        if link.kind.is_healthy {
-            verdict
-                .failures
-                .push(describe_interval(failure, start_ms, actual, expected));
-        }
+        (verdict.failures).extend(failure.map(|failure| describe_interval(failure, start_ms, actual, expected)));
     }
     verdict
 }
@@ -146,10 +137,12 @@ impl StatementCheck<'_> {
 
 /// Describes each interval that two orders of the same files mark differently.
 pub(super) fn compare_marks(first: &Statement, second: &Statement) -> Vec<String> {
-    let [first, second] = [first, second].map(|statement| {
-        let partial = statement.range(TRAFFIC_MS).filter(|(_, sample)| sample.is_partial);
-        BTreeSet::from_iter(partial.map(|(&start_ms, _)| start_ms))
-    });
-    let differences = first.symmetric_difference(&second);
-    Vec::from_iter(differences.map(|&start_ms| format!("the order changes a mark: {}", format_time(start_ms))))
+    let compare_samples = |start_ms| {
+        let samples = [first.get(&start_ms)?, second.get(&start_ms)?];
+        let [first_proof, second_proof] = samples.map(|sample| sample.is_partial && !sample.has_only_tap_marks);
+        let subject = if first_proof != second_proof { "the proof" } else { "a tap's mark" };
+        (samples[0].is_partial != samples[1].is_partial)
+            .then(|| format!("the order changes {subject}: {}", format_time(start_ms)))
+    };
+    TRAFFIC_MS.step_by(INTERVAL_MS as usize).filter_map(compare_samples).collect()
 }

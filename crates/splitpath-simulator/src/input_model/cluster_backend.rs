@@ -209,6 +209,7 @@ impl Backend for ClusterBackend {
                 let sample = Sample {
                     bytes: [row.unknown_direction_bytes, row.in_bytes, row.out_bytes].map(|count| count as u64),
                     is_partial: row.coverage == SampleCoverage::Partial,
+                    has_only_tap_marks: false,
                 };
                 statement.insert(parse_utc_time(&row.time)?, sample);
             }

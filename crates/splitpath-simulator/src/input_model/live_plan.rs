@@ -87,6 +87,8 @@ impl<'a> LivePlanner<'a> {
                 choose_value(random, &[3000, 40_000, 200_000, 900_000]),
             ),
         };
+        // A process that returns before the takeover has missed messages, and not all of those can be forwarded.
+        let duration_ms = duration_ms.max(40_000 * u64::from(is_healthy && has_standby));
         Outage {
             host,
             time_ms: start_ms..start_ms + duration_ms,
