@@ -290,8 +290,7 @@ impl<'a> Evaluation<'a> {
                         .map(|address| addresses.is_empty() || addresses.contains(&address));
                     stream.domain == domain
                         && has_address.unwrap_or(true)
-                        && (last_ms >= period_ms.start
-                            || self.is_silence_marked(index))
+                        && (last_ms >= period_ms.start || self.is_silence_marked(index))
                 };
                 let first = (0..self.matching.runs.len()).find(is_of_stream);
                 let first_ms = first.map_or(u64::MAX, |index| self.matching.runs[index].first_ms);

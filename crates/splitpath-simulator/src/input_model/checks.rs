@@ -140,9 +140,16 @@ pub(super) fn compare_marks(first: &Statement, second: &Statement) -> Vec<String
     let compare_samples = |start_ms| {
         let samples = [first.get(&start_ms)?, second.get(&start_ms)?];
         let [first_proof, second_proof] = samples.map(|sample| sample.is_partial && !sample.has_only_tap_marks);
-        let subject = if first_proof != second_proof { "the proof" } else { "a tap's mark" };
+        let subject = if first_proof != second_proof {
+            "the proof"
+        } else {
+            "a tap's mark"
+        };
         (samples[0].is_partial != samples[1].is_partial)
             .then(|| format!("the order changes {subject}: {}", format_time(start_ms)))
     };
-    TRAFFIC_MS.step_by(INTERVAL_MS as usize).filter_map(compare_samples).collect()
+    TRAFFIC_MS
+        .step_by(INTERVAL_MS as usize)
+        .filter_map(compare_samples)
+        .collect()
 }

@@ -1,6 +1,8 @@
 //! The profiles with which an operator tells the truth about a link's exporters.
 
-use super::stream::{CounterStyle, EXPORT_MS, EXPORT_PERIOD_MS, MeterStyle, NumberingStyle, StreamSettings, TRAFFIC_MS};
+use super::stream::{
+    CounterStyle, EXPORT_MS, EXPORT_PERIOD_MS, MeterStyle, NumberingStyle, StreamSettings, TRAFFIC_MS,
+};
 use splitpath_record::{CounterKind, ExporterProfile, LinkExporters, Meter, Numbering};
 use std::collections::BTreeSet;
 
@@ -8,7 +10,11 @@ use std::collections::BTreeSet;
 pub(super) fn declare_exporters(streams: &[StreamSettings]) -> LinkExporters {
     let changes_ms = (streams.iter()).filter_map(|stream| Some(stream.rate_change.as_ref()?.time_ms));
     let has_standard_numbers = (streams.iter()).all(|stream| stream.numbering == NumberingStyle::EarlierRecords);
-    let first_ms = if has_standard_numbers { TRAFFIC_MS.start } else { EXPORT_MS.start };
+    let first_ms = if has_standard_numbers {
+        TRAFFIC_MS.start
+    } else {
+        EXPORT_MS.start
+    };
     let mut exporters = LinkExporters::default();
     for start_ms in BTreeSet::from_iter(changes_ms.chain([first_ms])) {
         let profiles = (streams.iter().enumerate())

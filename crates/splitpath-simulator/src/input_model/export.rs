@@ -120,7 +120,11 @@ impl StreamEncoder<'_> {
         let stream = self.stream;
         let sampling = (stream.get_announced_interval(self.time_ms)).map(|interval| (34, 4, interval.into()));
         let timeout = (stream.announces_active_timeout).then_some((36, 2, stream.active_timeout_ms / 1000));
-        let scope = (if stream.version == 9 { 1 } else { 149 }, 4, stream.domain.into());
+        // NetFlow v9 has no scope of a domain, so it names the template.
+        let scope = match stream.version {
+            9 => (5, 4, FLOW_TEMPLATE_ID.into()),
+            _ => (149, 4, stream.domain.into()),
+        };
         Vec::from_iter(
             [sampling.or(timeout).map(|_| scope), sampling, timeout]
                 .into_iter()
