@@ -88,3 +88,20 @@ def test_link_in_two_groups_with_contracts_is_billed_twice(cluster, is_overlappi
 
     assert ("billed twice" in result.stderr) == is_overlapping
     assert len(cluster.query_json("contracts", "list")["warnings"]) == int(is_overlapping)
+
+
+def test_withdrawal_names_the_issued_bills_that_cover_its_time(cluster):
+    cluster.start_nodes("a", "b")
+    start, end = parse_date("2026-11-30"), parse_date("2026-12-02")
+    for name in "ab":
+        send_constant_rate(cluster, start, end, 10, name)
+    cluster.publish_hours(end)
+    cluster.run_command("links", "set-group", "transit", "a")
+    for name in ("transit", "b"):
+        cluster.run_command("contracts", "set", name, "--currency", "USD", "--price", 1)
+    for month in ("2026-11", "2026-12"):
+        cluster.run_command("bills", "issue", "--all", "--month", month, "--allow-incomplete")
+    withdrawal = ["records", "withdraw", "--tap", "a", "--from", start, "--to", start + 3600, "--reason", "wrong link"]
+
+    assert cluster.query_json(*withdrawal)["bills"] == [{"number": 2, "link": "transit", "month": "2026-11"}]
+    assert 'Bill 2 of "transit" for 2026-11' in cluster.run_command(*withdrawal).stdout

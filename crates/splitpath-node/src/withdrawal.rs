@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::ControlClient;
 use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
+use splitpath_planning::billing::{BillReference, CoveringBillQuery};
 use splitpath_record::time::format_time;
 use splitpath_state::processing::WithdrawalRequest;
 use splitpath_state::{Rejection, RequestTopic};
@@ -24,6 +25,8 @@ pub struct WithdrawalSummary {
     pub hours: Vec<WithdrawnHour>,
     /// Set if the range starts before this time, up to which other links keep their labels.
     pub retained_from: Option<String>,
+    /// The issued bills that cover a part of the range. Each gets a pending adjustment if its total changes.
+    pub bills: Vec<BillReference>,
 }
 
 #[derive(Debug, Serialize)]
@@ -70,6 +73,14 @@ pub async fn withdraw_records(
         reason,
     };
     request.check_fields()?;
+    let mut bills = Vec::new();
+    if state.billing.version > 0 && state.cluster_version >= 5 {
+        let query = CoveringBillQuery {
+            link: tap_name.clone(),
+            time_ms: request.time_ms.clone(),
+        };
+        bills = splitpath_archive::fetch_result(client, query).await?;
+    }
     let ledger_version = if is_confirmed {
         Some(splitpath_tap::wait_for_ledger(client, tap).await?)
     } else {
@@ -106,5 +117,6 @@ pub async fn withdraw_records(
         total_bytes,
         hours,
         retained_from,
+        bills,
     })
 }

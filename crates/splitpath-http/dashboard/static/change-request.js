@@ -33,6 +33,8 @@ export class ChangeRequest {
         const isUndecided = this.hasLostResponse && error instanceof AccessError;
         if (error instanceof InvalidRequestError && !isUndecided) throw error;
         this.hasLostResponse = true;
+        // The cluster does not keep a large response for a repetition.
+        if (error.message.startsWith("the change was stored, but")) return null;
         if (isUndecided || attemptCount === MAX_ATTEMPT_COUNT) throw new UnknownOutcomeError(error.message);
         onRetry(error);
       }

@@ -83,3 +83,16 @@ test("a failure that names an unreachable node ends when the node answers", asyn
   await page.unrouteAll();
   await form.getByText("stored nothing. The node answers again").waitFor();
 });
+
+test("a change is reported as stored if the cluster has only kept that fact", async () => {
+  await openAsAdmin("contracts?link=a");
+  await previewForm("Save contract", { "Price per Mbit/s and month": "3", "From (optional)": "2091-01-01T00:00" });
+  // Later responses displace the first one.
+  await dropChanges(1, async (deliver) => {
+    await deliver();
+    for (let year = 2050; year < 2090; year++)
+      cluster.runCommand("contracts", "set", "a", `--price=${year}`, `--from=${year}-01-01`);
+  });
+  await clickButton("Confirm");
+  await page.getByText(`${SUCCESS} Saved.`).waitFor();
+});

@@ -74,6 +74,13 @@ fn print_summary(summary: &WithdrawalSummary) -> io::Result<()> {
             hour.hour, hour.bytes, hour.packets
         )?;
     }
+    for bill in &summary.bills {
+        writeln!(
+            output,
+            "Bill {} of {:?} for {} covers this time, and gets a pending adjustment if its total changes.",
+            bill.number, bill.link, bill.month
+        )?;
+    }
     if let Some(time) = &summary.retained_from {
         writeln!(
             output,
