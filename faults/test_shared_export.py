@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cluster_driver import send_datagrams
+from cluster_driver import find_values, send_datagrams
 from flow_encoding import HOUR, START, Exporter, build_flow, build_key, format_time
 
 
@@ -60,6 +60,8 @@ def test_status_credits_a_link_only_with_the_bytes_since_its_mapping(cluster):
     run_listener(5000)[0].stop_process()
     _, export_time = run_listener(700, "--interface", "12=b")
 
+    # A tap sends its diagnostics periodically, so they can lag its saved input.
+    cluster.wait_until(lambda: "b" in find_values(cluster.get_tap_status("a"), "link"), "an interface of link b")
     [activity] = cluster.get_tap_status("a")["exporters"]
     assert [row["in_bytes"] for row in activity["interfaces"] if row["link"] == "b"] == [700]
     assert activity["counted_from"] == format_time(export_time)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from flow_encoding import REPLY, START, build_rate_records, build_record, encode_csv, format_time
+from flow_encoding import REPLY, START, build_key, build_rate_records, build_record, encode_csv, format_time
 
 
 @pytest.mark.parametrize("direction", ["in", "out"], ids=["same_direction", "control"])
@@ -50,7 +50,7 @@ def test_late_records_without_packet_counts_are_refused_until_they_are_withdrawn
     show_bill = ["bills", "show", "a", "--month", format_time(START)[:7]]
     charges = cluster.query_json(*show_bill)["charges"]
 
-    cluster.send_file("late.csv", encode_csv(build_rate_records(START, [2], direction="in", packets=0)))
+    cluster.send_file("late.csv", encode_csv(build_rate_records(START, [2], build_key(1), direction="in", packets=0)))
     cluster.wait_until_published()
     cluster.stop_nodes()
     cluster.start_nodes()
