@@ -1,5 +1,6 @@
 """The coordinator decides the marks of the proof for each version, also after faults of the cluster."""
 
+import os
 import signal
 import time
 
@@ -38,18 +39,21 @@ def send_silent_domain(cluster: Cluster) -> None:
     cluster.send_file("large.ipfix", b"".join(encode_messages(Exporter(sequence=5000))))
     cluster.send_file("small.ipfix", b"".join(encode_small_domain(range(SILENT_INDEX))))
     cluster.publish_hours()
-    assert list_partial_minutes(cluster) == SILENT_MINUTES
+    assert list_partial_minutes(cluster) == SILENT_MINUTES, cluster.get_tap_status()
 
 
 def replace_leader(cluster: Cluster) -> None:
     leader = next(node["name"] for node in cluster.query_json("status")["nodes"] if node["role"] == "leader")
-    cluster.stop_node(int(leader.removeprefix("node-")), signal.SIGKILL)
+    index = int(leader.removeprefix("node-"))
+    cluster.stop_node(index, signal.SIGKILL)
     cluster.wait_until(cluster.has_leader, "a new leader")
+    cluster.start_node(index)
 
 
 def restore_cluster(cluster: Cluster) -> None:
     cluster.run_command("backup", "backup.tar.gz")
     restore_backup(cluster)
+    cluster.run_command("links", "confirm-restore", "a")
 
 
 def expire_log(cluster: Cluster) -> None:
@@ -75,7 +79,7 @@ def test_printed_command_lifts_marks_in_one_version(cluster: Cluster, fault: str
     assert list_partial_minutes(cluster) == []
     assert len(cluster.query_json("versions", "list", "--hour", START)) == version_count + 1
     assert cluster.get_hourly_bytes()[START] == total_bytes
-    cluster.run_command("versions", "verify")
+    cluster.wait_until(lambda: not cluster.run_command("versions", "verify", check=False).returncode, "intact versions")
 
 
 @pytest.mark.parametrize("fault", ["control", "leader", "retention"])
@@ -136,3 +140,25 @@ def test_text_needs_no_proof(cluster: Cluster) -> None:
     cluster.send_file("flows.csv", encode_csv(records))
     assert_exact_and_complete(cluster, 1000)
     assert not cluster.list_unproven() and get_version(cluster) == 1
+
+
+def test_proof_begins_after_the_input_of_the_previous_release(cluster: Cluster) -> None:
+    """0.4.0 has saved the first hour but its first 10 minutes. Their late file has no successor with a range."""
+    current_binary = cluster.binary
+    cluster.binary = os.environ.get("SPLITPATH_0_4_BINARY") or pytest.skip("SPLITPATH_0_4_BINARY is not set")
+    cluster.start_nodes()
+    indexes = range(2 * MESSAGE_COUNT)
+    messages = encode_messages(Exporter(sequence=5000), indexes, template_indexes=indexes)
+    cluster.send_file("old.ipfix", b"".join(messages[60:MESSAGE_COUNT]))
+    cluster.publish_hours(START + HOUR - 30)
+    cluster.stop_nodes()
+    cluster.binary = current_binary
+    cluster.start_nodes()
+    assert "finish-upgrade" in cluster.run_command("exporters", "detect", "--link", "a", check=False).stderr
+    cluster.wait_until(lambda: not cluster.run_command("nodes", "finish-upgrade", check=False).returncode, "upgrade")
+    cluster.send_file("late.ipfix", b"".join(messages[:60]))
+    cluster.send_file("new.ipfix", b"".join(messages[MESSAGE_COUNT:]))
+    cluster.send_file("small.ipfix", b"".join(encode_small_domain(range(MESSAGE_COUNT, MESSAGE_COUNT + 20))))
+    assert_exact_and_complete(cluster)
+    assert [entry["exporter"] for entry in cluster.list_unproven()] == ["/2"]
+    assert not cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)

@@ -48,11 +48,12 @@ def send_input(cluster: Cluster, kind: str, exporters: list[Exporter], senders: 
         tap.stop_process()
 
 
-def retire_numbered_exports(cluster: Cluster, kinds: list[str]) -> None:
-    """Rows cannot prove that they continue an export, so that is silent until it is retired."""
+def retire_numbered_export(cluster: Cluster, kinds: list[str]) -> None:
+    """Rows cannot prove that they continue the second router's export, so that is silent until it is retired."""
     if kinds == ["udp", "nfdump"]:
-        assert len(cluster.list_unproven("silence")) == len(ADDRESSES)
-        cluster.run_remedy("silence")
+        assert [entry["exporter"] for entry in cluster.list_unproven("silence")] == ["127.0.0.2/2"]
+        cluster.run_command("exporters", "retire", "--link", "a", "127.0.0.2/2", "--at", START + 40 * 60)
+        cluster.wait_until_published()
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -65,7 +66,7 @@ def test_returned_exporter_ends_inherited_silence(cluster: Cluster, case: str) -
     send_input(cluster, kinds[0], exporters, senders, range(SILENT_INDEXES.stop))
     send_input(cluster, kinds[1], exporters, senders, range(SILENT_INDEXES.stop, MESSAGE_COUNT))
     cluster.publish_hours()
-    retire_numbered_exports(cluster, kinds)
+    retire_numbered_export(cluster, kinds)
     samples = list_samples(cluster)
     assert samples[9:] == [(minute, "measured", INTERVAL_BYTES) for minute in (45, 50, 55)], str(samples)
 
@@ -81,7 +82,7 @@ def test_other_exporter_does_not_end_inherited_silence(cluster: Cluster, case: s
     exporters[1].sequence += 1200
     send_input(cluster, kinds[1], exporters, senders, range(210, MESSAGE_COUNT))
     assert_measured_intervals_exact(cluster)
-    retire_numbered_exports(cluster, kinds)
+    retire_numbered_export(cluster, kinds)
     assert_measured_intervals_exact(cluster)
     assert [coverage for _, coverage, _ in list_samples(cluster)[9:]] == ["measured"] * 3
 
@@ -106,5 +107,4 @@ def test_change_of_input_without_silence_leaves_no_mark(cluster: Cluster, kinds:
     for kind, indexes in zip(kinds.split("-"), [range(360, 500), range(500, 720)], strict=True):
         send_input(cluster, kind, exporters, senders, indexes)
     cluster.publish_hours(START + 2 * HOUR)
-    retire_numbered_exports(cluster, kinds.split("-"))
     assert cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)

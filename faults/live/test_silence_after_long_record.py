@@ -31,7 +31,7 @@ def test_hours_before_silence_stay_complete(cluster, case):
     cluster.export_datagrams(datagrams)
     cluster.publish_hours()
     assert not cluster.is_complete()
-    if case == "wrong-start":
+    if case != "control":
         # Without a declaration, the failed line card can have held further flows of that age.
         assert not cluster.is_complete(start=FIRST_TIME, end=START - HOUR) and cluster.list_unproven("silence")
         cluster.declare_exporter(active_timeout="60s")

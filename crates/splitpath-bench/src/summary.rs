@@ -42,6 +42,8 @@ struct BenchSummary {
     /// Includes the join window and the taps' delays. Only a run in real time across an hour's end has it.
     hour_end_to_report_ms: Option<u64>,
     max_version: u32,
+    /// The marks of partial intervals in those versions that `differences` concerns.
+    loss_marks: u64,
     stored_bytes_per_flow: f64,
     max_node_memory_mib: u64,
     max_tap_memory_mib: u64,
@@ -131,6 +133,9 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         hour_end_to_report_ms: taps[0]
             .hour_ended_at_ms
             .map(|time_ms| publications.first_at_ms.saturating_sub(time_ms)),
+        loss_marks: (reports.iter().flat_map(|report| &report.taps))
+            .map(|tap| tap.source_quality.loss_marks)
+            .sum(),
         max_version: reports.iter().map(|report| report.version).max().unwrap_or(0),
         stored_bytes_per_flow: taps
             .iter()
@@ -216,8 +221,9 @@ impl fmt::Display for BenchSummary {
         )?;
         write!(
             output,
-            "Exactness     {} counters differ from the ground truth",
-            self.differences.len()
+            "Exactness     {} counters differ from the ground truth; {} marks of partial intervals",
+            self.differences.len(),
+            self.loss_marks
         )
     }
 }

@@ -248,7 +248,15 @@ impl LinkProof {
             ..Withdrawal::default()
         };
         // A run that has no other records can be that of another link's router, and then never returns.
-        let runs = Vec::from_iter(self.runs.extract_if(.., |run| withdrawal.has_all_records(run)));
+        // One of a known address that has fallen silent before the others is still missing from what replaces it.
+        let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
+        let is_silent = |run: &Run| {
+            run.stream.exporter.is_some() && run.last_ms + crate::coverage::BOUNDARY_TOLERANCE_MS < link_last_ms
+        };
+        let runs = Vec::from_iter(
+            self.runs
+                .extract_if(.., |run| withdrawal.has_all_records(run) && !is_silent(run)),
+        );
         let has_other_run = |run: &&Run| self.runs.iter().any(|other| other.stream == run.stream);
         let expected_runs = Vec::from_iter(self.runs.iter().chain(runs.iter().filter(has_other_run)).cloned());
         withdrawal.add_withdrawn_ranges(&expected_runs, history, export_time_ms);

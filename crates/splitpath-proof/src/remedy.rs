@@ -118,7 +118,16 @@ pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> 
             }
             Assumption::SamplingInterval(interval) => (Setting::new("sampling_interval", interval), false),
             Assumption::Counters(kind) => (Setting::new("counters", kind.to_string()), false),
-            Assumption::MinActiveTimeout { seconds } => (Setting::new("active_timeout", format_seconds(seconds)), true),
+            Assumption::MinActiveTimeout { seconds } => {
+                // `seconds` is the least timeout that tolerates the longest record, which is shorter than the true one.
+                (
+                    Setting::new(
+                        "active_timeout",
+                        format_seconds(seconds.saturating_add(seconds / 2 + 10)),
+                    ),
+                    true,
+                )
+            }
             Assumption::MinExportDelay { seconds } => (Setting::new("export_delay", format_seconds(seconds)), true),
             Assumption::Unnumbered => (Setting::new("numbering", Numbering::None.to_string()), false),
             Assumption::Cold => return None,

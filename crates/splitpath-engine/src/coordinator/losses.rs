@@ -59,30 +59,30 @@ impl HourLosses {
             (hour.source_quality).extend((quality != Default::default()).then_some((key, quality)));
         }
     }
-}
 
-/// Adds the notes of the reported losses to `hour`, and marks their intervals. A second call changes nothing.
-pub(super) fn mark_losses(archive: &Archive, state: &ClusterState, hour: &mut HourContent) {
-    for time_ms in &state.processing.released.unlabelled_times_ms {
-        hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
-    }
-    let HourLosses {
-        notes,
-        lifted_notes,
-        marks,
-    } = HourLosses::new(archive, state, hour.hour_start_ms);
-    hour.notes
-        .retain(|note| notes.contains(note) || !lifted_notes.contains(note));
-    notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
-    for (interval_ms, tap) in marks {
-        let quality = hour
-            .source_quality
-            .entry((Interval::from_time_ms(interval_ms), tap))
-            .or_default();
-        quality.loss_marks = quality.without_retractions().loss_marks.max(1);
-        hour.tap_names
-            .entry(tap)
-            .or_insert_with(|| state.streams.taps[&tap].name.clone());
+    /// Adds the notes to `hour`, and marks its intervals. A second call changes nothing.
+    pub fn mark_hour(&self, state: &ClusterState, hour: &mut HourContent) {
+        for time_ms in &state.processing.released.unlabelled_times_ms {
+            hour.add_unlabelled_traffic(time_ms, splitpath_classify::ONE_SIDED_LABEL);
+        }
+        let HourLosses {
+            notes,
+            lifted_notes,
+            marks,
+        } = self;
+        hour.notes
+            .retain(|note| notes.contains(note) || !lifted_notes.contains(note));
+        notes.iter().for_each(|note| push_unique(&mut hour.notes, note));
+        for &(interval_ms, tap) in marks {
+            let quality = hour
+                .source_quality
+                .entry((Interval::from_time_ms(interval_ms), tap))
+                .or_default();
+            quality.loss_marks = quality.without_retractions().loss_marks.max(1);
+            hour.tap_names
+                .entry(tap)
+                .or_insert_with(|| state.streams.taps[&tap].name.clone());
+        }
     }
 }
 
@@ -119,7 +119,7 @@ impl Coordinator {
         }
         for hour_start_ms in hours_ms {
             if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
-                mark_losses(archive, &state, &mut hour);
+                HourLosses::new(archive, &state, hour_start_ms).mark_hour(&state, &mut hour);
                 draft.add_noted_hour(hour).await?;
             }
         }

@@ -85,7 +85,8 @@ impl Coordinator {
                     inventories: &inventories.borrow(),
                     now: Instant::now(),
                 };
-                let plan = planner.create_plan(context, wall_time_ms);
+                let is_awaited = self.proofs.awaits_plan(&state, planner.steps.get_ready_until_ms());
+                let plan = planner.create_plan(context, wall_time_ms, is_awaited);
                 (plan, planner.steps.needs_span_end(context))
             };
             let step_ms = plan
@@ -333,8 +334,8 @@ impl Coordinator {
 }
 
 impl Planner {
-    /// Returns `None` if there is nothing to record.
-    fn create_plan(&mut self, context: &PlanContext, wall_time_ms: u64) -> Option<Plan> {
+    /// Returns `None` if there is nothing to record. With `is_awaited`, that includes batches without records.
+    fn create_plan(&mut self, context: &PlanContext, wall_time_ms: u64, is_awaited: bool) -> Option<Plan> {
         let state = context.state;
         let track = &context.state.processing.live;
         let step = self.steps.create_step(context, &mut self.catalog);
@@ -345,7 +346,7 @@ impl Planner {
         let prefetch = prefetch
             .flatten()
             .map(|prefetch| PrefetchChange::new(track.prefetch.as_deref(), prefetch));
-        let is_position_behind = has_batches_beyond(state, |stream| track.get_batch_count(stream))
+        let is_position_behind = (is_awaited || has_batches_beyond(state, |stream| track.get_batch_count(stream)))
             && state
                 .streams
                 .streams

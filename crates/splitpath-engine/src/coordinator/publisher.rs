@@ -1,34 +1,25 @@
 //! Sums the commits of complete spans, and publishes the hours that they close.
 
 use super::Coordinator;
-use super::derived_marks::{DerivedMarks, find_unsettled_hours};
-use super::losses::mark_losses;
+use super::derived_marks::DerivedMarks;
+use super::hour_builder::HourInputs;
 use super::open_sums::OpenSums;
+use super::publication_plan::{CLOSING_REASON, PublicationStep, plan_publication};
 use super::reduction::sum_totals;
 use super::replayed_hours::keep_expired_records;
-use super::sums::{HourSums, SUM_WORK_CLASS, push_unique};
+use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use futures::future::try_join;
-use splitpath_archive::Archive;
 use splitpath_state::ArchiveCommand;
 
-use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::time::format_time;
 use splitpath_report::HourContent;
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{
-    BlobPurpose, LateBlocks, NEIGHBOUR_NOTE, Revision, Span, Track, TrackChange, find_hour_awaiting_withdrawal,
-    find_publishable_hours, get_closed_until_ms,
-};
+use splitpath_state::processing::{BlobPurpose, NEIGHBOUR_NOTE, Revision, Span, TrackChange, get_closed_until_ms};
 use std::ops::Range;
 use tokio::time::Instant;
-
-/// Bounds the size of a publication after a long loss.
-const MAX_NOTED_HOUR_COUNT: usize = 31 * 24;
-pub(super) const INCOMPLETE_NOTE: &str =
-    "Late records in the covered batches may be missing from this version, and await a correction.";
-const CLOSING_REASON: &str = "hour closed";
 
 impl Coordinator {
     pub(super) async fn publish_track(&self, revision: Revision) {
@@ -51,21 +42,25 @@ impl Coordinator {
     async fn advance_publication(&self, revision: Revision, open_sums: &mut OpenSums) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
-        let track = state
+        state
             .processing
             .find_track(revision)
             .context("the revision has been replaced")?;
-        let withheld_from_ms = find_hour_awaiting_withdrawal(&state).unwrap_or(u64::MAX);
-        if let Some(hours_ms) = find_publishable_hours(&state).filter(|hours_ms| hours_ms.start < withheld_from_ms) {
-            let hours_ms = hours_ms.start..hours_ms.end.min(withheld_from_ms);
-            self.publish_hours(&state, hours_ms).await?;
-        } else if let Some(span) = track.spans.front().filter(|span| span.totals.is_complete()) {
-            self.sum_span(&state, track, span, open_sums).await?;
+        match plan_publication(&state) {
+            Some(PublicationStep::Publish { parts_ms, reason }) => self.publish_hours(&state, parts_ms, reason).await,
+            Some(PublicationStep::Sum { span, closing_ms }) => self.sum_span(&state, span, closing_ms, open_sums).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
-    async fn sum_span(&self, state: &ClusterState, track: &Track, span: &Span, open_sums: &mut OpenSums) -> Result<()> {
+    async fn sum_span(
+        &self,
+        state: &ClusterState,
+        span: &Span,
+        closing_ms: Option<Range<u64>>,
+        open_sums: &mut OpenSums,
+    ) -> Result<()> {
+        let track = &state.processing.live;
         let services = &*self.services;
         let started_at = Instant::now();
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
@@ -99,8 +94,7 @@ impl Coordinator {
             time_ms: span.time_ms.end,
         };
         // The publication is built and copied while the sums are stored. If it fails, it is built again from those.
-        let closing =
-            find_closing_hours(state, span).map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
+        let closing = closing_ms.map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
         let prepare_publication = async {
             let (closed_sums, hours_ms) = closing?;
             let marks = self.save_proofs(Default::default()).await;
@@ -141,29 +135,12 @@ impl Coordinator {
         }
     }
 
-    async fn publish_hours(&self, state: &ClusterState, mut hours_ms: Range<u64>) -> Result<()> {
+    async fn publish_hours(&self, state: &ClusterState, parts_ms: Vec<Range<u64>>, reason: &str) -> Result<()> {
         let started_at = Instant::now();
         let marks = self.save_proofs(Default::default()).await;
-        let processing = &state.processing;
-        let excess_ms = processing
-            .losses
-            .list_noted_hours(&hours_ms)
-            .into_iter()
-            .nth(MAX_NOTED_HOUR_COUNT);
-        hours_ms.end = excess_ms
-            .filter(|_| processing.republished_from_ms.is_none())
-            .unwrap_or(hours_ms.end);
-        let reason = if processing.republished_from_ms.is_some() {
-            "corrections pending at the upgrade"
-        } else {
-            CLOSING_REASON
-        };
-        let mut draft = self
-            .services
-            .archive
-            .begin_publication(state, reason, hours_ms.end)
-            .await?;
-        for hours_ms in divide_hours(&processing.live, hours_ms.clone()) {
+        let until_ms = parts_ms.last().map_or(0, |hours_ms| hours_ms.end);
+        let mut draft = self.services.archive.begin_publication(state, reason, until_ms).await?;
+        for hours_ms in parts_ms {
             draft
                 .add_hours(load_closed_hours(&self.services, state, &marks, hours_ms).await?)
                 .await?;
@@ -197,69 +174,7 @@ impl Coordinator {
     }
 }
 
-/// Whether `hour` covers a batch of `late` that may have records of it.
-fn may_lack_blocks(hour: &HourContent, late: &LateBlocks) -> bool {
-    let first_sequence = late.blocks.sequences.get_bounds().start;
-    late.slices_ms.start < hour.hour_start_ms + HOUR_MS
-        && hour.hour_start_ms < late.slices_ms.end
-        && hour
-            .batches
-            .iter()
-            .any(|range| range.stream == late.blocks.stream && first_sequence < range.sequences.end)
-}
-
-/// Adds the tap names and notes. `counted` are the late blocks that the version being prepared is the first to count.
-pub(super) fn describe_hour(
-    archive: &Archive,
-    state: &ClusterState,
-    marks: &DerivedMarks,
-    counted: &[LateBlocks],
-    mut hour: HourContent,
-) -> HourContent {
-    let count_lacking =
-        |late: &mut dyn Iterator<Item = &LateBlocks>| late.filter(|late| may_lack_blocks(&hour, late)).count();
-    let is_incomplete =
-        count_lacking(&mut state.processing.list_uncounted_blocks()) > count_lacking(&mut counted.iter());
-    hour.notes.retain(|note| note != INCOMPLETE_NOTE);
-    hour.notes.extend(is_incomplete.then(|| INCOMPLETE_NOTE.to_owned()));
-    for note in state
-        .streams
-        .taps
-        .values()
-        .flat_map(|tap| tap.list_hour_notes(hour.hour_start_ms))
-    {
-        push_unique(&mut hour.notes, &note);
-    }
-    mark_losses(archive, state, &mut hour);
-    let hour_start_ms = hour.hour_start_ms;
-    marks.update_hour(&mut hour, |tap| {
-        find_unsettled_hours(state, tap, counted).contains(hour_start_ms)
-    });
-    super::withdrawal::add_withdrawal_notes(state, &mut hour);
-    hour.tap_names = state
-        .streams
-        .taps
-        .iter()
-        .map(|(&tap_id, tap)| (tap_id, tap.name.clone()))
-        .collect();
-    hour.update_plausibility_notes(&archive.get_links(state));
-    hour
-}
-
-/// Divides `hours_ms` into the ranges that one span each has closed, so that only one is decoded at a time.
-fn divide_hours(track: &Track, hours_ms: Range<u64>) -> Vec<Range<u64>> {
-    let mut start_ms = hours_ms.start;
-    let ends_ms = track
-        .closed_hours
-        .iter()
-        .map(|closed| closed.until_ms.clamp(hours_ms.start, hours_ms.end));
-    ends_ms
-        .map(|end_ms| std::mem::replace(&mut start_ms, end_ms)..end_ms)
-        .filter(|range| !range.is_empty())
-        .collect()
-}
-
-/// Returns the content of the hours that have records in `hours_ms`, which is a result of [`divide_hours`].
+/// Returns the content of the hours that have records in `hours_ms`, which one span has closed.
 async fn load_closed_hours(
     services: &Services,
     state: &ClusterState,
@@ -270,19 +185,6 @@ async fn load_closed_hours(
     let closed = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end);
     let sums = HourSums::load_blobs(services, closed.map_or(&[], |closed| &closed.sums)).await?;
     complete_hours(services, state, marks, sums, hours_ms).await
-}
-
-/// Returns the hours that can be published as soon as `span` is summed, unless any hour waits for something else.
-fn find_closing_hours(state: &ClusterState, span: &Span) -> Option<Range<u64>> {
-    let processing = &state.processing;
-    let [start_ms, end_ms] =
-        [span.time_ms.start, span.time_ms.end].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
-    let is_unobstructed = start_ms == state.archive.published_until_ms
-        && processing.republished_from_ms.is_none()
-        && processing.find_withheld_hour().is_none_or(|hour_ms| hour_ms >= end_ms)
-        && find_hour_awaiting_withdrawal(state).is_none_or(|hour_ms| hour_ms >= end_ms)
-        && processing.losses.list_noted_hours(&(start_ms..end_ms)).len() <= MAX_NOTED_HOUR_COUNT;
-    (start_ms < end_ms && is_unobstructed).then_some(start_ms..end_ms)
 }
 
 /// Whether `hour` got [`NEIGHBOUR_NOTE`] while it was open, and has closed without input.
@@ -335,6 +237,6 @@ async fn complete_hours(
         .0
         .into_values()
         .filter(|hour| !has_only_neighbour_note(hour) || noted_hours_ms.contains(&hour.hour_start_ms))
-        .map(|hour| describe_hour(&services.archive, state, marks, &[], hour))
+        .map(|hour| HourInputs::read(&services.archive, state, marks, hour.hour_start_ms).build_hour(hour, &[]))
         .collect())
 }

@@ -47,6 +47,8 @@ pub(super) struct AnnouncedName {
 pub(super) struct DomainFindings {
     pub traffic: BTreeMap<u64, DomainTraffic>,
     pub record_spans: RecordSpans,
+    /// Some records are rows of another collector, which have no sequence numbers.
+    pub has_rows: bool,
     /// The intervals in which the domain's sequence numbers have no gap.
     pub continuous_intervals: SequenceSet,
     /// The intervals in which it has inbound, and outbound, records of the link.
@@ -94,6 +96,7 @@ impl CoverageFindings {
             for (interval, traffic) in added.traffic {
                 *findings.traffic.entry(interval).or_default() += traffic;
             }
+            findings.has_rows |= added.has_rows;
             findings.record_spans.merge_with(&added.record_spans);
             findings.continuous_intervals = findings.continuous_intervals.union(&added.continuous_intervals);
             findings.direction_intervals =
@@ -110,6 +113,12 @@ impl CoverageFindings {
     pub(crate) fn add_traffic(&mut self, domain: ExportDomain, interval: u64, traffic: DomainTraffic) {
         if let Some(findings) = self.open_domain(domain) {
             *findings.traffic.entry(interval).or_default() += traffic;
+        }
+    }
+
+    pub(crate) fn add_rows(&mut self, domain: ExportDomain) {
+        if let Some(findings) = self.open_domain(domain) {
+            findings.has_rows = true;
         }
     }
 

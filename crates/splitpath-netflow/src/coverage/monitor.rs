@@ -117,8 +117,13 @@ impl CoverageMonitor {
             let names = findings.0.get(key)?.interface_names.values().flatten();
             names.map(|name| name.interval).max()
         });
+        // `exporters retire` could not lift a mark of this tap, so it adds none where the proof has one.
+        let adds_silences = !options.has_proof || findings.0.values().any(|domain| domain.has_rows);
         for key in keys {
-            let (intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
+            let (mut intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
+            if !adds_silences {
+                intervals = intervals.intersection(&self.domains[&key].silence_marks.intervals);
+            }
             let own_findings = findings.0.remove(&key).unwrap_or_default();
             self.continue_interface_names(key, &own_findings.interface_names);
             let domain = self.domains.entry(key).or_default();
@@ -401,7 +406,15 @@ impl CoverageMonitor {
     pub fn list_alarms(&self, silence_kind: AlarmKind) -> Vec<(AlarmKind, String)> {
         let mut alarms = Vec::new();
         for (key, domain) in &self.domains {
-            alarms.extend(domain.iter_faults().map(|cause| cause.create_alarm(*key, silence_kind)));
+            let is_marking = |cause: &FaultCause| {
+                !matches!(cause, FaultCause::Silence { .. }) || !domain.silence_marks.intervals.is_empty()
+            };
+            alarms.extend(
+                domain
+                    .iter_faults()
+                    .filter(is_marking)
+                    .map(|cause| cause.create_alarm(*key, silence_kind)),
+            );
             if domain.recent_intervals.values().any(|recent| recent.is_marked) {
                 let message = format!(
                     "{key} gives 0 (unknown) as the ingress or egress interface of over {MAX_UNKNOWN_PERCENT}% of its \

@@ -14,6 +14,9 @@ pub struct CoverageOptions {
     /// The --interface mapping of INDEX is right although the exporter now calls that interface NAME
     #[arg(long = "confirm-interface", value_name = "INDEX=NAME")]
     pub confirmed_interfaces: Vec<NamedInterface>,
+    /// The coordinator marks the silences of IPFIX and NetFlow exporters, which it does from cluster version 5 on.
+    #[arg(skip)]
+    pub has_proof: bool,
 }
 
 impl CoverageOptions {

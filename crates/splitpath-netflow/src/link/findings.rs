@@ -144,6 +144,9 @@ impl LinkFindings {
     /// `classes` has that of each row, or is `None` if all are on the link.
     pub(super) fn add_traffic(&mut self, run: &ExportedRun, classes: Option<&[RowClass; ROW_CAPACITY]>) {
         let domain = run.get_domain();
+        if run.stream.version == 0 {
+            self.coverage.add_rows(domain);
+        }
         let records = RecordRun {
             text: &[],
             ..run.records

@@ -349,6 +349,15 @@ impl Source for SpoolSource {
 
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.cluster_version = cluster_version;
+        for options in [
+            Some(&mut self.options),
+            self.cursor.as_mut().map(|cursor| &mut cursor.options),
+        ]
+        .into_iter()
+        .flatten()
+        {
+            options.decode.link.coverage.has_proof = cluster_version >= 5;
+        }
     }
 
     fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {

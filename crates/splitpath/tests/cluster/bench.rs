@@ -31,6 +31,7 @@ fn every_exporter_style_gives_the_ground_truth_with_interim_and_late_records() {
                 let summary: serde_json::Value = serde_json::from_str(&output).unwrap();
                 assert!(summary["flows"].as_u64() > Some(1000), "{style}");
                 assert_eq!(summary["differences"], serde_json::json!([]), "{style}");
+                assert_eq!(summary["loss_marks"], 0, "{style}");
             });
         }
     });

@@ -254,6 +254,7 @@ fn silent_line_card_makes_each_of_its_links_partial_until_it_is_retired() {
                 byte_count: 1000,
                 ..Record::default()
             };
+            exporter.export_seconds = (start_ms / 1000) as u32;
             stream
                 .write_all(&exporter.encode_interface_record(&record, [11, 12]))
                 .unwrap();
@@ -270,12 +271,13 @@ fn silent_line_card_makes_each_of_its_links_partial_until_it_is_retired() {
             let alarms = cluster.fetch_status()["alarms"].to_string();
             (range["partial_sample_count"] == expected
                 && range["measured_sample_count"] == 24 - expected
-                && alarms.contains("--retired-exporter 127.0.0.1/2") == (expected > 0))
+                && alarms.contains("exporters retire --link b 127.0.0.1/2") == (expected > 2))
                 .then_some(())
                 .ok_or(format!("{range} {alarms}"))
         })
     };
-    wait_for_partial_count(2 * 8);
+    // From the interval of its last message on.
+    wait_for_partial_count(2 * 7);
     tap.send_signal(rustix::process::Signal::TERM);
     tap.wait_for_success();
     let _tap = start_listening_tap(
@@ -284,5 +286,10 @@ fn silent_line_card_makes_each_of_its_links_partial_until_it_is_retired() {
         "tcp",
         &format!("{options} --retired-exporter 127.0.0.1/2"),
     );
+    // The other line card has been silent since its last interval.
+    wait_for_partial_count(2);
+    for link in ["a", "b"] {
+        expect_success(&mut cluster.build_command(&format!("exporters retire --link {link} 127.0.0.1/1")));
+    }
     wait_for_partial_count(0);
 }

@@ -5,8 +5,8 @@ use super::differences::{DifferenceReader, HourDifferences, sum_counters};
 use super::progress::get_completed_fraction;
 use crate::coordinator::Coordinator;
 use crate::coordinator::derived_marks::DerivedMarks;
+use crate::coordinator::hour_builder::{HourInputs, INCOMPLETE_NOTE};
 use crate::coordinator::losses::HourLosses;
-use crate::coordinator::publisher::{INCOMPLETE_NOTE, describe_hour};
 use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique, split_last_addend};
 use crate::protocol::SliceExtent;
 use crate::rules::{DryRunResult, GetDryRun};
@@ -384,7 +384,8 @@ impl SumsEditor<'_> {
             let [losses, remaining] = self.compare_losses(hour_start_ms);
             losses.remove_lifted(&remaining, &self.changes.kept, &mut hour);
             let counted = self.correction.get_late_blocks();
-            let hour = describe_hour(&self.services.archive, self.corrected_state, self.marks, counted, hour);
+            let hour = HourInputs::read(&self.services.archive, self.corrected_state, self.marks, hour_start_ms)
+                .build_hour(hour, counted);
             let [is_incomplete, is_neighbour] = list_compared_notes(&hour);
             if (was_incomplete && !is_incomplete) || (is_neighbour && !was_neighbour) {
                 self.draft.add_noted_hour(hour).await?;

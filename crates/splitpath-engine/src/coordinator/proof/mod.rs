@@ -9,7 +9,6 @@ mod tracker;
 
 use super::Coordinator;
 use super::derived_marks::DerivedMarks;
-use super::planner::has_batches_beyond;
 use crate::exporters::{GetLinkProof, LinkEvidence};
 use crate::services::Retry;
 use anyhow::{Context, Result};
@@ -67,6 +66,37 @@ impl ProofSummary {
 pub(super) struct ProofChannels {
     request: watch::Sender<CheckpointRequest>,
     pub summary: watch::Sender<ProofSummary>,
+    /// The saved batches for whose plan an operator's command waits.
+    awaited_batch_counts: parking_lot::Mutex<BTreeMap<StreamId, u64>>,
+}
+
+impl ProofChannels {
+    /// Whether new batches need a plan even without a step. The proofs read only planned ones, and an idle exporter's
+    /// messages, or their absence up to `ready_until_ms`, change its marks.
+    pub fn awaits_plan(&self, state: &ClusterState, ready_until_ms: u64) -> bool {
+        let mut awaited = self.awaited_batch_counts.lock();
+        awaited.retain(|&stream, count| !is_planned(state, stream, *count));
+        let has_evidence = || {
+            self.summary
+                .borrow()
+                .links
+                .values()
+                .any(|link| link.proof.count_runs() > 0)
+        };
+        !awaited.is_empty() || ready_until_ms > state.processing.live.ready_until_ms && has_evidence()
+    }
+}
+
+/// Whether a plan has the first `batch_count` batches of `stream`, as far as those exist.
+fn is_planned(state: &ClusterState, stream: StreamId, batch_count: u64) -> bool {
+    state.streams.streams.get(&stream).is_none_or(|known| {
+        let max_count = if known.has_known_end() {
+            known.saved_prefix.batch_count
+        } else {
+            u64::MAX
+        };
+        state.processing.get_planned_batch_count(stream) >= batch_count.min(max_count)
+    })
 }
 
 impl Coordinator {
@@ -168,12 +198,14 @@ impl Coordinator {
                 .0);
         }
         control.fetch_state().await?;
+        self.refresh_reports().await;
+        let (_, mut saved) = self.get_saved_input();
+        saved.batch_counts.retain(|stream, _| stream.tap == request.tap);
+        self.proofs.awaited_batch_counts.lock().extend(&saved.batch_counts);
         let mut states = control.subscribe();
         let save_proofs = async {
-            let is_planned = |state: &Arc<ClusterState>| {
-                !has_batches_beyond(state, |stream| state.processing.get_planned_batch_count(stream))
-            };
-            _ = states.wait_for(is_planned).await;
+            let counts = || saved.batch_counts.iter();
+            _ = (states.wait_for(|state| counts().all(|(&stream, &count)| is_planned(state, stream, count)))).await;
             self.save_proofs(BTreeMap::new()).await
         };
         (tokio::time::timeout(GetLinkProof::TIMEOUT, save_proofs).await)
