@@ -8,10 +8,18 @@ import pytest
 
 from cluster_driver import Cluster, send_datagrams
 from flow_encoding import HOUR, START, Exporter, build_flow, build_key, build_record, encode_csv, format_time
-from interval_checker import INTERVAL_BYTES, MESSAGE_COUNT, assert_exact_and_complete, encode_messages, list_samples
+from interval_checker import (
+    INTERVAL_BYTES,
+    MESSAGE_COUNT,
+    assert_exact_and_complete,
+    build_flows,
+    encode_messages,
+    get_export_time,
+    list_samples,
+)
 from known_support import expire_first_hours, restore_backup
 
-# From this message on, the second domain is silent. Its share is too small for a tap's own mark.
+# From this message on, the second domain is silent.
 SILENT_INDEX = 185
 SILENT_MINUTES = [30, 35, 40, 45, 50, 55]
 
@@ -162,3 +170,29 @@ def test_proof_begins_after_the_input_of_the_previous_release(cluster: Cluster) 
     assert_exact_and_complete(cluster)
     assert [entry["exporter"] for entry in cluster.list_unproven()] == ["/2"]
     assert not cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)
+
+
+@pytest.mark.parametrize("remedy", ["status", "detect"])
+def test_two_meters_are_partial_until_one_command(cluster: Cluster, remedy: str) -> None:
+    """The router meters each packet where it enters by the link, and where it leaves."""
+    cluster.start_nodes()
+    exporter, messages = Exporter(sequence=5000), []
+    for index in range(MESSAGE_COUNT):
+        flows = [flow for meter in (0, 1) for flow in build_flows(index, (10, 4, 11), (14, 4, 2), (61, 1, meter))]
+        messages.append(exporter.encode_records(*flows, export_time=get_export_time(index)))
+    tap = cluster.start_listener("--interface", 11)
+    send_datagrams(cluster.open_sender(), messages, tap)
+    cluster.wait_until_saved(tap)
+    comment = f"{12 * INTERVAL_BYTES} by the ingress meter, {12 * INTERVAL_BYTES} by the egress meter"
+    detect_command = ["exporters", "detect", "--link", "a"]
+    cluster.wait_until(lambda: comment in cluster.run_command(*detect_command).stdout, "the meters' bytes")
+    proposal_path = cluster.write_file("proposal.toml", cluster.run_command(*detect_command).stdout.encode())
+    tap.stop_process()
+    cluster.publish_hours()
+    assert len(list_partial_minutes(cluster)) == 12
+    if remedy == "status":
+        cluster.run_remedy("meter")
+    else:
+        cluster.run_command("exporters", "set", "--link", "a", proposal_path)
+    assert_exact_and_complete(cluster)
+    assert get_version(cluster) == 2

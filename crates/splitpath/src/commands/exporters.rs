@@ -2,7 +2,7 @@
 
 use super::links::change_settings;
 use anyhow::{Context, Result, ensure};
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_engine::{GetLinkProof, LinkEvidence};
 use splitpath_proof::{Amendment, Proposal, Setting, StreamPattern, format_profiles, parse_profiles};
@@ -119,7 +119,24 @@ async fn print_proposal(LinkArguments { cluster, link }: LinkArguments) -> Resul
     let Proposal { profiles, comments } = proof.propose_profiles(declared.cloned().unwrap_or_default(), &findings)?;
     let tables = format_profiles(&profiles, |name| comments.get(name).cloned().unwrap_or_default());
     let header = "# How the saved input was read. Compare it with the routers' configuration before `exporters set`.";
-    Ok(write!(io::stdout(), "{header}\n{tables}")?)
+    let meters = describe_meters(&client.fetch_diagnostics().await?, &link);
+    Ok(write!(io::stdout(), "{header}\n{meters}{tables}")?)
+}
+
+/// Returns a comment for each exporter and direction, with the bytes that the link's running or last process has read.
+fn describe_meters(reports: &[DiagnosticsReport], link: &str) -> String {
+    let writers = (reports.iter()).filter(|report| report.tap == link && matches!(report.role, ProcessRole::Writer(_)));
+    let mut comments = String::new();
+    for exporter in writers.flat_map(|report| &report.diagnostics.exporters) {
+        let directions = ["Inbound", "Outbound"].into_iter().zip(exporter.meter_bytes);
+        for (direction, [ingress_bytes, egress_bytes]) in directions.filter(|(_, bytes)| *bytes != [0; 2]) {
+            let name = Some(exporter.exporter.as_str()).filter(|name| !name.is_empty()).unwrap_or("the files");
+            comments += &format!(
+                "# {direction} bytes of {name}: {ingress_bytes} by the ingress meter, {egress_bytes} by the egress meter.\n"
+            );
+        }
+    }
+    comments
 }
 
 async fn retire_exporter(arguments: RetireArguments) -> Result<()> {
