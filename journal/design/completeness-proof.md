@@ -48,8 +48,13 @@ marks. A property test shows that this changes no mark.
 - I expected the planner to see every batch soon. It commits a plan only for records, so the template of a router that returned from idleness
   lifted nothing. `test_silent_stream_makes_version_1_partial_and_its_return_version_2_complete` showed that. A link with runs now gets a plan when the watermark advances.
 - I expected rows of nfdump that replace a socket to leave the export silent. After `--until` they do not: its last message is the link's last one.
+- I expected the old marks to be harmless beside the proof. A tap's own silence marks stayed after `exporters retire`, so the printed command settled nothing.
+  From cluster version 5 on, a tap adds them only for nfdump's rows.
+- I expected an assumption to have few values. pmacct, replaying an old capture, stated another export delay in almost every message, and each became an entry of the
+  proof and of `status`. A stream now keeps 8 values of a minimum, and a link 1,024 entries.
 
 ## Costs that remain
 
 - A checkpoint stores the whole proof of each changed link, about 45 bytes per open gap (an estimate). That is hourly for a live link, so a link at the limit adds about 90 kB an hour to the archive.
 - The ranges of a day are stored for all links together, so a withdrawal reads those of other links too.
+- A first version that is published while late records of its hour wait for their correction has the proof's marks with those records. It has the note of late records, as for CSV.

@@ -3,12 +3,16 @@
 use crate::Cause;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, align_down};
-use splitpath_record::{ExportStream, LinkExporters, SequenceSet, StatedAssumption, select_profile};
+use splitpath_record::{Assumption, ExportStream, LinkExporters, SequenceSet, StatedAssumption, select_profile};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Beyond this, the shortest times between the ranges of one doubt are marked too.
 const MAX_RANGE_COUNT: usize = 1024;
+/// Beyond this many values of one minimum for one stream, the smallest ones are raised to the next.
+const MAX_MINIMUM_COUNT: usize = 8;
+/// Beyond this, the marks of the oldest doubts become permanent.
+const MAX_DOUBT_COUNT: usize = 1024;
 
 /// Returns the whole intervals that `time_ms` overlaps.
 pub(crate) fn align_to_intervals(time_ms: Range<u64>) -> SequenceSet {
@@ -89,9 +93,45 @@ impl Doubts {
         taken
     }
 
+    fn move_doubt(&mut self, source: (ExportStream, Cause), target: (ExportStream, Cause)) {
+        if let Some(doubt) = self.0.remove(&source) {
+            self.0.entry(target).or_default().merge_doubt(doubt);
+        }
+    }
+
+    /// An assumption can have another value in each message. No declaration lifts more marks after this call.
+    fn limit_doubt_count(&mut self) {
+        let keys = Vec::from_iter(self.0.keys().copied());
+        let is_same_minimum = |left: &(ExportStream, Cause), right: &(ExportStream, Cause)| {
+            let (Cause::Assumption(first), Cause::Assumption(second)) = (left.1, right.1) else {
+                return false;
+            };
+            left.0 == right.0
+                && std::mem::discriminant(&first) == std::mem::discriminant(&second)
+                && matches!(
+                    first,
+                    Assumption::MinActiveTimeout { .. } | Assumption::MinExportDelay { .. }
+                )
+        };
+        for ascending in keys.chunk_by(is_same_minimum) {
+            let (smallest, kept) = ascending.split_at(ascending.len().saturating_sub(MAX_MINIMUM_COUNT));
+            smallest.iter().for_each(|&key| self.move_doubt(key, kept[0]));
+        }
+        let mut keys = Vec::from_iter(self.0.keys().copied());
+        keys.sort_by_key(|key| self.0[key].record_time_ms.get_bounds().end);
+        for &key in &keys[..keys.len().saturating_sub(MAX_DOUBT_COUNT)] {
+            let cause = match key.1 {
+                Cause::Assumption(_) => Cause::Assumption(Assumption::Cold),
+                cause => cause,
+            };
+            self.move_doubt(key, (ExportStream::default(), cause));
+        }
+    }
+
     /// Drops the doubts without marks, and bounds the size of the others.
     pub fn compact_sets(&mut self) {
         self.0.retain(|_, doubt| !doubt.record_time_ms.is_empty());
+        self.limit_doubt_count();
         for doubt in self.0.values_mut() {
             for time_ms in [&mut doubt.record_time_ms, &mut doubt.export_time_ms] {
                 if time_ms.ranges().len() > MAX_RANGE_COUNT {

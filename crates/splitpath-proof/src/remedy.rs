@@ -357,8 +357,13 @@ impl LinkProof {
             .take(max_count)
             .map(|finding| writer.explain_finding(finding))
         {
-            if !explanations.contains(&explanation) {
-                explanations.push(explanation);
+            let is_same = |other: &&mut UnprovenInput| {
+                (&other.description, &other.command) == (&explanation.description, &explanation.command)
+            };
+            match explanations.iter_mut().find(is_same) {
+                // The times are in UTC, so their text has their order.
+                Some(later) => later.from = later.from.take().min(explanation.from),
+                None => explanations.push(explanation),
             }
         }
         explanations

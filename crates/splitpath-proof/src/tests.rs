@@ -416,3 +416,55 @@ fn size_does_not_grow_with_the_history_of_a_healthy_stream() {
     assert_eq!(link.proof.count_runs(), 1);
     assert!(link.proof.runs[0].max_silence_ms < INTERVAL_MS);
 }
+
+#[test]
+fn assumptions_with_ever_new_values_keep_their_marks_in_a_bounded_size() {
+    let mut link = Link::default();
+    for seconds in 0..3000 {
+        let time_ms = to_time_ms(u64::from(seconds) / 50);
+        let values = [
+            Assumption::MinExportDelay { seconds },
+            Assumption::SamplingInterval(seconds),
+        ];
+        let assumptions = values
+            .into_iter()
+            .zip([0, to_time_ms(60) - START_MS])
+            .map(|(value, offset_ms)| StatedAssumption {
+                stream: create_router(1, 1, 0).stream,
+                export_time_ms: time_ms + offset_ms..=time_ms + offset_ms,
+                record_time_ms: time_ms + offset_ms..time_ms + offset_ms + 1,
+                value,
+            });
+        link.add_evidence(CoverageEvidence {
+            assumptions: assumptions.collect(),
+            ..<_>::default()
+        });
+    }
+    link.compact_proof(100);
+    assert!(link.proof.doubts.0.len() <= 1025);
+    assert_eq!(link.list_marks(), [(0, END_MINUTE)]);
+}
+
+#[test]
+fn one_explanation_covers_all_values_of_a_minimum() {
+    let mut link = Link::default();
+    let assumptions = (1..100).map(|minute| StatedAssumption {
+        stream: create_router(1, 1, 0).stream,
+        export_time_ms: to_time_ms(minute)..=to_time_ms(minute),
+        record_time_ms: to_time_ms(minute)..to_time_ms(minute) + 1,
+        value: Assumption::MinExportDelay { seconds: minute as u32 },
+    });
+    link.add_evidence(CoverageEvidence {
+        assumptions: assumptions.collect(),
+        ..<_>::default()
+    });
+    link.compact_proof(100);
+    let explanations = link
+        .proof
+        .explain_findings("a", &link.exporters, &link.list_findings(), 32);
+    let [explanation] = &explanations[..] else {
+        panic!("expected one explanation, got {explanations:?}");
+    };
+    assert_eq!(explanation.from.as_deref(), Some("2000-04-10T00:00:00Z"));
+    assert!(explanation.command.ends_with("--value export_delay=99s"));
+}

@@ -130,7 +130,9 @@ fn describe_meters(reports: &[DiagnosticsReport], link: &str) -> String {
     for exporter in writers.flat_map(|report| &report.diagnostics.exporters) {
         let directions = ["Inbound", "Outbound"].into_iter().zip(exporter.meter_bytes);
         for (direction, [ingress_bytes, egress_bytes]) in directions.filter(|(_, bytes)| *bytes != [0; 2]) {
-            let name = Some(exporter.exporter.as_str()).filter(|name| !name.is_empty()).unwrap_or("the files");
+            let name = Some(exporter.exporter.as_str())
+                .filter(|name| !name.is_empty())
+                .unwrap_or("the files");
             comments += &format!(
                 "# {direction} bytes of {name}: {ingress_bytes} by the ingress meter, {egress_bytes} by the egress meter.\n"
             );
