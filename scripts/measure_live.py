@@ -124,12 +124,12 @@ class Splitpath:
                 counters.update({(hour_ms, row["label"], name): row[name] for name in ("bytes", "packets", "flows")})
         return counters == self.export.sum_counters()
 
-    def finish_run(self) -> tuple[bool, float]:
+    def finish_run(self, timeout_s: float = REPORT_TIMEOUT_S) -> tuple[bool, float]:
         """Returns whether the result is exact, and the CPU seconds of the nodes."""
         watermark_ms = max(self.export.sum_counters())[0] + HOUR_MS + JOIN_WINDOW_MS
         for tap in self.export.taps:
             run_command(self.binary, "tap", self.client, f"--name={tap}", f"--until={watermark_ms}")
-        deadline = time.monotonic() + REPORT_TIMEOUT_S
+        deadline = time.monotonic() + timeout_s
         while not (is_exact := self.is_report_exact()) and time.monotonic() < deadline:
             time.sleep(0.5)
         return is_exact, sum(read_cpu_seconds(int(path.read_text())) for path in self.directory.glob("node-*.pid"))
