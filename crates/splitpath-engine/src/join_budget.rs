@@ -7,7 +7,7 @@ use crate::services::Services;
 use splitpath_join::{JoinMemory, Joiner};
 use splitpath_record::PartitionSet;
 
-/// Flows, records or keys exceed their quota, and cannot be spilled.
+/// Flows or records exceed their quota, and cannot be spilled.
 #[derive(Debug, thiserror::Error)]
 #[error("a join exceeds its quota of {0} bytes of memory")]
 pub(crate) struct QuotaExceeded(pub usize);
@@ -56,15 +56,10 @@ impl Services {
         Ok(())
     }
 
-    /// Returns how many keys of `partitions` may differ in a correction. Their lists and sets are never spilled.
-    pub fn get_max_differing_key_count(&self, partitions: &PartitionSet) -> usize {
-        /// The copies of a key in a stage's lists, its `KeySet` and its filter.
+    /// Returns how many differing keys a correction keeps in memory at a time. Their lists are never spilled.
+    pub fn get_differing_key_limit(&self) -> usize {
+        /// The copies of a key in a stage's lists and in its `KeySet`.
         const BYTES_PER_KEY: usize = 48;
-        let budget = self.memory_budget;
-        let pass_bytes = budget.get_pass_bytes() + budget.get_correction_pass_bytes();
-        match partitions.len() {
-            ..=1 => usize::MAX,
-            _ => budget.get_correction_bytes(self.memory_pool.get_reserved_bytes() + pass_bytes) / BYTES_PER_KEY,
-        }
+        self.memory_budget.get_correction_pass_bytes() / BYTES_PER_KEY
     }
 }

@@ -83,6 +83,7 @@ impl Engine {
             live_join_bytes: Default::default(),
             compiled_rules: Default::default(),
             key_filters: Default::default(),
+            filter_permits: live_flows::create_filter_permits(memory_budget),
             stage_progress: Default::default(),
             environment,
             config,

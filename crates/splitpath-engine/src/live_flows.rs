@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
-use splitpath_runtime::{Request, Router, WorkClass, define_rpc, get_limits};
+use splitpath_runtime::{MemoryBudget, Request, Router, WorkClass, define_rpc, get_limits};
 use splitpath_state::processing::{Part, Patch, Revision};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +41,13 @@ struct FilterLiveFlows {
 }
 
 define_rpc!(FilterLiveFlows => Vec<usize>, method = 322, lane = Bulk, access = Node);
+
+/// Returns a permit for each part that a node may filter at once.
+pub(crate) fn create_filter_permits(budget: MemoryBudget) -> Arc<Semaphore> {
+    // A part may be compressed, and all of it may pass the filter.
+    let part_bytes = 3 * get_limits().target_page_bytes;
+    Semaphore::new((budget.get_hashing_bytes() / part_bytes).clamp(1, Semaphore::MAX_PERMITS)).into()
+}
 
 pub(crate) fn register_handler(services: Arc<Services>, router: &Router) {
     router.register_body_handler(move |request: Request<FilterLiveFlows>| {
@@ -84,12 +91,14 @@ impl Services {
 
     async fn filter_live_flows(&self, request: FilterLiveFlows) -> Result<Vec<Bytes>> {
         let filter = self.load_key_filter(&request.key_lists).await?;
+        let permit = self.filter_permits.clone().acquire_owned().await?;
         let content = self.storage.get_blob(&request.part.blob).await?;
         let state = self.control.get_state();
         ensure!(state.is_initialized(), "the node does not know the hash seed yet");
         let hash_seed = state.settings.hash_seed;
         drop(state);
         let select = move || {
+            let _permit = permit;
             filter_checkpoint(&content, hash_seed, &request.part.partitions, |key| {
                 filter.contains(key)
             })
@@ -159,10 +168,7 @@ impl FlowLoader<'_> {
         for patch in patches {
             for part in self.select_parts(&joiner, &patch.keys) {
                 let keys = self.services.load_keys(&[part.blob]).await?;
-                let remove_keys = move || {
-                    let keys = KeySet::from_iter(keys);
-                    joiner.retain_keys(|key| !keys.contains(key)).map(|()| joiner)
-                };
+                let remove_keys = move || joiner.remove_keys(&KeySet::from_iter(keys)).map(|()| joiner);
                 joiner = self.services.run_computation(self.revision, remove_keys).await?;
             }
             joiner = self.restore_parts(joiner, &patch.flows).await?;

@@ -45,6 +45,7 @@ pub(crate) struct Services {
     pub compiled_rules: Mutex<BTreeMap<Digest, Weak<RuleSet>>>,
     /// The filters that corrections have last applied to this node's data, with the pages that they came from.
     pub key_filters: tokio::sync::Mutex<VecDeque<(Vec<BlobRef>, Arc<KeyFilter>)>>,
+    pub filter_permits: Arc<tokio::sync::Semaphore>,
     pub stage_progress: Mutex<StageProgress>,
     pub relay: Arc<Relay>,
     pub holder_history: HolderHistory,

@@ -208,6 +208,15 @@ impl Iterator for CheckpointParts {
 }
 
 impl CheckpointParts {
+    /// Leaves out the state of the partitions outside `partitions`.
+    pub fn retain_partitions(&mut self, partitions: &PartitionSet) {
+        self.unlisted_partitions = self.unlisted_partitions.intersection(partitions);
+        self.sections.retain_mut(|(section_partitions, _)| {
+            *section_partitions = section_partitions.intersection(partitions);
+            !section_partitions.is_empty()
+        });
+    }
+
     fn load_section(&mut self, source: SectionSource) -> Result<Option<SectionContent>, JoinError> {
         Ok(match source {
             SectionSource::Memory(content) => Some(content),

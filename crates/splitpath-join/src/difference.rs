@@ -10,10 +10,9 @@ use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
 use crate::label::ClassTable;
 use crate::live_flows::FlowRun;
 use crate::{JoinError, JoinInput, Joiner, KeyHash, KeySet, append_value, check_version};
-use splitpath_record::BlockReader;
 use splitpath_record::time::SLICE_MS;
+use splitpath_record::{BlockReader, PARTITION_COUNT};
 use splitpath_report::Totals;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -77,45 +76,49 @@ impl JoinDifference {
         ChangedKeys { input, patched_keys }
     }
 
-    /// Returns the sorted keys for which equal further input could still give different totals, or `None` if there are
-    /// more than `max_count`.
-    pub fn list_differing_keys(&self, max_count: usize) -> Result<Option<Vec<KeyHash>>, JoinError> {
-        let ChangedKeys { input, patched_keys } = self.select_unjoined_changes();
-        let mut keys = Vec::from_iter(patched_keys.into_iter().map(|(_, key)| key));
-        // A key can have many entries.
-        let max_length = max_count.saturating_mul(2);
-        let mut has_fitted = true;
-        input.visit_frames(self.joiners[0].hash_seed, |frame| {
-            if has_fitted {
-                keys.extend(frame.iter_hashes());
-                has_fitted = keys.len() <= max_length || sort_distinct_keys(&mut keys) <= max_count;
-            }
-        })?;
-        let groups = self
-            .joiners
-            .iter()
-            .flat_map(|joiner| joiner.live_flows.keys().chain(joiner.spilled_runs.keys()));
-        for &group in BTreeSet::from_iter(groups) {
+    /// Returns the sorted keys for which equal further input could still give different totals, and the partitions that
+    /// it has searched. Those begin at `first_partition`, and end early once they have `target_count` such keys.
+    pub fn list_differing_keys(
+        &self,
+        first_partition: u16,
+        target_count: usize,
+    ) -> Result<(Vec<KeyHash>, Range<u16>), JoinError> {
+        let ChangedKeys {
+            input,
+            mut patched_keys,
+        } = self.select_unjoined_changes();
+        patched_keys.sort_unstable_by_key(|&(_, key)| key);
+        let mut keys = Vec::new();
+        let mut searched = first_partition..first_partition;
+        while searched.end < PARTITION_COUNT && (keys.is_empty() || keys.len() < target_count) {
+            let group = searched.end / PARTITIONS_PER_GROUP;
             // The digests of a whole group of spilled flows may not fit into memory.
             let is_spilled = self
                 .joiners
                 .iter()
                 .any(|joiner| joiner.spilled_runs.contains_key(&group));
-            let width = if is_spilled { 1 } else { PARTITIONS_PER_GROUP };
-            for start in (group * PARTITIONS_PER_GROUP..(group + 1) * PARTITIONS_PER_GROUP).step_by(width.into()) {
-                if !has_fitted || keys.len() > max_length && sort_distinct_keys(&mut keys) > max_count {
-                    return Ok(None);
-                }
-                let mut digests = Vec::new();
-                for joiner in &self.joiners {
-                    joiner.append_flow_digests(start..start + width, &mut digests)?;
-                }
-                digests.sort_unstable();
-                let unique_digests = digests.chunk_by(PartialEq::eq).filter(|equal| equal.len() == 1);
-                keys.extend(unique_digests.map(|unique| unique[0].0));
+            let partitions = searched.end..if is_spilled {
+                searched.end + 1
+            } else {
+                (group + 1) * PARTITIONS_PER_GROUP
+            };
+            searched.end = partitions.end;
+            let mut digests = Vec::new();
+            for joiner in &self.joiners {
+                joiner.append_flow_digests(partitions.clone(), &mut digests)?;
             }
+            digests.sort_unstable();
+            let unique_digests = digests.chunk_by(PartialEq::eq).filter(|equal| equal.len() == 1);
+            let mut added = Vec::from_iter(unique_digests.map(|unique| unique[0].0));
+            let [start, end] = [partitions.start, partitions.end]
+                .map(|partition| patched_keys.partition_point(|(_, key)| key.partition < partition));
+            added.extend(patched_keys[start..end].iter().map(|&(_, key)| key));
+            input.visit_keys(partitions, self.joiners[0].hash_seed, |_, key| added.push(key))?;
+            added.sort_unstable();
+            added.dedup();
+            keys.append(&mut added);
         }
-        Ok((sort_distinct_keys(&mut keys) <= max_count).then_some(keys))
+        Ok((keys, searched))
     }
 
     pub fn retain_keys(&mut self, keys: &KeySet) -> Result<(), JoinError> {
@@ -131,13 +134,6 @@ impl JoinDifference {
         difference.merge(&new);
         difference
     }
-}
-
-/// Sorts `keys`, removes the duplicates, and returns the remaining number.
-fn sort_distinct_keys(keys: &mut Vec<KeyHash>) -> usize {
-    keys.sort_unstable();
-    keys.dedup();
-    keys.len()
 }
 
 impl Joiner {
@@ -198,12 +194,22 @@ impl Joiner {
 }
 
 impl JoinInput {
-    /// Calls `visit_frame` with each frame, of which only one spilled frame is in memory at a time.
-    fn visit_frames(&self, hash_seed: u64, mut visit_frame: impl FnMut(&IndexedFrame)) -> Result<(), JoinError> {
+    /// Calls `visit_key` with the start of the slice and the key of each entry of `partitions`.
+    fn visit_keys(
+        &self,
+        partitions: Range<u16>,
+        hash_seed: u64,
+        mut visit_key: impl FnMut(u64, KeyHash),
+    ) -> Result<(), JoinError> {
+        let mut visit_frame = |frame: &IndexedFrame| {
+            frame
+                .iter_hashes_of(partitions.clone())
+                .for_each(|key| visit_key(frame.slice_start_ms, key))
+        };
         self.frames.iter().for_each(&mut visit_frame);
         for spilled in &self.spilled_frames {
             spilled
-                .load_frame(&spilled.partitions, hash_seed)?
+                .load_frame(&partitions.clone().into(), hash_seed)?
                 .iter()
                 .for_each(&mut visit_frame);
         }
@@ -213,8 +219,8 @@ impl JoinInput {
     /// Returns the start of the slice and the key of each entry.
     pub fn list_keys(&self, hash_seed: u64) -> Result<Vec<(u64, KeyHash)>, JoinError> {
         let mut keys = Vec::new();
-        self.visit_frames(hash_seed, |frame| {
-            keys.extend(frame.iter_hashes().map(|key| (frame.slice_start_ms, key)))
+        self.visit_keys(0..PARTITION_COUNT, hash_seed, |slice_ms, key| {
+            keys.push((slice_ms, key))
         })?;
         Ok(keys)
     }
@@ -231,7 +237,8 @@ pub fn list_block_keys<'a>(
             keys.push(FlowKey::encode(entry.protocol, &entry.endpoints, &mut [0; _]).compute_hash(hash_seed));
         })?;
     }
-    sort_distinct_keys(&mut keys);
+    keys.sort_unstable();
+    keys.dedup();
     Ok(keys)
 }
 

@@ -12,7 +12,7 @@ use crate::parallel::{choose_thread_count, map_in_parallel};
 use crate::slice_join::{MAX_TILE_ENTRY_COUNT, SliceJoin};
 use crate::spill::{JoinMemory, SpilledFrame, SpilledRun};
 use crate::tile_join::TileOutput;
-use crate::{JoinError, JoinInput, KeyHash};
+use crate::{JoinError, JoinInput, KeyHash, KeySet};
 use bytes::Bytes;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
 use splitpath_record::{JoinSettings, PartitionSet};
@@ -433,6 +433,20 @@ impl Joiner {
 
     /// Drops the live flows and the unjoined input of every key but those that are kept. Totals are unchanged.
     pub fn retain_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) -> Result<(), JoinError> {
+        self.retain_keys_of(&PartitionSet::all(), is_kept)
+    }
+
+    /// Like `retain_keys`, for all keys but `keys`.
+    pub fn remove_keys(&mut self, keys: &KeySet) -> Result<(), JoinError> {
+        self.retain_keys_of(keys.partitions(), |key| !keys.contains(key))
+    }
+
+    /// `is_kept` must accept every key outside `partitions`.
+    fn retain_keys_of(
+        &mut self,
+        partitions: &PartitionSet,
+        is_kept: impl Fn(KeyHash) -> bool,
+    ) -> Result<(), JoinError> {
         for frame in std::mem::take(&mut self.frames) {
             let kept = frame.select_entries(&self.partitions, &is_kept);
             self.frames
@@ -446,7 +460,7 @@ impl Joiner {
             .values_mut()
             .flatten()
             .for_each(|run| run.retain_flows(&is_kept));
-        self.retain_spilled_keys(is_kept)?;
+        self.retain_spilled_keys(partitions, is_kept)?;
         self.free_dead_flows(self.get_joined_until_ms());
         self.limit_memory(0);
         Ok(())

@@ -34,10 +34,8 @@ impl KeySet {
 
 impl FromIterator<KeyHash> for KeySet {
     fn from_iter<I: IntoIterator<Item = KeyHash>>(hashes: I) -> Self {
-        let hashes: HashSet<KeyHash> = hashes
-            .into_iter()
-            .filter(|hash| hash.partition < PARTITION_COUNT)
-            .collect();
+        let mut hashes = HashSet::from_iter(hashes);
+        hashes.retain(|hash| hash.partition < PARTITION_COUNT);
         let word_count = (hashes.len() * FILTER_BITS_PER_KEY / 64).next_power_of_two().max(64);
         let mut filter = vec![0; word_count];
         let mut has_keys = [false; PARTITION_COUNT as usize];

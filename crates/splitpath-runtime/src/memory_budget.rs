@@ -1,7 +1,10 @@
 //! The division of a node's memory among the activities that could otherwise grow with their input.
 //!
 //! The shares are fixed, so no activity can starve another or wait for it. The rest of the budget is for the buffers
-//! that [`Limits`](crate::Limits) bounds.
+//! that [`Limits`](crate::Limits) bounds, and for what the allocator keeps.
+
+/// The program, one chunk that is being hashed, and the batches and blobs in transit. No budget scales these.
+const FIXED_BYTES: usize = 160 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryBudget {
@@ -18,8 +21,6 @@ impl MemoryBudget {
 
     /// The live flows and fetched records that stay in memory, of live work and corrections together.
     pub fn get_pool_bytes(self) -> usize {
-        /// The program, one chunk that is being hashed, and the batches and blobs in transit. No budget scales these.
-        const FIXED_BYTES: usize = 160 << 20;
         (self.total_bytes - self.get_pass_bytes())
             .saturating_sub(FIXED_BYTES)
             .clamp(self.total_bytes / 8, self.total_bytes / 2)
@@ -30,14 +31,14 @@ impl MemoryBudget {
         self.total_bytes / 8
     }
 
-    /// The same for a correction.
+    /// The same for a correction, which also lists its differing keys in it.
     pub fn get_correction_pass_bytes(self) -> usize {
         self.total_bytes / 16
     }
 
-    /// The pool, the passes and a correction's keys. Live work may use all of it while nothing can be spilled.
+    /// The live flows and fetched records of live work, while nothing can be spilled.
     pub fn get_join_bytes(self) -> usize {
-        self.total_bytes / 4 * 3
+        (self.total_bytes.saturating_sub(FIXED_BYTES)).clamp(self.total_bytes / 2, self.total_bytes / 4 * 3)
     }
 
     /// The same for a correction, while live work uses `live_bytes`.

@@ -126,14 +126,11 @@ impl Corrector {
             result = join_job(job, self.last_flows.take()) => result,
             Ok(_) = states.wait_for(is_obsolete) => return Ok(()),
         };
-        let result = async {
-            let (join, flows) = result?;
-            join.commit_difference(flows).await
-        };
-        match result.await {
+        match result {
             Err(error) if error.is::<QuotaExceeded>() => self.max_partition_count = partition_count.div_ceil(2),
             result => {
-                self.last_flows = Some(result?);
+                let (join, flows) = result?;
+                self.last_flows = Some(join.commit_difference(flows).await?);
                 // One hot key must not keep the passes over all other partitions small.
                 self.max_partition_count = self
                     .max_partition_count

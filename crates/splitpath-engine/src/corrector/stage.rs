@@ -1,7 +1,7 @@
 //! Joins one stage without and with a correction, and stores the difference.
 
 use super::log_reader::{FetchedStep, LogReader, ReadScope, StageJob};
-use crate::join_budget::{JoinRole, QuotaExceeded};
+use crate::join_budget::JoinRole;
 use crate::live_flows::{FlowLoader, StoredFilter, has_same_content};
 use crate::owner::{encode_totals, measure_heads};
 use crate::services::spawn_task;
@@ -13,7 +13,7 @@ use splitpath_join::{
     filter_checkpoint,
 };
 use splitpath_record::time::format_time;
-use splitpath_record::{BlobRef, PartitionSet};
+use splitpath_record::{BlobRef, PARTITION_COUNT, PartitionSet};
 use splitpath_runtime::get_limits;
 use splitpath_state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
 use std::ops::Range;
@@ -65,38 +65,17 @@ impl StageJoin {
         let services = &*job.services;
         let revision = job.correction.revision;
         let end_ms = job.stage.plan.time_ms.end;
-        let hash_seed = job.state.settings.hash_seed;
-        let keeps_all_keys = complete_filter.is_some();
+        let mut patch = Patch::default();
         // The flows of expired records never meet the retained log.
-        let needs_patch = !job.correction.is_expired();
-        let max_key_count = services.get_max_differing_key_count(&job.partitions);
-        let extract_result = move || -> Result<_> {
-            let keys = if needs_patch {
-                let keys = difference.list_differing_keys(max_key_count)?;
-                keys.ok_or(QuotaExceeded(max_key_count * size_of::<KeyHash>()))?
-            } else {
-                Vec::new()
-            };
-            let totals = encode_totals(&difference.take_totals());
-            let key_set = KeySet::from_iter(keys.iter().copied());
-            if !keeps_all_keys {
-                difference.retain_keys(&key_set)?;
-            }
-            Ok((difference, keys, key_set, totals))
-        };
-        let (difference, keys, key_set, totals) = services.run_computation(revision, extract_result).await?;
-        let mut patch = Patch {
-            keys: self.store_keys(&keys).await?,
-            flows: Vec::new(),
-        };
-        if !patch.is_empty() {
-            let parts = difference.joiners[1].start_checkpoint().map(move |part| {
-                let (partitions, part) = part?;
-                let selected = filter_checkpoint(&part, hash_seed, &partitions, |key| key_set.contains(key));
-                Ok((partitions, selected?))
-            });
-            patch.flows = self.store_parts(parts).await?;
+        if !job.correction.is_expired() {
+            (patch, difference) = self.store_patch(difference, complete_filter.is_some()).await?;
+        } else if complete_filter.is_none() {
+            let remove_keys = move || difference.retain_keys(&KeySet::from_iter([])).map(|()| difference);
+            difference = services.run_computation(revision, remove_keys).await?;
         }
+        let differing_key_count = count_keys(&patch.keys);
+        let take_totals = move || (encode_totals(&difference.take_totals()), difference);
+        let (totals, difference) = services.run_computation(revision, take_totals).await;
         let totals = Vec::from_iter(
             totals
                 .into_iter()
@@ -114,12 +93,52 @@ impl StageJoin {
             .retry_until_success(activity, || services.change_correction(revision, commit.clone()))
             .await?;
         let until = format_time(end_ms);
-        let differing_key_count = keys.len();
         tracing::debug!(revision, until, differing_key_count, elapsed = ?self.started_at.elapsed(), "joined a stage");
         Ok(JoinedFlows {
             difference,
             complete_filter,
         })
+    }
+
+    /// Stores the differing keys and their new flows, for as many partitions at a time as fit into memory. If one
+    /// round suffices, the joins keep only those keys, unless `keeps_all_keys`.
+    async fn store_patch(
+        &self,
+        mut difference: JoinDifference,
+        keeps_all_keys: bool,
+    ) -> Result<(Patch, JoinDifference)> {
+        let services = &*self.job.services;
+        let hash_seed = self.job.state.settings.hash_seed;
+        let key_limit = services.get_differing_key_limit();
+        let mut patch = Patch::default();
+        let mut first_partition = 0;
+        while first_partition < PARTITION_COUNT {
+            let select_flows = move || -> Result<_> {
+                let (keys, partitions) = difference.list_differing_keys(first_partition, key_limit)?;
+                let key_set = KeySet::from_iter(keys.iter().copied());
+                if !keeps_all_keys && partitions == (0..PARTITION_COUNT) {
+                    difference.retain_keys(&key_set)?;
+                }
+                let mut parts = difference.joiners[1].start_checkpoint();
+                parts.retain_partitions(&partitions.clone().into());
+                Ok((difference, partitions.end, keys, key_set, parts))
+            };
+            let (keys, key_set, parts);
+            (difference, first_partition, keys, key_set, parts) = services
+                .run_computation(self.job.correction.revision, select_flows)
+                .await?;
+            if keys.is_empty() {
+                break;
+            }
+            patch.keys.append(&mut self.store_keys(&keys).await?);
+            let parts = parts.map(move |part| {
+                let (partitions, part) = part?;
+                let selected = filter_checkpoint(&part, hash_seed, &partitions, |key| key_set.contains(key))?;
+                Ok((partitions, selected))
+            });
+            patch.flows.append(&mut self.store_parts(parts).await?);
+        }
+        Ok((patch, difference))
     }
 
     /// `previous` has the flows of an earlier job.
@@ -130,7 +149,7 @@ impl StageJoin {
         let plan = &job.stage.plan;
         let patches = Vec::from_iter(job.correction.get_last_patch().cloned());
         let patched_keys = self.load_patched_keys(&patches).await?;
-        let mut keys = patched_keys.clone();
+        let mut keys = patched_keys.clone().unwrap_or_default();
         let mut complete_filter = plan.shared_scan.as_ref().map(|scan| scan.filter.clone());
         let mut filter = complete_filter.clone().map(|key_lists| StoredFilter {
             key_lists,
@@ -165,9 +184,8 @@ impl StageJoin {
             Some(JoinedFlows { mut difference, .. }) if plan.changes_until_ms == plan.time_ms.start => {
                 complete_filter = None;
                 let retain_differing_keys = move || {
-                    difference
-                        .retain_keys(&KeySet::from_iter(patched_keys))
-                        .map(|()| difference)
+                    let retained = patched_keys.map(|keys| difference.retain_keys(&KeySet::from_iter(keys)));
+                    retained.transpose().map(|_| difference)
                 };
                 services.run_computation(revision, retain_differing_keys).await?
             }
@@ -192,7 +210,7 @@ impl StageJoin {
                     joiners: [old, new],
                     changed_keys,
                 };
-                difference.record_patched_keys(&patched_keys);
+                difference.record_patched_keys(&patched_keys.unwrap_or_default());
                 difference
             }
         };
@@ -223,10 +241,10 @@ impl StageJoin {
                 && difference.joiners[0].memory_bytes() + difference.joiners[0].count_spilled_bytes()
                     <= MAX_COMPARED_BYTES
             {
-                let compare = move || (difference.list_differing_keys(0), difference);
+                let compare = move || (difference.list_differing_keys(0, 1), difference);
                 let keys;
                 (keys, difference) = services.run_computation(revision, compare).await;
-                if keys?.is_some_and(|keys| keys.is_empty()) {
+                if keys?.0.is_empty() {
                     break;
                 }
             }
@@ -244,15 +262,26 @@ impl StageJoin {
             .create_joiner(JoinRole::Corrector, partitions, time_ms)
     }
 
-    async fn load_patched_keys(&self, patches: &[Arc<Patch>]) -> Result<Vec<KeyHash>> {
+    /// Returns `None` if the keys do not fit into memory and the stage can do without them. It then joins all keys, and
+    /// all input that the patches have replaced.
+    async fn load_patched_keys(&self, patches: &[Arc<Patch>]) -> Result<Option<Vec<KeyHash>>> {
         let parts = patches
             .iter()
             .flat_map(|patch| &patch.keys)
             .filter(|part| !part.partitions.is_disjoint(&self.job.partitions));
+        let plan = &self.job.stage.plan;
+        let joins_patched_input =
+            plan.time_ms.end - plan.time_ms.start >= self.job.state.settings.join.get_lookahead_ms();
+        if !plan.is_filtered
+            && joins_patched_input
+            && count_keys(parts.clone()) > self.job.services.get_differing_key_limit()
+        {
+            return Ok(None);
+        }
         let key_lists: Vec<_> = parts.map(|part| part.blob.clone()).collect();
         let mut keys = self.job.services.load_keys(&key_lists).await?;
         keys.retain(|key| self.job.partitions.contains(key.partition));
-        Ok(keys)
+        Ok(Some(keys))
     }
 
     /// Returns the distinct pairs of a slice and a key that has records of `scope` in it.
@@ -402,4 +431,11 @@ impl StageJoin {
             parts.push(Part { partitions, blob });
         }
     }
+}
+
+fn count_keys<'a>(key_lists: impl IntoIterator<Item = &'a Part>) -> usize {
+    key_lists
+        .into_iter()
+        .map(|part| part.blob.length as usize / ENCODED_KEY_BYTES)
+        .sum()
 }

@@ -18,6 +18,7 @@ use crate::label::ClassTable;
 use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
 use crate::{JoinError, Joiner, KeyHash, KeySet};
 use splitpath_limits::get_limits;
+use splitpath_record::PartitionSet;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -111,14 +112,22 @@ impl Joiner {
         Ok(copies)
     }
 
-    /// Like [`Joiner::retain_keys`], for the spilled flows and frames.
-    pub(crate) fn retain_spilled_keys(&mut self, is_kept: impl Fn(KeyHash) -> bool) -> Result<(), JoinError> {
+    /// Like [`Joiner::retain_keys`], for the spilled flows and frames of `partitions`.
+    pub(crate) fn retain_spilled_keys(
+        &mut self,
+        partitions: &PartitionSet,
+        is_kept: impl Fn(KeyHash) -> bool,
+    ) -> Result<(), JoinError> {
         for run in self.spilled_runs.values_mut().flatten() {
-            let flows = run.find_flows(&self.partitions, |key| !is_kept(key))?;
+            let flows = run.find_flows(partitions, |key| !is_kept(key))?;
             run.remove_flows(&flows);
         }
         let Some(memory) = &self.memory else { return Ok(()) };
-        for spilled in std::mem::take(&mut self.spilled_frames) {
+        let affected = Vec::from_iter(
+            self.spilled_frames
+                .extract_if(.., |frame| !frame.partitions.is_disjoint(partitions)),
+        );
+        for spilled in affected {
             let Some(frame) = spilled.load_frame(&self.partitions, self.hash_seed)? else {
                 continue;
             };

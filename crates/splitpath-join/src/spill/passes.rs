@@ -2,7 +2,7 @@
 
 use crate::frame::IndexedFrame;
 use crate::key::PARTITIONS_PER_GROUP;
-use crate::{JoinError, Joiner, KeyHash, KeySet, SlicePolicy};
+use crate::{JoinError, Joiner, KeySet, SlicePolicy};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{PARTITION_COUNT, PartitionSet};
 use std::collections::BTreeSet;
@@ -91,7 +91,10 @@ impl Joiner {
             let Some(runs) = self.spilled_runs.get_mut(&group) else {
                 continue;
             };
-            let keys = KeySet::from_iter(list_group_keys(frames, group));
+            let partitions = group * PARTITIONS_PER_GROUP..(group + 1) * PARTITIONS_PER_GROUP;
+            // With a known length, the set does not grow while it is built.
+            let keys = Vec::from_iter(frames.iter().flat_map(|frame| frame.iter_hashes_of(partitions.clone())));
+            let keys = KeySet::from_iter(keys);
             for run in runs {
                 let flows = run.find_flows(keys.partitions(), |key| keys.contains(key))?;
                 if let Some(loaded) = run.load_flows(&flows, &mut self.classes)? {
@@ -102,19 +105,6 @@ impl Joiner {
         }
         Ok(())
     }
-}
-
-fn list_group_keys(frames: &[IndexedFrame], group: u16) -> Vec<KeyHash> {
-    let mut keys = Vec::new();
-    for frame in frames {
-        let [start, end] = [group, group + 1]
-            .map(|group| (frame.partitions).partition_point(|(partition, _)| partition / PARTITIONS_PER_GROUP < group));
-        for &(partition, ref entries) in &frame.partitions[start..end] {
-            let fingerprints = frame.fingerprints[entries.start as usize..entries.end as usize].iter();
-            keys.extend(fingerprints.map(|&fingerprint| KeyHash { partition, fingerprint }));
-        }
-    }
-    keys
 }
 
 /// Covers the partitions whose `partition_bytes` are not 0 with ranges of at most `pass_bytes`, or of one partition.

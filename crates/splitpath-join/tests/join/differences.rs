@@ -13,7 +13,7 @@ use splitpath_join::{
 use splitpath_record::protocol::TCP;
 use splitpath_record::tcp_flags::{PSH, SYN};
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, SLICE_MS, align_down};
-use splitpath_record::{JoinSettings, PartitionSet, Record};
+use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet, Record};
 use splitpath_report::Totals;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,6 +48,18 @@ fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> J
             .unwrap();
     }
     input
+}
+
+/// Lists the keys of one partition or group at a time.
+fn list_differing_keys(difference: &JoinDifference) -> Vec<KeyHash> {
+    let (mut keys, mut searched) = (Vec::new(), 0..0);
+    while searched.end < PARTITION_COUNT {
+        let added;
+        (added, searched) = difference.list_differing_keys(searched.end, 1).unwrap();
+        keys.extend(added);
+    }
+    assert_eq!(keys, difference.list_differing_keys(0, usize::MAX).unwrap().0);
+    keys
 }
 
 impl History {
@@ -127,10 +139,7 @@ impl Case {
                 history.advance_joiner(joiner, time_ms, keys.as_deref());
             }
             // After the last change, only the flows that still differ are followed.
-            let differing = decode_keys(&encode_keys(
-                &difference.list_differing_keys(usize::MAX).unwrap().unwrap(),
-            ))
-            .unwrap();
+            let differing = decode_keys(&encode_keys(&list_differing_keys(&difference))).unwrap();
             difference.retain_keys(&differing.iter().copied().collect()).unwrap();
             if differing.is_empty() || time_ms == self.live_ms {
                 break KeySet::from_iter(differing);
@@ -138,7 +147,7 @@ impl Case {
             (time_ms, keys) = (self.live_ms.min(2 * time_ms - start_ms), Some(differing));
         };
         if !patched_keys.is_empty() {
-            live.retain_keys(|key| !patched_keys.contains(key)).unwrap();
+            live.remove_keys(&patched_keys).unwrap();
             difference.joiners[1]
                 .start_checkpoint()
                 .map(Result::unwrap)
