@@ -58,7 +58,9 @@ def has_flood_checkpoint(cluster: Cluster) -> bool:
 def list_rows(cluster: Cluster) -> list[list[tuple[str, int, int]]]:
     """Returns the label, flows and bytes of each hour's rows that are not empty."""
     reports = cluster.query_json("report")
-    return [[(row["label"], row["flows"], row["bytes"]) for row in report["rows"] if row["bytes"]] for report in reports]
+    return [
+        [(row["label"], row["flows"], row["bytes"]) for row in report["rows"] if row["bytes"]] for report in reports
+    ]
 
 
 def list_expected_rows(label: str) -> list[list[tuple[str, int, int]]]:
