@@ -1,11 +1,14 @@
 """T5: a tap continues while two nodes are down that hold none of its batches (docs/guarantees.md)."""
 
+import signal
+
 import pytest
 
 from cluster_driver import find_values
+from configured_cluster import find_leader
 from disk_faults import NodeGroup
-from flow_encoding import HOUR, START, build_records, encode_csv
-from known_support import assert_exact_and_unmarked
+from flow_encoding import HOUR, START, build_records, encode_csv, format_time
+from known_support import assert_exact_and_unmarked, set_node_settings
 
 pytestmark = pytest.mark.slow
 
@@ -40,7 +43,6 @@ def test_tap_continues_without_two_other_nodes(cluster):
         send_records(cluster, range(first_index, 120, 6))
     cluster.destroy_nodes(1, 2)
     send_records(cluster, range(5, 120, 6))
-    cluster.run_command("nodes", "remove", "--force", "node-1", "node-2")
     cluster.publish_hours(START + HOUR)
     assert_exact_and_unmarked(cluster, 120_000)
 
@@ -63,4 +65,21 @@ def test_log_decides_while_page_is_on_stopped_nodes(cluster):
         send_records(cluster, range(index, index + 1))
     send_records(cluster, range(120))
     cluster.publish_hours(START + HOUR)
+    assert_exact_and_unmarked(cluster, 120_000)
+
+
+def test_report_is_recomputed_without_holders_of_open_sums(cluster):
+    """The leader stores the open hour's sums on itself and on one more node. The batches are on the next two."""
+    start_five_voters(cluster)
+    set_node_settings(cluster, "engine", commit_interval_ms=1)
+    leader_index = int(find_leader(cluster).removeprefix("node-"))
+    options = ["--home-node", f"node-{leader_index % 5 + 1}", "--until", START + HOUR - 30]
+    cluster.send_file("flows.csv", encode_csv(build_records(range(120), 1000)), *options)
+    processed_until = format_time(START + HOUR - 30)
+    cluster.wait_until(lambda: cluster.query_json("status")["processed_until"] == processed_until, "the sums")
+    paths = cluster.data_directory.glob(f"node-{leader_index}/storage/blobs/*")
+    sums_name = max(paths, key=lambda path: path.stat().st_mtime_ns).name
+    for path in [path for path in list_blob_paths(cluster) if path.name == sums_name][:2]:
+        cluster.stop_node(int(path.parents[2].name.removeprefix("node-")), signal.SIGKILL)
+    cluster.publish_hours(START + HOUR, timeout=60)
     assert_exact_and_unmarked(cluster, 120_000)

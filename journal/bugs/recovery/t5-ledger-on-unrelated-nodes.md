@@ -7,3 +7,6 @@
 - **Not used.** A fallback for every read. The log lacks a file's identity and options, so files with running totals, repeated starts or `--time-zone`, and possible
   archives, still wait. So does the decoder state, without which records would be marked for good. It is rewritten in each round, and so is on the tap's current nodes.
 - **Test.** `faults/storage/test_ledger_beside_lost_nodes.py`.
+- **A second cause,** which that test found once the tap continued: the report waited for the open hour's sums, whose two nodes were down. The leader now repeats
+  the work since the last checkpoint after 5 s. A first version also did that from earlier checkpoints. Those are spread over all nodes too, so it could have dropped
+  one after the other, and replayed the whole log for two nodes that only reboot.

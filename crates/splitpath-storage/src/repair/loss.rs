@@ -53,6 +53,29 @@ pub(crate) fn list_unreadable_nodes(
         .collect()
 }
 
+/// Returns the results that the next report needs from nodes that are down, if the last checkpoint and all batches are
+/// reachable. Without that checkpoint, hours of work could be repeated while those nodes only reboot.
+pub(super) fn find_replaceable_results(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Option<LostData> {
+    let mut lost = LostData {
+        revision: state.processing.live.revision,
+        ..LostData::default()
+    };
+    for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
+        match &deficit.data {
+            StoredData::Batches { .. } => return None,
+            StoredData::Blob(blob) => {
+                let is_down = |&node: &_| !state.membership.is_up(node) && !inventories.contains_key(&node);
+                lost.blobs.extend((deficit.is_urgent && blob.holders.iter().all(is_down)).then_some(blob.digest));
+            }
+        }
+    }
+    let cheap_plan = RecoveryPlan::Recompute {
+        floor_ms: state.processing.live.get_floor().0,
+        start_ms: state.processing.live.get_recovery_checkpoint().0,
+    };
+    (!lost.blobs.is_empty() && lost.plan_recovery(state) == cheap_plan).then_some(lost)
+}
+
 /// Describes the lost blobs that processing would need to resume from `start_ms`.
 fn describe_lost_blobs(
     state: &ClusterState,

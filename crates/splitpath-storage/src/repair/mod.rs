@@ -122,6 +122,7 @@ impl Repair {
         }
         *storage.replication_status.lock() = Some(status);
         let lost = lost?.filter(|lost| loss::list_unreadable_nodes(&state, &self.inventories, lost).is_empty());
+        let lost = lost.or_else(|| loss::find_replaceable_results(&state, &self.inventories, &deficits));
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self
