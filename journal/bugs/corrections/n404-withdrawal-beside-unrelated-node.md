@@ -9,3 +9,5 @@
   had the last batch alone. The state does not record that repair has finished. Such a record was not tried: a removed node that is
   cut off together with the tap can still acknowledge batches, which a withdrawal would then miss. The case `node-of-stream` fails.
 - **Test.** `faults/storage/test_withdrawal_beside_unrelated_node.py`.
+- **Closed in 0.5.0, without a change.** A later fix of 0.4.0 made the leader seal a silent stream that has lost a node, and `status` counts a missing copy until then.
+  That seal is the missing record. The case passed 20 of 20 runs on 0.4.0, and on 0.5.0.

@@ -1,4 +1,4 @@
-# N412: a report that waits for late records is not bounded by shedding (open)
+# N412: a report that waits for late records is not bounded by shedding
 
 - **Found by.** The model tester of the core.
 - **Symptom.** With costly rules, two retired taps returned with 55 minutes of records. No report came for 400 s, with a maximum lag
@@ -7,4 +7,7 @@
 - **Fix.** A withdrawal that a report waits for now runs at the priority of live work, as late records do (without a test of its
   own). Shedding was not attempted. A correction cannot shed, since it must reproduce the labels that it subtracts. It would have to
   become a replay that may shed the unpublished time. A replay cannot take the hour's first 30 s, which can change the previous hour.
-- **Test.** `test_report_follows_late_backlog_within_lag[retired]` fails.
+- **Since 0.5.0.** It is that replay. From cluster version 5 on, a replay moves `counted_until_ms` back, so its time is new again, and the ordinary lag meter sheds it.
+  The first 30 s stay in the queue as a small correction. Forcing the replayed time to be shed was rejected: it would need a second meter to tell work from a fault.
+- **Remains.** Late records below a twentieth of the replayed input, those that are still arriving, and withdrawals are still corrections. The first are cheap.
+- **Test.** `test_report_follows_late_backlog_within_lag[retired]`.
