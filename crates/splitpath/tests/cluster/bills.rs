@@ -381,6 +381,7 @@ fn restore_keeps_the_saved_bills_and_reuses_no_number() {
     let note = restored["range"]["notes"].as_array_mut().unwrap().pop().unwrap();
     assert!(note.as_str().unwrap().contains("come from a backup"), "{note}");
     assert_eq!(restored, saved);
+    cluster.run_command("links confirm-restore");
     let issued = cluster.query_json("bills issue west --month 2026-04");
     assert!(issued["number"].as_u64().unwrap() > lost["number"].as_u64().unwrap());
 }
