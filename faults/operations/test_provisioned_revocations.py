@@ -17,6 +17,7 @@ def test_provision_replaces_only_revoked_credentials_in_use(cluster):
         cluster.start_process("node", "--config", directory / host / "node.toml")
 
     run_provision("a")
+    cluster.permit_creation(directory / hosts[0] / "data")
     for host in hosts:
         start_node(host)
     cluster.wait_until(cluster.has_leader, "a leader")

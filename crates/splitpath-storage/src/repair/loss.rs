@@ -55,7 +55,11 @@ pub(crate) fn list_unreadable_nodes(
 
 /// Returns the results that the next report needs from nodes that are down, if the last checkpoint and all batches are
 /// reachable. Without that checkpoint, hours of work could be repeated while those nodes only reboot.
-pub(super) fn find_replaceable_results(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Option<LostData> {
+pub(super) fn find_replaceable_results(
+    state: &ClusterState,
+    inventories: &NodeInventories,
+    deficits: &[Deficit],
+) -> Option<LostData> {
     let mut lost = LostData {
         revision: state.processing.live.revision,
         ..LostData::default()
@@ -65,7 +69,8 @@ pub(super) fn find_replaceable_results(state: &ClusterState, inventories: &NodeI
             StoredData::Batches { .. } => return None,
             StoredData::Blob(blob) => {
                 let is_down = |&node: &_| !state.membership.is_up(node) && !inventories.contains_key(&node);
-                lost.blobs.extend((deficit.is_urgent && blob.holders.iter().all(is_down)).then_some(blob.digest));
+                lost.blobs
+                    .extend((deficit.is_urgent && blob.holders.iter().all(is_down)).then_some(blob.digest));
             }
         }
     }
