@@ -4,9 +4,10 @@
 //! active timeout, its start is unknown. Only later records show that starts are repeated, and how long a delta lasts.
 
 use super::{extend_range, get_record_times};
-use crate::continuation::{MAX_ACTIVE_TIMEOUT_MS, compute_max_delta_duration_ms};
+use crate::continuation::{HEADER_JITTER_MS, MAX_ACTIVE_TIMEOUT_MS, compute_max_delta_duration_ms};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
+use splitpath_record::time::INTERVAL_MS;
 use std::ops::Range;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -16,6 +17,10 @@ pub(crate) struct ColdDeltas {
     max_undecided_duration_ms: u64,
     /// The longest record that can have no unread predecessor.
     max_known_duration_ms: u64,
+    /// Covers the records of `add_last_record` whose bytes can belong to either of two intervals.
+    last_records_ms: Option<Range<u64>>,
+    /// One of those is too long for one delta, so it has repeated its start.
+    has_long_last_record: bool,
 }
 
 impl ColdDeltas {
@@ -43,6 +48,30 @@ impl ColdDeltas {
     #[inline(always)]
     pub fn discard_undecided_records(&mut self) {
         (self.undecided_ms, self.max_undecided_duration_ms) = (None, 0);
+    }
+
+    /// Takes a delta without a predecessor that may end its flow. It then covers only a part of `active_timeout_ms`.
+    pub fn add_last_record(&mut self, record: &Record, active_timeout_ms: u64) {
+        let is_expired = |time_ms: &mut Range<u64>| record.end_ms.abs_diff(time_ms.end) > MAX_ACTIVE_TIMEOUT_MS;
+        self.last_records_ms.take_if(is_expired);
+        let duration_ms = record.end_ms - record.start_ms;
+        let is_long = duration_ms > compute_max_delta_duration_ms(active_timeout_ms);
+        let start_ms = if is_long {
+            record.end_ms - active_timeout_ms
+        } else {
+            record.start_ms
+        };
+        let is_whole = duration_ms.next_multiple_of(active_timeout_ms.max(1)) - duration_ms <= HEADER_JITTER_MS;
+        if duration_ms > active_timeout_ms && !is_whole && start_ms / INTERVAL_MS < (record.end_ms - 1) / INTERVAL_MS {
+            extend_range(&mut self.last_records_ms, start_ms..record.end_ms);
+            self.has_long_last_record |= is_long;
+        }
+    }
+
+    /// Returns the times of those records, once their starts are known to be repeated.
+    pub fn take_last_times(&mut self, has_repeated_starts: bool) -> Option<Range<u64>> {
+        let is_repeated = std::mem::take(&mut self.has_long_last_record) || has_repeated_starts;
+        self.last_records_ms.take_if(|_| is_repeated)
     }
 
     /// Decides the records of an exporter that repeats starts. Returns their times if one exceeds `min_duration_ms`.
