@@ -176,6 +176,9 @@ fn a_restarted_live_tap_marks_nothing_after_a_killed_command() {
     check_concurrent_repeats(CommandOutcome::KilledWithLiveTap);
 }
 
+/// Exceeds the sum of a trace, and is below the limit of an impossible record.
+const LAST_ROW_BYTES: u64 = 1 << 40;
+
 enum CommandOutcome {
     Resumed,
     Killed,
@@ -208,16 +211,13 @@ fn check_concurrent_repeats(outcome: CommandOutcome) {
     std::io::Read::read_exact(file_tap.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
     file_tap.send_signal(Signal::STOP);
     // Its size shows that the rows before it are saved.
-    let last_row = format!(
-        "1577836800,1577836800,47,192.0.2.1,192.0.2.2,0,0,{},,,,,,,,\n",
-        1_u64 << 50
-    );
+    let last_row = format!("1577836800,1577836800,47,192.0.2.1,192.0.2.2,0,0,{LAST_ROW_BYTES},,,,,,,,\n");
     std::io::Write::write_all(
         live.0.stdin.as_mut().unwrap(),
         (other_rows.to_owned() + &last_row).as_bytes(),
     )
     .unwrap();
-    wait_for_counter("/bytes", 1 << 50);
+    wait_for_counter("/bytes", LAST_ROW_BYTES);
     let is_resumed = matches!(outcome, CommandOutcome::Resumed);
     file_tap.send_signal(if is_resumed { Signal::CONT } else { Signal::KILL });
     match outcome {
@@ -237,7 +237,8 @@ fn check_concurrent_repeats(outcome: CommandOutcome) {
     drop(live.0.stdin.take());
     live.wait_for_success();
     let parse_bytes = |row: &str| row.split(',').nth(7).unwrap().parse::<u64>().unwrap();
-    let expected_bytes = text.lines().skip(1).map(parse_bytes).sum::<u64>() + (1 << 50);
+    let expected_bytes = text.lines().skip(1).map(parse_bytes).sum::<u64>() + LAST_ROW_BYTES;
+    assert!(expected_bytes < 2 * LAST_ROW_BYTES);
     wait_until(|| {
         let reports: Vec<serde_json::Value> = serde_json::from_str(&cluster.fetch_report()).unwrap();
         let rows = reports.iter().map(|report| &report["taps"][0]);
