@@ -9,7 +9,6 @@
   system. A withdrawal frees its space.
 - **Cost.** That command waits earlier.
 - **Test.** `test_other_tap_saves_after_file_larger_than_disks`.
-- **Remains.** A live tap's batches advance its watermark, so its future-dated records can fill the disks until they are withdrawn.
-  `test_other_tap_saves_after_live_input_larger_than_disks[not-withdrawn]` shows it, and passes with a withdrawal. Reserving the 15%
-  against these batches too was rejected: the refusal stops the watermark that frees other taps' backlog, so one future-dated record of
-  a quiet link could block a cluster that would have recovered. A tap cannot send its watermark ahead of a refused batch.
+- **Live input.** A live tap's batches advance its watermark, so the reserve did not apply to them. Applying it was rejected: the
+  refusal stops the watermark that frees other taps' backlog. A live tap now rejects records that are over a day ahead, and marks
+  the time of their arrival. `test_other_tap_saves_after_live_input_larger_than_disks` covers it.

@@ -257,7 +257,10 @@ impl<B: Backend> PlanDriver<'_, B> {
         match result {
             Err(error) if format!("{error:#}").contains("refused") => {
                 tracing::info!("{error:#}");
-                self.observations.refusals.push(format!("{error:#}"));
+                // The words before the cause have a random path.
+                let message = format!("{error:#}");
+                let cause = message.split_once("refused").unwrap_or_default().1;
+                (self.observations.refusals).push(cause.trim_start_matches([',', ' ']).to_owned());
                 Ok(false)
             }
             result => result.map(|()| true),
