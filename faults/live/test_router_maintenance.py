@@ -142,6 +142,10 @@ def test_replay_of_earlier_time_with_idle_period_leaves_no_mark(cluster, version
     cluster.wait_until_saved(tap)
     tap.stop_process()
     cluster.publish_hours()
+    # The numbers cannot show that the second process has sent all its messages.
+    assert [entry["cause"] for entry in cluster.list_unproven()] == ["gap"]
+    cluster.run_command("exporters", "retire", "--link", "a", "127.0.0.1/1", "--at", get_export_time(179))
+    cluster.wait_until_published()
     assert cluster.is_complete(), cluster.get_defects()
 
 

@@ -83,4 +83,6 @@ def test_last_retraction_of_tap_cancels_no_mark_of_file(cluster, has_gap):
         del messages[44]
     cluster.send_file("replacement.ipfix", b"".join(messages.values()))
     cluster.publish_hours()
+    # The file replaces the withdrawn messages of domain 1 with those of domain 3.
+    cluster.run_remedy("withdrawn")
     assert cluster.is_complete(start=start, end=end) != has_gap

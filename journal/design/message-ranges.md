@@ -78,3 +78,16 @@ A node may return to 0.4.0 until `nodes finish-upgrade`. A tap sends no evidence
 
 Nearer sequence numbers used to decide whose templates a standby took. They prove nothing, because each destination gets the same records. Without a common message, data now waits for the standby's own template
 unless `template_ids = "shared"` is declared. The design gave the data up after the timeout. It then gets the saved template instead, unless `per-destination` is declared: a later, different definition still marks it.
+
+## Found by the existing tests
+
+- **Ages.** One record of an unset clock made every gap reach back for years. `combine_ages_ms` ignores an age of more than 32 days beside
+  a younger one, as the tap's own marks do. The loss of such an old record is then not marked in its interval.
+- **Clock steps.** Only the first message after a jump of the export time is a step. Each step begins a run.
+- **A file over a live gap.** An unnamed file never joins the run of a named stream, so its resent ranges are subtracted even if they
+  continue the file's own run.
+
+## Open
+
+- The tap's own gap marks remain beside the function. They are in N681, N738, N756, N682, N774 and K65, and depend on the order of files.
+- Files of two `--exporter` names with one domain id share a decoder session, and so its rates and running totals.

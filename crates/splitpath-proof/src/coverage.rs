@@ -5,7 +5,9 @@ use crate::matching::{Matching, Succession};
 use crate::run::{Ending, MAX_REORDER_MS, Run, may_be_same_domain};
 use crate::{Cause, Finding, LinkProof, Rule};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
-use splitpath_record::{ALL_TIME_MS, Assumption, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet};
+use splitpath_record::{
+    ALL_TIME_MS, Assumption, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet, combine_ages_ms,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -79,7 +81,7 @@ impl<'a> Evaluation<'a> {
         let mut max_ages_ms = BTreeMap::new();
         for run in proof.runs.iter().filter(|run| run.record_time_ms.is_some()) {
             let max_age_ms = max_ages_ms.entry(run.stream).or_default();
-            *max_age_ms = run.max_age_ms.max(*max_age_ms);
+            *max_age_ms = combine_ages_ms(run.max_age_ms, *max_age_ms);
         }
         Self {
             retired_ends: find_retired_ends(&matching, conditions.exporters),
@@ -131,7 +133,7 @@ impl<'a> Evaluation<'a> {
             .max_ages_ms
             .iter()
             .filter(|(other, _)| may_be_same_domain(**other, stream));
-        ages_ms.map(|(_, &age_ms)| age_ms).max()
+        ages_ms.map(|(_, &age_ms)| age_ms).reduce(combine_ages_ms)
     }
 
     /// Returns the longest time from the start of a record of the run `index` to its export.

@@ -6,8 +6,10 @@ use crate::run::{Ending, MAX_COMPARABLE_COUNT, Run, insert_run, may_be_same_doma
 use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, StreamPattern};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Closure, ContentDigest, CoverageEvidence, ExportStream, MessageRange, SequenceSet};
-use std::collections::{BTreeMap, BTreeSet};
+use splitpath_record::{
+    Closure, ContentDigest, CoverageEvidence, ExportStream, MessageRange, SequenceSet, combine_ages_ms,
+};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,15 @@ pub struct BatchContext {
     pub withdrawal_count: u64,
     /// At least the batch's watermark, and at most the link's current one.
     pub watermark_ms: u64,
+}
+
+/// Whether ranges of one stream and batch have a message that was saved before, and whether the tap knew that.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Repetition {
+    #[default]
+    None,
+    Noticed,
+    Unnoticed,
 }
 
 impl LinkProof {
@@ -63,10 +74,20 @@ impl LinkProof {
             (self.list_saved_overlaps(&Run::from(*range), history)).any(|saved| saved.digests.iter().any(is_shared))
                 && range.record_time_ms.is_some()
         };
-        let repeated_streams = BTreeSet::from_iter(ranges().filter(has_saved_message).map(|range| range.stream));
+        // A repetition that the tap has noticed is no sign that it has missed others.
+        let mut repeated_streams = BTreeMap::<_, Repetition>::new();
+        for range in ranges().filter(has_saved_message) {
+            let repetition = if range.is_resent {
+                Repetition::Noticed
+            } else {
+                Repetition::Unnoticed
+            };
+            let greatest = repeated_streams.entry(range.stream).or_default();
+            *greatest = repetition.max(*greatest);
+        }
         for range in ranges() {
-            let is_repeated = repeated_streams.contains(&range.stream);
-            let is_resent = self.add_range(range, is_repeated, context.withdrawal_count, history, &mut doubts);
+            let repetition = repeated_streams.get(&range.stream).copied().unwrap_or_default();
+            let is_resent = self.add_range(range, repetition, context.withdrawal_count, history, &mut doubts);
             let range = MessageRange {
                 is_resent,
                 ..range.clone()
@@ -101,18 +122,16 @@ impl LinkProof {
             .filter(move |range| runs.iter().any(|run| run.may_share_message(&Run::from(*range))))
     }
 
-    /// `is_repeated`: other ranges of its stream and batch have a message that was saved before.
-    ///
     /// Returns whether it repeats input that is not known here, such as that of a stream which is read later.
     fn add_range(
         &mut self,
         range: &MessageRange,
-        is_repeated: bool,
+        repetition: Repetition,
         withdrawal_count: u64,
         history: &RangeHistory,
         doubts: &mut Doubts,
     ) -> bool {
-        let mut part = Run::from(range);
+        let (mut part, is_repeated) = (Run::from(range), repetition != Repetition::None);
         let record_time_ms = align_to_intervals(part.record_time_ms.clone().unwrap_or_default());
         let (mut is_restoring, mut is_replacing) = (false, false);
         let mut numbered_ms = record_time_ms.clone();
@@ -134,7 +153,7 @@ impl LinkProof {
             true => self.subtract_saved(&part, history),
             false => None,
         };
-        if pieces.is_some() && is_repeated && !is_resent {
+        if pieces.is_some() && repetition == Repetition::Unnoticed && !is_resent {
             doubts.add_marks(part.stream, Cause::Duplicate, &record_time_ms);
         }
         let is_enclosing =
@@ -162,9 +181,14 @@ impl LinkProof {
             (self.runs.iter())
                 .any(|run| run.may_share_message(saved) && run.first_ms >= part.first_ms && run.get_offset(part) < 0)
         };
+        // Only outside withdrawn time does `is_resent` show that the tap has found its records saved.
+        let has_saved_records = part.is_resent
+            && (part.record_time_ms.clone()).is_some_and(|time_ms| self.withdrawn_ms.is_disjoint(&time_ms.into()));
+        // A run of `part.stream` never joins the run of the same router under another name, which would fill its gap.
+        let is_original = |saved: &Run| has_saved_records && saved.stream != part.stream;
         let saved = (self.list_saved_overlaps(part, history).map(Run::from))
             .filter(|saved| saved.number_count.max(part.number_count) < MAX_COMPARABLE_COUNT)
-            .filter(|saved| !is_continuation || is_of_later_run(saved));
+            .filter(|saved| !is_continuation || is_of_later_run(saved) || is_original(saved));
         let saved = Vec::from_iter(saved);
         (!saved.is_empty()).then(|| saved.iter().fold(vec![part.clone()], subtract_from_all))
     }
@@ -191,7 +215,7 @@ impl LinkProof {
     /// Returns the greatest age of a record of the domain of `stream`.
     pub(crate) fn find_max_age_ms(&self, stream: ExportStream) -> u64 {
         let runs = self.runs.iter().filter(|run| may_be_same_domain(run.stream, stream));
-        runs.map(|run| run.max_age_ms).max().unwrap_or(0)
+        runs.map(|run| run.max_age_ms).fold(0, combine_ages_ms)
     }
 
     /// Returns the streams that `pattern` selects, each with the export time of its last message.
@@ -215,12 +239,16 @@ impl LinkProof {
                 self.closed_until_ms = self.closed_until_ms.max(watermark_ms);
             }
             Closure::Retired { address, domain } => {
-                for (stream, last_ms) in self.list_last_messages(StreamPattern { address, domain }) {
-                    let runs = self
-                        .runs
-                        .iter_mut()
-                        .filter(|run| (run.stream, run.last_ms) == (stream, last_ms));
-                    runs.for_each(|run| run.ending = Ending::Retired);
+                // Routers that share a stream each have an end of their own. An end before a later start can be a gap.
+                for index in 0..self.runs.len() {
+                    let run = &self.runs[index];
+                    let is_successor =
+                        |next: &Run| next.stream == run.stream && run.last_ms < next.last_ms && run.may_precede(next);
+                    if (StreamPattern { address, domain }).matches_stream(run.stream)
+                        && !self.runs.iter().any(is_successor)
+                    {
+                        self.runs[index].ending = Ending::Retired;
+                    }
                 }
             }
         }

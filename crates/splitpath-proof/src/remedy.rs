@@ -262,7 +262,7 @@ impl CommandWriter<'_> {
         let (cause, text, command) = match finding.cause {
             Cause::Gap => (
                 "gap",
-                "lacks messages. Send the files that have them. If another collector has the same records, withdraw these and send its files".into(),
+                "lacks messages. Send the files that have them. If another collector has the same records, withdraw these and send its files. If its numbering is not the standard one, declare that with `splitpath exporters set` first".into(),
                 self.format_withdrawal(finding),
             ),
             Cause::Restart => {

@@ -1,7 +1,7 @@
 //! A chain of message ranges without a gap, and the arithmetic on its wrapping sequence numbers.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{ExportStream, MessageRange, cover_times};
+use splitpath_record::{ExportStream, MessageRange, combine_ages_ms, cover_times};
 use std::ops::Range;
 
 /// An exporter with several threads can give consecutive messages export times that go back by up to this.
@@ -108,7 +108,7 @@ impl Run {
         self.last_ms = self.last_ms.max(other.last_ms);
         self.record_time_ms = cover_times(self.record_time_ms.take(), other.record_time_ms);
         self.copy_time_ms = cover_times(self.copy_time_ms.take(), other.copy_time_ms);
-        self.max_age_ms = self.max_age_ms.max(other.max_age_ms);
+        self.max_age_ms = combine_ages_ms(self.max_age_ms, other.max_age_ms);
         self.max_silence_ms = self.max_silence_ms.max(other.max_silence_ms);
         self.is_resent &= other.is_resent;
         self.has_gaps |= other.has_gaps;

@@ -468,3 +468,48 @@ fn one_explanation_covers_all_values_of_a_minimum() {
     assert_eq!(explanation.from.as_deref(), Some("2000-04-10T00:00:00Z"));
     assert!(explanation.command.ends_with("--value export_delay=99s"));
 }
+
+#[test]
+fn retired_exporter_option_closes_each_end_of_its_stream_and_no_gap() {
+    let (mut link, closure) = (
+        Link::default(),
+        Closure::Retired {
+            address: None,
+            domain: Some(1),
+        },
+    );
+    for (first_number, minutes) in [(1 << 30, 0..90), (500, 0..60), (500, 70..END_MINUTE)] {
+        link.send_minutes(create_router(0, 1, first_number), minutes);
+    }
+    link.add_closure(closure);
+    assert_eq!(link.close_input(), [(55, 75)]);
+}
+
+#[test]
+fn unnamed_file_that_overlaps_both_sides_of_a_live_gap_fills_it() {
+    let ([live, file], mut link) = ([1, 0].map(|octet| create_router(octet, 1, 500)), Link::default());
+    link.send_minutes(live, 0..30);
+    link.send_minutes(live, 40..END_MINUTE);
+    link.resend_minutes(file, 25..30);
+    link.send_minutes(file, 30..40);
+    link.resend_minutes(file, 40..50);
+    assert_eq!(link.close_input(), []);
+}
+
+#[test]
+fn file_with_all_messages_fills_the_gaps_between_alternate_messages() {
+    let (router, mut link) = (create_router(0, 1, 500), Link::default());
+    link.send_ranges(router.list_ranges(0..END_MINUTE + 1).into_iter().step_by(2).collect());
+    link.resend_minutes(router, 0..END_MINUTE + 1);
+    assert_eq!(link.close_input(), []);
+}
+
+#[test]
+fn record_of_an_unset_clock_does_not_extend_the_mark_of_a_gap() {
+    let (router, mut link) = (create_router(1, 1, 500), Link::default());
+    let mut ranges = router.list_ranges(0..60);
+    ranges[0].max_age_ms = 90 * DAY_MS;
+    link.send_ranges(ranges);
+    link.send_minutes(router, 70..END_MINUTE);
+    assert_eq!(link.close_input(), [(55, 75)]);
+}

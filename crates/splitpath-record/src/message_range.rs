@@ -1,9 +1,13 @@
 //! Consecutive IPFIX or NetFlow messages whose records are saved.
 
-use crate::time::INTERVAL_MS;
+use crate::MAX_RECORD_DURATION_MS;
+use crate::time::{DAY_MS, INTERVAL_MS};
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 use std::ops::{Range, RangeInclusive};
+
+/// Beside younger records, an older one was dated by a clock that was not yet set.
+pub const MAX_PLAUSIBLE_AGE_MS: u64 = MAX_RECORD_DURATION_MS + DAY_MS;
 
 /// Covers the sets, the domain, the sequence number and the export time of one message. Zero if it is unknown.
 pub type ContentDigest = [u8; 6];
@@ -74,13 +78,20 @@ impl MessageRange {
         self.export_time_ms = *self.export_time_ms.start()..=*next.export_time_ms.end();
         self.digests[1] = next.digests[1];
         self.record_time_ms = cover_times(self.record_time_ms.take(), next.record_time_ms.clone());
-        self.max_age_ms = self.max_age_ms.max(next.max_age_ms);
+        self.max_age_ms = combine_ages_ms(self.max_age_ms, next.max_age_ms);
     }
 
     /// Returns the numbers of the intervals that `record_time_ms` touches.
     pub(crate) fn get_record_intervals(&self) -> Option<Range<u64>> {
         (self.record_time_ms.as_ref()).map(|time_ms| time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS))
     }
+}
+
+/// Returns the greater age, unless that exceeds [`MAX_PLAUSIBLE_AGE_MS`] and the other one is plausible and positive.
+pub fn combine_ages_ms(first_ms: u64, second_ms: u64) -> u64 {
+    std::cmp::max_by_key(first_ms, second_ms, |&age_ms| {
+        ((1..=MAX_PLAUSIBLE_AGE_MS).contains(&age_ms), age_ms)
+    })
 }
 
 /// Returns the least range that covers both arguments.

@@ -14,4 +14,5 @@ Found by the model tester of known issues.
 - **No fix for the rest.** After a power loss, segments that were truncated before their last batch equal segments to which it was
   never written. A write that was not synced can also leave zeros, or no file. The first needs a mark, and the second none. One
   intact copy tells them apart, so this takes two disks that lose synced data at once.
-  `test_truncated_last_batches_are_marked[all-copies]` fails.
+- **IPFIX and NetFlow.** A live stream whose tap has not stopped in order has an open end, which `--until` does not close. So
+  `test_truncated_last_batches_are_marked[all-copies]` passes. Text has no message ranges, and its loss is still not noticed.
