@@ -267,7 +267,8 @@ impl Coordinator {
         let services = &*self.services;
         let state = services.control.get_state();
         let live = &state.processing.live;
-        let counted_ms = state.archive.published_until_ms..align_down(live.summed_until_ms, INTERVAL_MS);
+        let counted_until_ms = (live.summed_until_ms).saturating_sub(state.settings.join.get_lookahead_ms());
+        let counted_ms = state.archive.published_until_ms..align_down(counted_until_ms, INTERVAL_MS);
         let counters = services.archive.list_pending_counters(&state, counted_ms).await?;
         let input = (counters, state.processing.sums_version, state.links.get_version());
         if checked_input.as_ref() == Some(&input) {

@@ -1,0 +1,104 @@
+# Journal
+
+Why splitpath is built as it is: each problem, the options with their numbers, and what failed. An entry describes the code of its
+time. [The manual](../README.md#manual) describes today's.
+
+| directory | content |
+|---|---|
+| [design](#design-decisions) | one file for each key decision |
+| [measurements](#measurements) | runs whose subject is the whole system |
+| [experiments](experiments) | the code of rejected designs, outside the build |
+| [bugs](bugs) | one file for each bug or kind of bug, by area. A name begins with the bug's id |
+
+## Design decisions
+
+- [ambiguous-input](design/ambiguous-input.md): Ambiguous input: state the assumption, and let a profile settle it
+- [assignment](design/assignment.md): Partition assignment
+- [bills](design/bills.md): Bills
+- [block-format](design/block-format.md): Block format: 40 bytes and 150 ns per flow
+- [bounded-work](design/bounded-work.md): Bounded responses and memory
+- [breakdown](design/breakdown.md): Top servers of a label
+- [capacity-trend](design/capacity-trend.md): Capacity trend
+- [checkpoint-spacing](design/checkpoint-spacing.md): Distance between checkpoints
+- [closing-step](design/closing-step.md): From the last watermark to the report
+- [cluster-clock](design/cluster-clock.md): The cluster's clock, and files beside a live tap
+- [columnar-decoder](design/columnar-decoder.md): A columnar decoder
+- [completeness-proof](design/completeness-proof.md): Completeness by proof
+- [control-state](design/control-state.md): A small control state
+- [corrections-of-single-records](design/corrections-of-single-records.md): A file that resembles one saved record is refused
+- [corrections](design/corrections.md): Corrections
+- [coverage](design/coverage.md): Coverage, effective dates and alarms
+- [dashboard](design/dashboard.md): Dashboard
+- [data-loss](design/data-loss.md): Continuing after every copy is lost
+- [decoder-speed](design/decoder-speed.md): Decoder speed: from message bytes to a batch
+- [default-rules](design/default-rules.md): Default rules
+- [dispute-fit](design/dispute-fit.md): Fitting a dispute's causes on imperfect samples
+- [disputes](design/disputes.md): Disputes
+- [exporter-semantics](design/exporter-semantics.md): Exporter semantics
+- [extra-delay](design/extra-delay.md): A live tap absorbs steady lateness
+- [failover](design/failover.md): Failover time, and faults that the simulator missed
+- [file-input](design/file-input.md): File input: watermarks, resumption and parsing
+- [generator](design/generator.md): A stateless trace generator
+- [hedged-reads](design/hedged-reads.md): Hedged reads
+- [hot-keys](design/hot-keys.md): Hot keys
+- [interface-counters](design/interface-counters.md): Checking flows against interface counters
+- [join-design](design/join-design.md): The join's design: hash or sort, slice length, idle flows, checkpoints
+- [join-speed](design/join-speed.md): The node's CPU time per flow
+- [large-corrections](design/large-corrections.md): Corrections and publications at 240 nodes
+- [late-records](design/late-records.md): Corrections that scale
+- [links](design/links.md): Several links from one export
+- [live-taps](design/live-taps.md): Live taps
+- [log-index](design/log-index.md): The log's index and its recovery
+- [memory-budget](design/memory-budget.md): Flows beyond the memory budget
+- [message-ranges](design/message-ranges.md): Message ranges: what a tap saves as proof
+- [missing-row-files](design/missing-row-files.md): Missing files of nfdump
+- [node-memory](design/node-memory.md): Allocator settings and page faults
+- [node-speed](design/node-speed.md): The nodes' CPU time on the live path
+- [oldest-peer](design/oldest-peer.md): A rolling upgrade starts from 0.4.0
+- [operator-confirmed-recovery](design/operator-confirmed-recovery.md): Recovery asks the operator
+- [overload](design/overload.md): Overload slows a cluster, and never collapses it
+- [prefetch](design/prefetch.md): Fetching a slice while it fills
+- [query-memory](design/query-memory.md): The memory and priority of queries
+- [rendezvous](design/rendezvous.md): Where the two halves of a flow meet
+- [repeated-input](design/repeated-input.md): Repeated input: the ledger
+- [report-archive](design/report-archive.md): Where published versions are stored, and in what layout
+- [retention](design/retention.md): Retention and full disks
+- [rule-matching](design/rule-matching.md): Rule matching
+- [running-totals-in-files](design/running-totals-in-files.md): Running totals in files that are sent again
+- [save-cost](design/save-cost.md): The CPU time of saving, transport and timers
+- [save-protocol](design/save-protocol.md): Save protocol
+- [security](design/security.md): Credentials and transport security
+- [segment-io](design/segment-io.md): Buffered, direct or recycled segments
+- [shedding](design/shedding.md): Shedding classification
+- [silent-exporters](design/silent-exporters.md): Losses that no sequence number shows
+- [simulator](design/simulator.md): The simulator and what it found
+- [spool-speed](design/spool-speed.md): The live tap outside its decoder
+- [stale-edits](design/stale-edits.md): Edits from an old view, and changes without a response
+- [stalls](design/stalls.md): Stalls, and numbers after a restore
+- [standby](design/standby.md): Standby taps
+- [state-crate](design/state-crate.md): The control state is a crate of its own
+- [stored-formats](design/stored-formats.md): Stored formats and upgrades
+- [tap-speed](design/tap-speed.md): Tap speed: vector parsers and a branch-free builder
+- [text-parsing](design/text-parsing.md): Text parsing on portable vector instructions
+- [totals](design/totals.md): Summing totals
+- [transport](design/transport.md): CPU per byte between processes
+- [two-level-routing](design/two-level-routing.md): Two-level routing of fetches
+- [vector-decoding](design/vector-decoding.md): Vector instructions in the live tap
+- [vector-join](design/vector-join.md): Vector instructions and cache order in scatter and join
+- [voter-recovery](design/voter-recovery.md): A voter with an old disk
+- [withdrawal](design/withdrawal.md): Withdrawing records
+- [zones](design/zones.md): Zones and placement
+
+## Measurements
+
+- [backlog](measurements/backlog.md): Clearing a backlog
+- [baseline](measurements/baseline.md): Baseline
+- [cluster-delays](measurements/cluster-delays.md): Where the time goes on separate machines
+- [correction-runs](measurements/correction-runs.md): Runs with late taps, late records, overload and retention
+- [fault-runs](measurements/fault-runs.md): Faults on separate machines
+- [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
+- [full-load](measurements/full-load.md): Proving the full load, and ten times it
+- [promise-audit](measurements/promise-audit.md): Promise audit
+- [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
+- [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
+- [traffic-mixes](measurements/traffic-mixes.md): The cost of unusual traffic
