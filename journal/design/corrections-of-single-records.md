@@ -30,3 +30,5 @@ nothing (K10). Ledgers and blocks of old releases could not decide some records,
   own key hot.
 - "The command's timeout is the only hole past retention" (N740). The live tap also continued after a release with a ledger that it had
   opened before, so it now marks its reserved records past retention.
+
+The four links of a real campus hour (101,418 rows) have no two records with one key, equal times and other bytes, in milliseconds or in seconds.

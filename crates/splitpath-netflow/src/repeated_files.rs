@@ -1,6 +1,5 @@
 //! What a collector knows about messages and running totals that files deliver again.
 
-use crate::file_gaps::FileGaps;
 use crate::interim::InterimTable;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage};
 use crate::sampling::MAX_OPTIONS_INTERVAL_MS;
@@ -167,12 +166,6 @@ impl Collector {
     pub fn awaits_late_file(&self, findings: &FileFindings) -> bool {
         findings.earlier_messages.reaches_messages(&findings.messages)
             && self.file_gaps.is_continued_by(&findings.messages)
-    }
-
-    /// For the collector of resent files, returns whether it has messages, but of no domain of the file with `findings`.
-    pub fn lacks_resent_domains(&self, findings: &FileFindings) -> bool {
-        let [own, added] = [&self.interim_table.counted_messages, &findings.messages].map(FileGaps::list_domains);
-        !own.is_empty() && !added.is_empty() && own.is_disjoint(&added)
     }
 
     pub fn extend_unknown_time(&mut self, until_ms: u64) {

@@ -205,7 +205,8 @@ impl FlowConverter<'_, '_> {
             sender: self.destination.exporter,
             domain: self.destination.domain,
             type_of_service: self.context.type_of_service,
-            has_jitter: is_collected || chunk.has_target(Target::StartDelta),
+            has_jitter: is_collected && declared.is_none_or(|profile| profile.has_start_jitter != Some(false))
+                || chunk.has_target(Target::StartDelta),
             stream,
             active_timeout_ms: (declared.and_then(|profile| profile.active_timeout_ms))
                 .or(self.context.active_timeout_ms),

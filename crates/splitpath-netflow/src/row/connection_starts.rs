@@ -17,9 +17,14 @@ pub enum ConnectionEvent {
 }
 
 impl Collector {
-    /// Returns the start of a connection, or `None` for a teardown without a known one. `ids` has a hash of the exporter
-    /// and one of the connection. `time_ms` is from the row's stated start to its event.
-    pub fn find_connection_start(&mut self, ids: [u64; 2], event: ConnectionEvent, time_ms: Range<u64>) -> Option<u64> {
+    /// Returns the start of a connection. If its bytes may count twice or at another time, also returns the end of that time.
+    /// `ids` has a hash of the exporter and one of the connection. `time_ms` is from the row's stated start to its event.
+    pub fn find_connection_start(
+        &mut self,
+        ids: [u64; 2],
+        event: ConnectionEvent,
+        time_ms: Range<u64>,
+    ) -> (u64, Option<u64>) {
         let [exporter_key, connection_key] = ids.map(|id| [id, mix_words(id, id)]);
         let table = &mut self.interim_table;
         let event_ms = time_ms.end;
@@ -31,15 +36,20 @@ impl Collector {
         // One earlier start shows that the exporter's rows keep their starts.
         if table.totals.remove_half(exporter_key).is_some() || !time_ms.is_empty() {
             table.totals.insert_half(exporter_key, create_entry(time_ms.start));
-            return Some(time_ms.start);
+            return (time_ms.start, None);
         }
-        let known_ms = (table.totals.remove_half(connection_key))
-            .and_then(|entry| entry.stated_start)
-            .filter(|&start_ms| start_ms <= event_ms);
-        let start_ms = match (event, known_ms) {
+        let mut known = table.totals.remove_half(connection_key);
+        if let Some(mut entry) = known.take_if(|entry| entry.stated_start > Some(event_ms)) {
+            // The start identifies the sum of the updates, so the teardown cannot subtract those before it.
+            entry.state.lacks_history |= event != ConnectionEvent::Creation;
+            table.totals.insert_half(connection_key, entry);
+            return (event_ms, (event != ConnectionEvent::Creation).then_some(entry.end_ms));
+        }
+        let lacks_history = event != ConnectionEvent::Creation && known.is_some_and(|entry| entry.state.lacks_history);
+        let start_ms = match (event, known.and_then(|entry| entry.stated_start)) {
             (ConnectionEvent::Creation, _) => event_ms,
             (_, Some(start_ms)) => start_ms,
-            (ConnectionEvent::Teardown, None) => return None,
+            (ConnectionEvent::Teardown, None) => return (event_ms, Some(event_ms)),
             (ConnectionEvent::Update, None) => {
                 // A start before a recent loss of the table keeps the teardown from counting earlier updates again.
                 let lost_ms = table.overflowed_until_ms.max(table.unknown_until_ms);
@@ -51,7 +61,12 @@ impl Collector {
                 }
             }
         };
-        table.totals.insert_half(connection_key, create_entry(start_ms));
-        Some(start_ms)
+        let mut entry = create_entry(start_ms);
+        entry.state.lacks_history = lacks_history;
+        table.totals.insert_half(connection_key, entry);
+        (
+            start_ms,
+            (lacks_history && event == ConnectionEvent::Teardown).then_some(event_ms),
+        )
     }
 }

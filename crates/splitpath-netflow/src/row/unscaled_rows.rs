@@ -1,11 +1,7 @@
-//! Marks the rows that another collector has left unscaled although their exporter samples, as nfcapd does from its
+//! Finds the rows that another collector may have left unscaled although their exporter samples, as nfcapd does from its
 //! start until the next options record.
 
-use crate::sampling::limit_unscaled_period;
-use crate::{Defect, DefectKind, Output};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{SequenceSet, SourceQuality};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -16,7 +12,7 @@ const MAX_SCOPE_COUNT: usize = 4096;
 struct ScopeTimes {
     /// Covers the ends of the scaled rows.
     scaled_ms: Option<Range<u64>>,
-    /// Covers the unscaled rows that are not marked.
+    /// Covers the unscaled rows that `add_row` has not returned.
     unscaled_ms: Option<Range<u64>>,
     latest_end_ms: u64,
 }
@@ -25,9 +21,6 @@ struct ScopeTimes {
 pub(crate) struct UnscaledRows {
     /// By `CollectedRow::sampling_scope`.
     scopes: BTreeMap<u64, ScopeTimes>,
-    /// The intervals that need no further mark for each of their rows.
-    #[serde(skip)]
-    marked_ms: SequenceSet,
 }
 
 fn extend_range(range: &mut Option<Range<u64>>, added: Range<u64>) {
@@ -35,51 +28,21 @@ fn extend_range(range: &mut Option<Range<u64>>, added: Range<u64>) {
     *range = range.start.min(added.start)..range.end.max(added.end);
 }
 
-fn report_mark(time_ms: Range<u64>, output: &mut dyn Output) {
-    output.report_defect(&Defect {
-        kind: DefectKind::Loss(&SourceQuality::new_mark()),
-        cause: "unscaled rows precede scaled ones of the same interfaces, as after a restart of nfcapd, so their intervals \
-                are partial; start nfcapd with -s RATE, or give --sampling-interval 1 if those rows are unsampled",
-        content: &[],
-        time_ms: Some(time_ms),
-    });
-}
-
 impl UnscaledRows {
-    /// `time_ms` includes the row's end.
-    pub fn add_row(&mut self, scope: u64, is_scaled: bool, time_ms: Range<u64>, output: &mut dyn Output) {
-        let end_ms = time_ms.end;
+    /// Once `scope` has had a scaled row, returns the times of its unscaled ones since the last call.
+    pub fn add_row(&mut self, scope: u64, is_scaled: bool, time_ms: Range<u64>) -> Option<Range<u64>> {
         let times = self.scopes.entry(scope).or_default();
-        times.latest_end_ms = times.latest_end_ms.max(end_ms);
-        if is_scaled {
-            extend_range(&mut times.scaled_ms, end_ms..end_ms);
-            if let Some(unscaled_ms) = times.unscaled_ms.take_if(|unscaled_ms| unscaled_ms.end <= end_ms) {
-                report_mark(limit_unscaled_period(unscaled_ms), output);
-            }
-        } else if let Some(scaled_ms) = &times.scaled_ms
-            && (scaled_ms.start.saturating_sub(HOUR_MS)..scaled_ms.end).contains(&end_ms)
-        {
-            // A backfill that reaches the first scaled row gets the marks that it would have got before that row.
-            if end_ms <= scaled_ms.start
-                && let Some(unscaled_ms) = times.unscaled_ms.take_if(|unscaled_ms| unscaled_ms.end <= end_ms)
-            {
-                let period_ms = limit_unscaled_period(unscaled_ms.start..scaled_ms.start);
-                if period_ms.start < unscaled_ms.end {
-                    report_mark(period_ms.start..unscaled_ms.end, output);
-                }
-            }
-            let intervals_ms = SequenceSet::from(time_ms.clone()).align_ranges(INTERVAL_MS);
-            if !intervals_ms.is_subset(&self.marked_ms) {
-                self.marked_ms = self.marked_ms.union(&intervals_ms);
-                report_mark(time_ms, output);
-            }
-        } else {
-            extend_range(&mut times.unscaled_ms, time_ms);
+        times.latest_end_ms = times.latest_end_ms.max(time_ms.end);
+        match is_scaled {
+            true => extend_range(&mut times.scaled_ms, time_ms.end..time_ms.end),
+            false => extend_range(&mut times.unscaled_ms, time_ms),
         }
+        let unscaled_ms = times.unscaled_ms.take_if(|_| times.scaled_ms.is_some());
         if self.scopes.len() > MAX_SCOPE_COUNT {
             let mut scopes = Vec::from_iter(std::mem::take(&mut self.scopes));
             scopes.sort_by_key(|(_, times)| times.latest_end_ms);
             self.scopes.extend(scopes.drain(MAX_SCOPE_COUNT / 2..));
         }
+        unscaled_ms
     }
 }

@@ -78,14 +78,11 @@ impl ExporterStates {
             if may_repeat_totals || time_ms.contains(end_ms) {
                 continued_times = Some(scan_file(state)?);
             } else if state.has_repeated_starts() {
-                // The files of several routers alternate, and end at different times.
-                continued_times = Some(scan_file(state)?).filter(|times| {
-                    // Without its predecessor, a record would start before those of the file's first reading.
-                    let has_predecessors = (time_ms.start..=*end_ms).contains(&times.time_ms.get_bounds().start);
-                    times.findings.overtaken_records.is_empty()
-                        && (state.is_continued_by_resent_file(&times.findings)
-                            || time_ms.start <= *end_ms && state.lacks_resent_domains(&times.findings)
-                            || has_predecessors)
+                // The files of several routers alternate, and end at different times. The comparison refuses a record
+                // whose predecessor the state lacks.
+                continued_times = Some(scan_file(state)?).filter(|FileTimes { findings, .. }| {
+                    findings.overtaken_records.is_empty()
+                        && (time_ms.start <= *end_ms || state.is_continued_by_resent_file(findings))
                 });
             }
         }

@@ -26,7 +26,7 @@ const PROFILE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredTextState {
-    /// The digest of each run's first record, and whether that run began without state. The latest run is last.
+    /// The digest of each run's first record, and whether that run began without flows. The latest run is last.
     runs: Vec<(u64, bool)>,
     /// The encoded collector before the latest run, or nothing.
     previous_state: Vec<u8>,
@@ -128,8 +128,8 @@ impl<'a> TextState<'a> {
         }
         stored.runs.retain(|run| run.0 != digest);
         stored.runs.drain(..stored.runs.len().saturating_sub(MAX_RUN_COUNT));
-        stored.runs.push((digest, stored.previous_state.is_empty()));
         let mut collector = Collector::decode(&stored.previous_state).unwrap_or_default();
+        stored.runs.push((digest, collector.is_empty()));
         let latest_ms = collector.get_latest_row_ms();
         let is_old = end_ms + MAX_ROW_OVERLAP_MS < latest_ms;
         if run_index.is_none() && is_old && !self.continues_rows(input, collector.clone()) {
@@ -184,12 +184,13 @@ impl<'a> TextState<'a> {
         }
     }
 
-    /// Stores the state of `decoder` if later records can depend on it. Without it, the next run marks its totals.
+    /// Stores as much of the state of `decoder` as later rows can depend on. Without it, the next run marks its totals.
     pub fn store_state(self, decoder: &mut dyn Decoder) {
-        let state = inspect_collector(decoder, |collector| {
-            collector.has_continued_flows().then(|| collector.encode())
+        let state = inspect_collector(decoder, |collector| match collector.has_continued_flows() {
+            true => collector.encode(),
+            false => collector.copy_row_scaling().encode(),
         });
-        if let Some((stored, state)) = self.stored.zip(state) {
+        if let Some(stored) = self.stored {
             let content = postcard::to_vec(&StoredTextState { state, ..stored }).expect("the state is serializable");
             let directory = &self.intake.directory;
             let path = directory.path.join(FILE_NAME);

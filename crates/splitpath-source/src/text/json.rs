@@ -207,7 +207,7 @@ impl Decoder for JsonDecoder {
     }
 
     fn take_defects(&mut self) -> Defects {
-        std::mem::take(&mut self.nfdump.defects)
+        self.nfdump.take_defects()
     }
 
     fn scan_unit(&mut self, input: &[u8], is_last: bool, output: &mut ScanOutput) -> DecodeResult {

@@ -50,10 +50,11 @@ const PROTOCOL_NUMBERS: &[(&str, &str)] = &[
 /// Any valid time. `RowTimes` has the real ones.
 const PLACEHOLDER_TIME: &[u8] = b"1000000000";
 const LOSSY_HEADER_WARNING: &str = "the CSV header lacks outBytes or event, so replies are missing or a firewall's teardowns \
-    count twice if the exporter sends those; use nfdump -o json, or the CSV format in docs/nfdump.md";
+    count twice if the exporter sends those; use nfdump -o json or the CSV format in docs/nfdump.md, or else declare \
+    is_one_way with `splitpath exporters set`";
 /// Values of `event_id`.
-const CREATED_EVENT: &[u8] = b"1";
-const DELETED_EVENT: &[u8] = b"2";
+const CREATED_EVENT: u64 = 1;
+const DELETED_EVENT: u64 = 2;
 
 /// The letters of the TCP flags, from bit 0.
 const FLAG_LETTERS: &[u8; 8] = b"FSRPAUEC";
@@ -102,7 +103,7 @@ const CONNECTION_COLUMNS: [Column; 8] = [
 
 /// nfdump prints 0 for an absent element if the row has another one of its group.
 fn is_unset<'a>(fields: &impl Fields<'a>, column: Column) -> bool {
-    matches!(fields.get_field(column).trim_whitespace(), b"" | b"0")
+    parse_integer(fields.get_field(column), 0) == Some(0)
 }
 
 fn hash_columns<'a>(fields: &impl Fields<'a>, columns: &[Column], seed: u64) -> u64 {
@@ -183,7 +184,7 @@ impl<'a, F: Fields<'a>> Fields<'a> for StandardFields<'_, F> {
 
 pub(super) struct NfdumpReader {
     pub collector: Box<Collector>,
-    pub defects: Defects,
+    defects: Defects,
     /// Replaces the `FieldError` of the latest row if that row is invalid as a whole.
     pub rejection_cause: Option<String>,
     row: CollectedRow,
@@ -227,6 +228,12 @@ impl NfdumpReader {
         }
     }
 
+    /// See [`Decoder::take_defects`](crate::Decoder::take_defects).
+    pub fn take_defects(&mut self) -> Defects {
+        self.row.clear_assumptions();
+        std::mem::take(&mut self.defects)
+    }
+
     /// Appends times that include those of the row's records. Only running totals need the collector for that.
     pub fn scan_row<'a>(
         &mut self,
@@ -267,11 +274,11 @@ impl NfdumpReader {
         }
         let fields = &Layer2Fields::new(fields);
         let mut times = RowTimes::parse(parser, fields)?;
-        let lacks_start = !self.restore_connection_start(fields, &mut times);
+        let unknown_until_ms = self.restore_connection_start(fields, &mut times);
         let is_tagged = [Column::IngressVlan, Column::EgressVlan].map(|column| !is_unset(fields, column));
         let has_zero = [Column::IngressVlan, Column::EgressVlan]
             .iter()
-            .any(|&column| fields.get_field(column).trim_whitespace() == b"0");
+            .any(|&column| fields.get_field(column).length > 0 && is_unset(fields, column));
         let omits_zero_vlan = self.vlans.add_row(
             parse_address(fields.get_field(Column::Exporter)).map(Into::into),
             is_tagged,
@@ -285,9 +292,7 @@ impl NfdumpReader {
         let is_on_link = self.mapped_indexes.is_empty()
             || !is_unmapped(Column::IngressInterface)
             || !is_unmapped(Column::EgressInterface);
-        if !is_on_link {
-            self.row.sampling_scope = None;
-        }
+        self.row.is_on_link = is_on_link;
         let output = &mut CollectorOutput {
             records,
             defects: &mut self.defects,
@@ -309,42 +314,42 @@ impl NfdumpReader {
                 expected: "a valid record",
             });
         }
-        if may_lack_counters(fields, times) && !std::mem::replace(&mut self.has_warned, true) {
+        if self.row.may_lack_counters && !std::mem::replace(&mut self.has_warned, true) {
             log_warning(&"nfdump", LOSSY_HEADER_WARNING);
         }
-        // A repeated start can be much older than the row's bytes.
         let earliest_ms = times.end_ms.saturating_sub(HOUR_MS);
-        if lacks_start && is_on_link {
-            let cause = "a firewall's teardown follows no event of its connection, and nfdump 1.7.2 to 1.7.9 drops its start, \
-                         so the hour before it is partial; export the creation events too, or use another version of nfdump";
-            (self.defects).add_interval_quality(earliest_ms..times.end_ms, SourceQuality::new_mark(), &"nfdump", cause);
+        if let Some(until_ms) = unknown_until_ms.filter(|_| is_on_link) {
+            let cause = "a firewall's event lacks the earlier ones of its connection, whose start nfdump 1.7.2 to 1.7.9 drops, \
+                         so the hour before it is partial; export the creation events too, and send the files in order, or use \
+                         another version of nfdump";
+            (self.defects).add_interval_quality(earliest_ms..until_ms, SourceQuality::new_mark(), &"nfdump", cause);
         }
         if omits_zero_vlan && self.vlans.selects_links && is_on_link {
-            let time_ms = times.start_ms.clamp(earliest_ms, times.end_ms)..times.end_ms;
+            let time_ms = self.row.get_time_ms().start..times.end_ms;
             report_ambiguous_row(time_ms, parse_counter(fields, Column::Bytes)?, &mut self.defects);
         }
         Ok(())
     }
 
     /// If nfdump has replaced the start of a firewall's connection by the time of the event, takes the start from the
-    /// connection's earlier events. Returns false for a teardown without any.
-    fn restore_connection_start<'a>(&mut self, fields: &impl Fields<'a>, times: &mut RowTimes) -> bool {
-        let event = match fields.get_field(Column::FirewallEvent).trim_whitespace() {
+    /// connection's earlier events. If those are missing or were out of order, returns the end of the time to mark.
+    fn restore_connection_start<'a>(&mut self, fields: &impl Fields<'a>, times: &mut RowTimes) -> Option<u64> {
+        let event = match parse_integer(fields.get_field(Column::FirewallEvent), u8::MAX.into()).unwrap_or(0) {
             CREATED_EVENT if !has_traffic(fields) => ConnectionEvent::Creation,
-            _ if !is_connection_event(fields) || !has_traffic(fields) => return true,
+            _ if !is_connection_event(fields) || !has_traffic(fields) => return None,
             DELETED_EVENT => ConnectionEvent::Teardown,
             _ => ConnectionEvent::Update,
         };
         if times.event_ms != Some(times.end_ms) {
-            return true;
+            return None;
         }
         let exporter_id = hash_columns(fields, &[Column::Exporter], 0);
         let ids = [exporter_id, hash_columns(fields, &CONNECTION_COLUMNS, exporter_id)];
-        let start_ms = self
-            .collector
-            .find_connection_start(ids, event, times.start_ms..times.end_ms);
-        times.start_ms = start_ms.unwrap_or(times.start_ms);
-        start_ms.is_some()
+        let unknown_until_ms;
+        (times.start_ms, unknown_until_ms) =
+            self.collector
+                .find_connection_start(ids, event, times.start_ms..times.end_ms);
+        unknown_until_ms
     }
 }
 
@@ -389,10 +394,11 @@ fn fill_row<'a>(
     };
     row.clear_fields();
     row.exporter = parse_address(fields.get_field(Column::Exporter));
-    row.is_scaled = get_text(Column::Sampled) == b"1";
+    row.is_scaled = (!get_text(Column::Sampled).is_empty()).then(|| !is_unset(fields, Column::Sampled));
+    row.may_lack_counters = may_lack_counters(fields, times);
+    row.has_truncated_start = !get_text(Column::Duration).is_empty() && !get_text(Column::Start).contains(&b'.');
     let is_ipv6 = StandardFields(fields).is_ipv6();
-    row.sampling_scope =
-        (!get_text(Column::Sampled).is_empty()).then(|| hash_columns(fields, &SAMPLING_SCOPE_COLUMNS, is_ipv6.into()));
+    row.sampling_scope = hash_columns(fields, &SAMPLING_SCOPE_COLUMNS, is_ipv6.into());
     row.type_of_service = parse_integer(fields.get_field(Column::TypeOfService), u8::MAX.into()).unwrap_or(0) as u8;
     (row.start_ms, row.end_ms) = (times.start_ms, times.end_ms);
     row.is_inverted = row.start_ms > row.end_ms;
@@ -436,7 +442,7 @@ fn fill_row<'a>(
         let value = match (column, get_text(column)) {
             (_, b"") => continue,
             // If a template has only one of the VLAN elements, nfdump prints the other as 0.
-            (Column::IngressVlan | Column::EgressVlan, b"0") if omits_zero_vlan => continue,
+            (Column::IngressVlan | Column::EgressVlan, _) if omits_zero_vlan && is_unset(fields, column) => continue,
             (Column::MeteringPoint, b"I") => 0,
             (Column::MeteringPoint, b"E") => 1,
             _ => parse_counter(fields, column)?,
