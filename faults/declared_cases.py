@@ -1,7 +1,7 @@
 """A pytest plugin that runs each case of declared-cases.tsv twice, because its input is ambiguous.
 
 The case itself gets the truth about its exporter as a profile, before any input. The second column has its TOML keys.
-`|` begins a later profile, whose key `start` is in seconds after START. The twin `NAME-undeclared` gets no profile.
+`|` begins a later profile, whose key `start` is in seconds after START. The twin `NAME[...-undeclared]` gets no profile.
 It checks that `status` names the missing setting, and that each measured interval is exact:
 
 - If the decoder assumes the truth, the twin declares it once the hours are published. That must change no byte, and the
@@ -24,7 +24,6 @@ from flow_encoding import START
 from interval_checker import list_samples
 
 DIRECTORY = Path(__file__).parent
-TWIN_SUFFIX = "-undeclared"
 
 
 class DeclaredCase(NamedTuple):
@@ -48,29 +47,36 @@ def read_declared_cases() -> dict[str, DeclaredCase]:
 
 
 DECLARED_CASES = read_declared_cases()
+DECLARED_FUNCTIONS = {case.partition("[")[0] for case in DECLARED_CASES}
 
 
 def get_case_name(item: pytest.Item) -> str:
     return f"{item.path.relative_to(DIRECTORY)}::{item.name}"
 
 
+def find_declared_case(item: pytest.Function) -> DeclaredCase | None:
+    """Returns the row of `item`, or of the case whose twin it is."""
+    return DECLARED_CASES.get(get_case_name(item).removesuffix("[undeclared]").replace("-undeclared]", "]"))
+
+
+def is_twin(item: pytest.Function) -> bool:
+    return hasattr(item, "callspec") and item.callspec.params.get("is_undeclared", False)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
+    if get_case_name(metafunc.definition) in DECLARED_FUNCTIONS:
+        metafunc.fixturenames.append("is_undeclared")
+        metafunc.parametrize("is_undeclared", [False, True], ids=[pytest.HIDDEN_PARAM, "undeclared"])
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_pycollect_makeitem() -> Generator[None, Any, Any]:
+    """Removes the twins of a function's cases that have no row."""
     items = yield
     if not isinstance(items, list):
         return items
-    twins = [
-        pytest.Function.from_parent(
-            item.parent,
-            name=item.name + TWIN_SUFFIX,
-            callspec=getattr(item, "callspec", None),
-            fixtureinfo=item._fixtureinfo,
-            originalname=item.originalname,
-        )
-        for item in items
-        if get_case_name(item) in DECLARED_CASES
-    ]
-    return items + twins
+    return [item for item in items if not is_twin(item) or find_declared_case(item)]
 
 
 def declare_profile(cluster: Cluster, case: DeclaredCase) -> None:
@@ -132,13 +138,12 @@ def declare_after_remedy(cluster: Cluster, case: DeclaredCase, monkeypatch: pyte
 
 @pytest.hookimpl(wrapper=True)
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Iterator[None]:
-    name = get_case_name(pyfuncitem)
-    case = DECLARED_CASES.get(name.removesuffix(TWIN_SUFFIX))
+    case = find_declared_case(pyfuncitem)
     if not case:
         return (yield)
     cluster = pyfuncitem.funcargs["cluster"]
     with pytest.MonkeyPatch.context() as monkeypatch:
-        if name in DECLARED_CASES:
+        if not is_twin(pyfuncitem):
             declare_before_input(cluster, case, monkeypatch)
             return (yield)
         remedies = declare_after_remedy(cluster, case, monkeypatch)

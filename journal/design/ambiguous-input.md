@@ -67,6 +67,11 @@ record with SYN shows that the exporter repeats flags. Records without SYN weigh
 **The table of totals.** Its limit was 900,000 halves per generation, 7 s of a link's peak. `--totals-memory-mib` now sets it. Entries take 48 bytes at a load of up to 7/16, and two
 generations must fit, so the default of 3 GiB holds 14.4 million, or 115 s. It was tested with 2 million, not at that peak.
 
+**Only marking a backfill over a live tap's first deltas.** Those bytes still counted twice. The comparison needed all pieces of the saved delta, and had read only those in the
+file's time. With repeated starts, a new record is now refused if an unmatched live piece has its key, direction and end.
+
+**Deleting `cross_pair_copies` and `translation`.** They stay: `status` proposes `either`, and their marks are what remains if an operator confirms it for a router that translates.
+
 ## Tests
 
 `faults/declared-cases.tsv` lists the cases with ambiguous input and the truth about their exporter; `faults/declared_cases.py` runs each with and without it.
@@ -77,5 +82,6 @@ cases that assert "exact or marked", which pass trivially once everything is mar
 
 - Sampled or single-packet copies without element 61 are not found, nor are copies with other times or counters.
 - Before `finish-upgrade` no assumption is saved. An overdue or changed rate and a rerouted total, which 0.4.0 marked, then have no mark.
+- With repeated starts and no timeout, a late file that is withdrawn and sent twice can keep a cold mark on exact bytes.
 - A profile has one sampling interval, so it cannot settle one of several samplers.
 - The links of one tap with different profiles decode separately.

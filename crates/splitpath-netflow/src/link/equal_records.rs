@@ -73,7 +73,7 @@ impl EqualRecordDetector {
     fn add_record(&mut self, record: &Record, exporter: Option<Address>, interface_index: u32) -> Option<Range<u64>> {
         self.update_sampling_shift(record.end_ms);
         // Single packets of one flow can be equal, and two samplers select different packets.
-        if record.is_estimate || record.packet_count == 1 && record.start_ms == record.end_ms || record.byte_count == 0
+        if record.is_estimate || record.packet_count <= 1 && record.start_ms == record.end_ms || record.byte_count == 0
         {
             return None;
         }

@@ -146,6 +146,7 @@ impl FileTimesBuilder {
             max_end_ms,
             record_count: groups.iter().map(|(_, group)| group.record_count).sum(),
             has_running_totals: false,
+            has_repeated_starts: false,
             findings: FileFindings::default(),
             tail_from_ms: last_body_group.map_or(1, |((index, _), _)| (index + 1) << GROUP_SHIFT),
         }
@@ -170,6 +171,8 @@ pub(super) struct FileTimes {
     /// The last record ends in the later half of all ends.
     pub is_ascending: bool,
     pub has_running_totals: bool,
+    /// The exporter state has seen repeated starts by the end of the file.
+    pub has_repeated_starts: bool,
     pub findings: FileFindings,
     /// The records that end at or after this time are few enough to keep their digests. The next file overlaps them.
     pub tail_from_ms: u64,

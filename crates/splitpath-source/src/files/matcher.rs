@@ -612,6 +612,15 @@ impl PieceMatcher {
         has_overlap
     }
 
+    /// Returns whether one of the streams `epochs` has an unmatched piece with the key, direction and end of `piece`.
+    pub fn has_unmatched_end(&self, piece: &RecordDigest, epochs: &SequenceSet) -> bool {
+        self.pieces[self.find_neighbours(piece, 0, MAX_NEIGHBOUR_COUNT)].iter().any(|saved| {
+            saved.unmatched_count > 0
+                && has_same_direction(&saved.digest, piece)
+                && epochs.contains(self.batches[saved.batch_index as usize].epoch.into())
+        })
+    }
+
     /// Returns false if the pieces show that the saved record with `piece` ends before `end_ms`.
     fn may_last_until(&self, mut piece: RecordDigest, end_ms: u64) -> bool {
         while piece.end_ms < end_ms {

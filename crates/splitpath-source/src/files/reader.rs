@@ -298,6 +298,7 @@ impl FileReader {
         let mut state = Collector::default();
         self.records.swap_collector(&mut state);
         times.has_running_totals = state.has_running_totals();
+        times.has_repeated_starts = state.has_repeated_starts();
         times.findings = state.take_file_findings();
         self.records.swap_collector(&mut state);
         Ok(times)

@@ -67,6 +67,8 @@ pub(super) struct RepeatCheck {
     pub is_supplement: bool,
     /// An exporter repeats the starts of its flows, so a record that is decoded without its predecessor begins too early.
     pub has_repeated_starts: bool,
+    /// If starts are repeated before the file or in it, the streams of live input.
+    pub live_epochs: SequenceSet,
     pub repeats: RepeatedPieces,
     pub conflicts: Conflicts,
     /// Of the current pass.
@@ -114,6 +116,7 @@ impl RepeatCheck {
             preceding_files_ms: SequenceSet::default(),
             is_supplement: false,
             has_repeated_starts: false,
+            live_epochs: SequenceSet::default(),
             repeats: RepeatedPieces::default(),
             conflicts: Conflicts::default(),
             tally: RecordTally::default(),
@@ -272,6 +275,10 @@ impl RepeatCheck {
             }
         }
         let last = &self.pieces[self.pieces.len() - 1];
+        // The earlier pieces of a live tap's first delta can lie before the file, where the log is not read.
+        if !self.live_epochs.is_empty() && last.is_new() && matcher.has_unmatched_end(&last.digest, &self.live_epochs) {
+            (self.conflicts).add_time(RefusalCause::OtherStart, last.digest.get_start_ms());
+        }
         // A lost batch takes only the retained pieces of its records with it.
         let is_certainly_new = last.is_new()
             && !self.doubtful_ms.contains(last.digest.get_start_ms())
