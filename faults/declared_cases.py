@@ -1,7 +1,8 @@
 """A pytest plugin that runs each case of declared-cases.tsv twice, because its input is ambiguous.
 
 The case itself gets the truth about its exporter as a profile, before any input. The second column has its TOML keys.
-`|` begins a later profile, whose key `start` is in seconds after START. The twin `NAME[...-undeclared]` gets no profile.
+`|` begins a later profile, whose key `start` is in seconds after START.
+The twin `NAME[...-undeclared]` gets no profile.
 It checks that `status` names the missing setting, and that each measured interval is exact:
 
 - If the decoder assumes the truth, the twin declares it once the hours are published. That must change no byte, and the

@@ -54,7 +54,7 @@ compatible values lifts in both cases, and a later correction of the profile mar
 **Marking at the first growing delta.** Half of the healthy exporters with repeated starts would get a mark. For independent random deltas, a score of 8 is reached with
 a probability of about 0.5%, and 16 with 3e-5 (0.52 to that power; computed, not measured). A short input never reaches 16, so at its end any growth
 without a decrease suffices. One decrease does not prove deltas, because totals wrap.
-A table of 1,024 samples broke the bound of 16 KiB that a test sets for the state of a plain exporter; 256 do not.
+Both 1,024 and 256 samples broke the bound of 16 KiB that a test sets for the state of a plain exporter, so they are now released with the table of deltas.
 
 **Counting nothing of a total that outlasts the timeout.** The plan was to let it only set the base. The interval is partial either way, but a wrong
 timeout or a missing file would then discard real bytes. It counts in full, under an assumption that a longer declared timeout confirms.

@@ -94,6 +94,11 @@ impl GrowingDeltas {
         previous
     }
 
+    /// Must follow the removal of all deltas' predecessors, without which no sample is compared.
+    pub fn clear_samples(&mut self) {
+        self.samples = Vec::new();
+    }
+
     /// Returns the times of the new records of `stream` that may be totals.
     #[inline]
     pub fn take_ambiguous_times(&mut self, stream: ExportStream) -> Option<Range<u64>> {

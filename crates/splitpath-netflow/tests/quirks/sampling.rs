@@ -51,7 +51,8 @@ fn records_before_the_announcement_of_their_rate_are_marked() {
     for (options_domain, interval) in [(0, 1), (0, 1000), (6, 1000)] {
         let mut fixture = CollectorFixture::new(9);
         for _ in 0..2 {
-            assert_eq!(fixture.decode_bytes(&[(1, 7)]), [(7, false)]);
+            let export_ms = u64::from(fixture.exporter.export_seconds) * 1000;
+            assert_eq!(fixture.decode_bytes(&[(1, 7), (153, export_ms)]), [(7, false)]);
             fixture.exporter.export_seconds += 600;
         }
         fixture.exporter.domain = options_domain;

@@ -272,9 +272,10 @@ fn state_of_a523f5e_keeps_its_templates_options_totals_and_waiting_data() {
     // The template that is sent again has the VLAN as a key field.
     assert_eq!(fixture.decode_bytes(&build_total(1230)), [(2000, true), (300, true)]);
     fixture.send_template(300, 0, &build_flow(&[(1, 0), (48, 0)], &[]));
+    // The waiting record has no time, so its interval is partial.
     assert_eq!(
         (fixture.release_bytes(), fixture.results.quality),
-        (vec![(70, true)], SourceQuality::default())
+        (vec![(70, true)], SourceQuality::new_mark())
     );
 }
 
@@ -329,7 +330,8 @@ fn routers_behind_one_relay_socket_have_their_own_sessions() {
                 if minute == 0 {
                     fixture.send_options(&encode_integers(&[(3, 0), (34, *interval)]));
                 }
-                assert_eq!(fixture.decode_bytes(&[(1, 1)]), [(*interval, true)]);
+                let flow = [(1, 1), (153, NOW_MS + minute * 60_000)];
+                assert_eq!(fixture.decode_bytes(&flow), [(*interval, true)]);
                 std::mem::swap(&mut fixture.exporter, router);
                 router.export_seconds += 60;
                 router.uptime_ms += 60_000;

@@ -260,8 +260,8 @@ pub(super) async fn plan_file(
     check.conflicts = std::mem::take(&mut plan.conflicts);
     let live_epochs = &round.live_history.epochs;
     if times.has_repeated_starts || check.has_repeated_starts {
- check.live_epochs = live_epochs.clone();
-}
+        check.live_epochs = live_epochs.clone();
+    }
     if times.has_running_totals {
         check.unseen_epochs = Some(live_epochs.clone());
         // No state has the totals of an interrupted file.

@@ -614,11 +614,13 @@ impl PieceMatcher {
 
     /// Returns whether one of the streams `epochs` has an unmatched piece with the key, direction and end of `piece`.
     pub fn has_unmatched_end(&self, piece: &RecordDigest, epochs: &SequenceSet) -> bool {
-        self.pieces[self.find_neighbours(piece, 0, MAX_NEIGHBOUR_COUNT)].iter().any(|saved| {
-            saved.unmatched_count > 0
-                && has_same_direction(&saved.digest, piece)
-                && epochs.contains(self.batches[saved.batch_index as usize].epoch.into())
-        })
+        self.pieces[self.find_neighbours(piece, 0, MAX_NEIGHBOUR_COUNT)]
+            .iter()
+            .any(|saved| {
+                saved.unmatched_count > 0
+                    && has_same_direction(&saved.digest, piece)
+                    && epochs.contains(self.batches[saved.batch_index as usize].epoch.into())
+            })
     }
 
     /// Returns false if the pieces show that the saved record with `piece` ends before `end_ms`.
