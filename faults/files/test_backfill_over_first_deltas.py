@@ -5,18 +5,14 @@ import pytest
 from cluster_driver import Cluster
 from flow_encoding import INTERVAL, START
 from interval_checker import list_samples
-from test_files_over_change_of_input import CHANGE_TIME, encode_messages
+from test_files_over_change_of_input import CHANGE_TIME, encode_messages, write_interval_files
 
 
 @pytest.mark.parametrize(("duration", "active_timeout"), [(910, 60), (1000, 300)], ids=["1-minute", "5-minutes"])
 def test_undeclared_backfill_is_refused(cluster: Cluster, duration: int, active_timeout: int) -> None:
     """A socket has the export from minute 30. After a withdrawal of the hour, its files give every byte once."""
     messages, total_bytes = encode_messages(True, duration, active_timeout)
-    files: dict[str, bytes] = {}
-    for end, message in messages.items():
-        name = f"{(end - START) // INTERVAL:02}.ipfix"
-        files[name] = files.get(name, b"") + message
-    names = [cluster.write_file(*file) for file in files.items()]
+    names = write_interval_files(cluster, messages)
     cluster.start_nodes()
     cluster.export_datagrams([message for end, message in messages.items() if end >= CHANGE_TIME])
 

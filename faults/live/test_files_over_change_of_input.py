@@ -27,6 +27,14 @@ def encode_messages(repeats_starts: bool, duration: int, active_timeout: int) ->
     return {end: exporter.encode_records(*records_by_end[end], export_time=end) for end in ends}, total_bytes
 
 
+def write_interval_files(cluster: Cluster, messages: dict[int, bytes]) -> list[str]:
+    files: dict[str, bytes] = {}
+    for end, message in messages.items():
+        name = f"{(end - START) // INTERVAL:02}.ipfix"
+        files[name] = files.get(name, b"") + message
+    return [cluster.write_file(*file) for file in files.items()]
+
+
 @pytest.mark.parametrize(
     ("duration", "active_timeout", "has_earlier_files"),
     [(910, 60, False), (1000, 300, False), (2000, 900, True)],
@@ -38,11 +46,7 @@ def test_files_that_overlap_first_live_records_count_once(
 ) -> None:
     """A socket has the export from minute 30. All files of the hour are then sent in order, and may be refused."""
     messages, total_bytes = encode_messages(repeats_starts, duration, active_timeout)
-    files: dict[str, bytes] = {}
-    for end, message in messages.items():
-        name = f"{(end - START) // INTERVAL:02}.ipfix"
-        files[name] = files.get(name, b"") + message
-    names = [cluster.write_file(*file) for file in files.items()]
+    names = write_interval_files(cluster, messages)
     cluster.start_nodes()
     if has_earlier_files:
         cluster.run_tap(*(name for name in names if name < "06"))

@@ -65,7 +65,7 @@ timeout or a missing file would then discard real bytes. It counts in full, unde
 record with SYN shows that the exporter repeats flags. Records without SYN weigh 16 times less, because sampled and resumed flows have none to repeat.
 
 **The table of totals.** Its limit was 900,000 halves per generation, 7 s of a link's peak. `--totals-memory-mib` now sets it. Entries take 48 bytes at a load of up to 7/16, and two
-generations must fit, so the default of 3 GiB holds 14.4 million, or 115 s. It was tested with 2 million, not at that peak.
+generations must fit, so the default of 3 GiB holds 14.4 million, or 115 s. One run with a file of 7.5 million totals, a minute of that peak, was exact and complete, and its tap had a peak of 3,135 MiB. A live tap was not tried at that size.
 
 **Only marking a backfill over a live tap's first deltas.** Those bytes still counted twice. The comparison needed all pieces of the saved delta, and had read only those in the
 file's time. With repeated starts, a new record is now refused if an unmatched live piece has its key, direction and end.
