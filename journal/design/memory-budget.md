@@ -42,25 +42,34 @@ Only the last was built. The others' numbers are computed from the sizes above.
 
 `quick` builds, three nodes on one core, 31,250 flows/s and a tenfold flood for 600 s, on a machine with a load average of about 45.
 Each row is one run, and every report was exact. The disk budget of 12 GB made the nodes compress their checkpoints. The driver was the
-stress test's, except for the unanswered flood: that is from `scripts/measure_flood.py`, on four shared cores.
+stress test's, except for the unanswered and the reclassified flood: those are from `scripts/measure_flood.py`, on four shared cores
+and without a disk budget.
 
 | flood | budget, MiB | kills | peak RSS, MiB | CPU-s per node | report after its watermark, s |
 |---|---|---|---|---|---|
 | answered, one node down for 15 s at 320 s | 16,384 | | 2,670 | 57, 54, 50 | 1.7 |
 | the same | 512 | 0 | 515 | 69, 69, 62 | 3.0 |
-| unanswered, with that restart at 300 s | 512 | 0 | 531 | 38, 33, 34 | 2.2 |
+| unanswered, with that restart at 300 s | 16,384 | | 850 | 29, 22, 25 | 1.1 |
+| the same | 512 | 0 | 531 | 38, 33, 34 | 2.2 |
+| answered for 300 s, reclassified at 240 s by a rule that changes no flow | 16,384 | | 3,009 | 35, 34, 36 | 1.1 |
+| the same | 512 | 0 | 542 | 56, 63, 55 | 9.0 |
 | answered, with hot keys and late records | 512 | 0 | 526 | 117, 103, 104 | **31.5** |
 
 The last row misses the target of 30 s. Its corrections took 30 s each, so version 1 came at the end of its wait for them. The
 shared disk became full at that time, which also delayed saves by up to 25 s. It has no control, so the share of spilling in that is unknown. A correction of a few keys filters
 the whole checkpoint, which is the likely cost.
 
+Without a flood, two nodes took 7.14, 6.77 and 7.03 CPU-seconds for 9 million flows, and those of 0.4.0 beside them 7.24, 6.78 and 6.70
+(`scripts/measure_live.py`). That is -1 to +5%, within the noise of this machine.
+
 `faults/limits/test_flood_memory.py` has 6 million flows on two nodes with 128 MiB. Its peak anonymous memory:
 
 | | 0.4.0 | now |
 |---|---|---|
-| during the flood and its checkpoints | 284 | 136 to 148 |
-| after a restart | 292 | 106 to 134 |
+| during the flood and its checkpoints | 281 to 284 | 128 to 148 |
+| after a restart | 202 to 292 | 106 to 134 |
+| while a rule relabels every flow | 275 | 129 to 132 |
+| after a restart without a usable disk, with 192 MiB | 319 | 189 |
 
 ## What failed, and wrong guesses
 
