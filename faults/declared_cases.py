@@ -8,7 +8,7 @@ It checks that `status` names the missing setting, and that each measured interv
 - If the decoder assumes the truth, the twin declares it once the hours are published. That must change no byte, and the
   case then continues with all its assertions.
 - Otherwise the row has a third column, and the twin ends at the first publication. `interval=N` gives the bytes of each
-  interval of the hour at START, and `total=N` those of a complete hour.
+  interval of the hour at START; the last value of a list repeats. `total=N` gives those of a complete hour.
 """
 
 import re
@@ -100,7 +100,9 @@ def has_remedy(cluster: Cluster, case: DeclaredCase) -> bool:
 def assert_exact_or_marked(cluster: Cluster, expected_bytes: str) -> None:
     scope, _, byte_count = expected_bytes.partition("=")
     if scope == "interval":
-        assert {count for _, coverage, count in list_samples(cluster) if coverage == "measured"} <= {int(byte_count)}
+        counts = [int(count) for count in byte_count.split(",")]
+        for index, (minute, coverage, count) in enumerate(list_samples(cluster)):
+            assert coverage != "measured" or count == counts[min(index, len(counts) - 1)], f"minute {minute}"
     else:
         assert not cluster.is_complete() or cluster.get_total_bytes() == int(byte_count)
 

@@ -107,6 +107,8 @@ def test_discards_count_once_across_upgrade(cluster, variable):
         send_datagrams(sender, datagrams, tap)
         cluster.wait_until_saved(tap)
         tap.stop_process()
+    cluster.run_command("nodes", "finish-upgrade")
+    cluster.declare_exporter(meter="either")
     assert_measured_intervals_exact(cluster, 30 * 11_500)
 
 
