@@ -320,6 +320,9 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             || has_lost_exporter_state(world, scenario, tap_index)
             || has_skipped_export(world, scenario, tap_index);
         let sent_files = scenario.files[tap_index].as_ref().filter(|_| !config.is_live);
+        if !is_loss_expected {
+            differences.extend(world.derived_marks.list_unexpected_marks(tap));
+        }
         for (&start_ms, &expected) in input_bytes {
             let hour = format_time(start_ms);
             let report = reports.iter().rfind(|report| report.hour == hour);
@@ -339,7 +342,12 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
             if is_file_tap {
                 actual = actual.min(expected).max(counted_bytes);
             }
-            let loss = row.map(|row| row.source_quality).filter(|quality| quality.has_loss());
+            let derived_count = world.derived_marks.count_intervals(tap, start_ms..start_ms + HOUR_MS);
+            let remove_derived_marks = |quality: SourceQuality| SourceQuality {
+                loss_marks: quality.loss_marks.saturating_sub(derived_count),
+                ..quality
+            };
+            let loss = (row.map(|row| remove_derived_marks(row.source_quality))).filter(|quality| quality.has_loss());
             let may_mark_loss =
                 is_loss_expected || report.is_some_and(|report| is_proof_missing(world, config, report));
             // Their commands have failed with the cause. `compare_with_files` checks what sending all files again gives.

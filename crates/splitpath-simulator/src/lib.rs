@@ -4,6 +4,7 @@
 
 mod checks;
 mod cluster;
+mod derived_marks;
 mod disaster;
 mod events;
 mod export;

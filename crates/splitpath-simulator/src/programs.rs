@@ -1,12 +1,13 @@
 //! The programs that simulated processes run.
 
+use crate::derived_marks::{DerivedMarks, DerivedMarksQuery};
 use crate::live_tap::LiveTap;
 use crate::machine::MachineIndex;
 use crate::samples::fetch_samples;
 use crate::scenario::Scenario;
 use crate::world::SharedWorld;
 use anyhow::{Result, bail};
-use splitpath_archive::{HourQuery, VersionSelection, fetch_reports};
+use splitpath_archive::{HourQuery, VersionSelection, fetch_reports, register_query};
 use splitpath_control::ControlClient;
 use splitpath_engine::fetch_status;
 use splitpath_history::Event;
@@ -30,6 +31,7 @@ pub(crate) async fn run_node_process(
     started_node: Arc<OnceLock<Node>>,
 ) -> Result<()> {
     let node = Node::start(environment, config, &router).await?;
+    register_query::<DerivedMarksQuery>(&node.archive, &router);
     let control = &started_node.get_or_init(|| node).control;
     let mut states = control.subscribe();
     tokio::spawn(async move {
@@ -162,17 +164,20 @@ async fn read_reports(world: SharedWorld, scenario: Arc<Scenario>, client: Contr
         requested_at_ms,
         reports,
     });
-    if status.is_ok_and(|status| status.is_caught_up)
+    if let Ok(status) = status
+        && status.is_caught_up
         && world
             .lock()
             .finished_at_ms
             .is_some_and(|time_ms| time_ms <= started_at_ms)
     {
-        let samples = fetch_samples(&client, &scenario).await;
+        let causes = status.taps.into_iter().map(|tap| (tap.name, tap.unproven)).collect();
+        let derived_marks = DerivedMarks::fetch(&client, &scenario, causes);
+        let samples = futures::future::try_join(fetch_samples(&client, &scenario), derived_marks).await;
         let mut world = world.lock();
         match samples {
-            Ok(samples) if started_at_ms > world.caught_up_at_ms => {
-                (world.caught_up_at_ms, world.samples) = (started_at_ms, samples)
+            Ok((samples, derived_marks)) if started_at_ms > world.caught_up_at_ms => {
+                (world.caught_up_at_ms, world.samples, world.derived_marks) = (started_at_ms, samples, derived_marks)
             }
             Ok(_) => {}
             Err(error) => world.last_status = format!("cannot read a statement: {error:#}"),

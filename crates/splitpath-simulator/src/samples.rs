@@ -88,7 +88,9 @@ pub(crate) fn compare_samples(world: &World, scenario: &Scenario) -> Vec<String>
             } else {
                 expected - refused_bytes
             };
-            if actual > expected || sample.coverage == SampleCoverage::Measured && actual < min_bytes {
+            let is_unproven = world.derived_marks.count_intervals(&tap.name, start_ms..start_ms + 1) > 0;
+            let has_no_loss = sample.coverage == SampleCoverage::Measured || is_unproven;
+            if actual > expected || has_no_loss && actual < min_bytes {
                 differences.push(format!(
                     "the {:?} interval at {} has {actual} bytes of tap {}, expected {min_bytes} to {expected}",
                     sample.coverage, sample.time, tap.name

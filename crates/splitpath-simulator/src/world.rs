@@ -58,6 +58,8 @@ pub(crate) struct World {
     pub finished_at_ms: Option<u64>,
     /// The samples of each tap in the read at `caught_up_at_ms`.
     pub samples: Vec<Vec<splitpath_report::range::SampleRow>>,
+    /// Those of the same read.
+    pub derived_marks: crate::derived_marks::DerivedMarks,
     /// The machines whose nodes never run again. Only a disaster destroys more than one.
     pub destroyed_nodes: BTreeSet<MachineIndex>,
     /// As the operator has last seen them.
