@@ -15,15 +15,8 @@ const UNDECLARED: InputModel = InputModel {
     ..DECLARED
 };
 const SEEDS: Range<u64> = 0..400;
-/// The seeds that show the known issues I1 to I4.
-const KNOWN_DECLARED_SEEDS: &[u64] = &[
-    8, 69, 93, 105, 111, 122, 130, 132, 137, 140, 147, 158, 161, 163, 170, 180, 200, 207, 243, 286, 296, 304, 306, 311,
-    328, 353, 385, 389,
-];
-const KNOWN_UNDECLARED_SEEDS: &[u64] = &[
-    8, 9, 15, 26, 36, 37, 45, 52, 62, 105, 132, 134, 143, 156, 161, 185, 230, 239, 256, 261, 280, 282, 286, 298, 299,
-    306, 311, 323, 330, 341, 356, 357, 359, 363, 385, 389,
-];
+/// Each line has the selection, a seed and one of its failures. These are the known issues I1 to I4.
+const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");
 
 const EXPECTED_FEATURES: [&str; 22] = [
     "is_healthy: true",
@@ -73,13 +66,25 @@ fn list_events(outcomes: &[SimulationOutcome]) -> BTreeSet<&str> {
     )
 }
 
-/// Runs `SEEDS`, of which only `known_seeds` may fail.
-fn check_seeds(model: InputModel, known_seeds: &[u64]) -> Vec<SimulationOutcome> {
-    let outcomes = run_seeds(model, &Vec::from_iter(SEEDS));
-    let failures = (SEEDS.zip(&outcomes))
-        .filter(|(seed, _)| !known_seeds.contains(seed))
-        .filter_map(|(seed, outcome)| Some(format!("seed {seed}: {}", outcome.failures.first()?)));
-    assert_eq!(Vec::from_iter(failures), [""; 0]);
+/// Runs `SEEDS` and the seeds of `KNOWN_FAILURES`. Their failures must equal those lines.
+fn check_seeds(model: InputModel) -> Vec<SimulationOutcome> {
+    let prefix = format!("{:?}\t", model.selection).to_lowercase();
+    let known_lines = KNOWN_FAILURES.lines().filter(|line| line.starts_with(&prefix));
+    let expected = BTreeSet::from_iter(known_lines.map(str::to_owned));
+    let known_seeds = (expected.iter()).map(|line| line.split('\t').nth(1).unwrap().parse::<u64>().unwrap());
+    let seeds = Vec::from_iter(BTreeSet::from_iter(SEEDS.chain(known_seeds)));
+    let outcomes = run_seeds(model, &seeds);
+    let mut actual = BTreeSet::new();
+    for (seed, outcome) in seeds.iter().zip(&outcomes) {
+        let kinds = (outcome.failures.iter()).map(|failure| failure.split(':').next().unwrap());
+        actual.extend(kinds.map(|kind| format!("{prefix}{seed}\t{kind}")));
+    }
+    let new_lines = Vec::from_iter(actual.difference(&expected));
+    let fixed_lines = Vec::from_iter(expected.difference(&actual));
+    assert!(
+        actual == expected,
+        "new failures: {new_lines:#?}, fixed ones: {fixed_lines:#?}"
+    );
     let events = list_events(&outcomes);
     let missing = EXPECTED_FEATURES.into_iter().filter(|name| !events.contains(name));
     assert_eq!(Vec::from_iter(missing), [""; 0]);
@@ -88,15 +93,10 @@ fn check_seeds(model: InputModel, known_seeds: &[u64]) -> Vec<SimulationOutcome>
 
 #[test]
 fn measured_intervals_are_exact_and_each_rule_is_needed() {
-    let declared = check_seeds(DECLARED, KNOWN_DECLARED_SEEDS);
-    let is_wrong = |failure: &&String| failure.starts_with("a measured interval is wrong");
-    let failures = declared.iter().flat_map(|outcome| &outcome.failures);
-    assert_eq!(Vec::from_iter(failures.filter(is_wrong)), [""; 0]);
-
-    let outcomes = [declared, check_seeds(UNDECLARED, KNOWN_UNDECLARED_SEEDS)].concat();
+    let outcomes = [DECLARED, UNDECLARED].map(check_seeds).concat();
     let events = list_events(&outcomes);
     let is_unneeded = |rule: &&Rule| !events.contains(format!("fails without rule: {rule:?}").as_str());
-    // Only the unit tests of `splitpath-proof` need the rule for duplicates.
+    // One seed in 10,000 needs the rule for duplicates.
     let rules = Rule::ALL.iter().filter(|rule| **rule != Rule::Duplicate);
     assert_eq!(Vec::from_iter(rules.filter(is_unneeded)), [&Rule::Gap; 0]);
 }
