@@ -15,7 +15,9 @@ def list_violations() -> Iterator[str]:
     for bug_id in sorted(failing_ids.difference(*(bug_ids.split(", ") for bug_ids, _ in rows))):
         yield f"{bug_id} is in faults/bug-cases.tsv, but not in docs/known-issues.md"
     for bug_ids, text in rows:
-        if failing_ids.isdisjoint(bug_ids.split(", ")) and not re.search(r"\((not reproduced.*|no test)\) \|$", text):
+        if failing_ids.isdisjoint(bug_ids.split(", ")) and not re.search(
+            r"\((not reproduced.*|no test|input model)\) \|$", text
+        ):
             yield f"{bug_ids} has no case in faults/bug-cases.tsv, and does not end in (not reproduced) or (no test)"
     if f"[{len(rows)} known issues]" not in (ROOT / "README.md").read_text():
         yield f"README.md must link to [{len(rows)} known issues]"
