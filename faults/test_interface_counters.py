@@ -287,6 +287,7 @@ def test_counter_fault_is_no_mismatch(cluster, fault, interval_count):
         time.sleep(1)
         router.set_clock(START + 6 * INTERVAL + 3)
         cluster.wait_until(lambda: list_alarms(cluster, "unread_counters"), "the alarm")
+        assert "127.0.0.1" not in str(list_alarms(cluster, "unread_counters"))
         router.start_agent()
     router.poll_intervals(range(7 if fault == "no-answer" else 6, 13))
     router.stop_tap()

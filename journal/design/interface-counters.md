@@ -36,6 +36,7 @@ enclose the interval, which the proof of an outage needs.
   700 are 4.3%. With the router's packet counters, the difference of the mean packet sizes gives it, and a loss does not change that.
   An imported file has no packet counts, so there a loss of up to about 7% can pass.
 - **Sampling.** The cluster does not know the rate, but each flow has at least one sampled packet, so the flow count bounds the error.
+  A link with only reply halves starts no flow, so 65,536 packets count as a sample too, and sampling never explains more than half.
   It vanishes on a busy link.
 - **Long records.** The bound "all bytes within one timeout of the window's edges" is 20% of 10 minutes for a timeout of 60 s, which
   would hide everything. Spreading is a moving average, so it moves nothing at a steady rate. The allowance is therefore the variation of the counters nearby.

@@ -12,6 +12,12 @@ const MAX_FRAMING_BYTES: f64 = 30.0;
 const WINDOW_TOLERANCE_PERCENT: f64 = 10.0;
 /// The bytes of N sampled packets have a relative standard deviation of about 1.3 / sqrt(N). This allows three of those.
 const SAMPLING_ERROR_FACTOR: f64 = 4.0;
+/// Bounds the number of samples on a link that starts few flows, such as one with only the reply halves.
+const MAX_PACKETS_PER_SAMPLE: f64 = 65_536.0;
+/// Without this limit, the few records that a failed meter leaves would explain any loss.
+const MAX_SAMPLING_ERROR: f64 = 0.5;
+/// A link with this tolerance has no mismatch, even if its flows are several times its counters.
+const UNLIMITED_TOLERANCE_PERCENT: f64 = 100.0;
 
 /// The counted records of one link and interval. The arrays are indexed by the discriminant of a `Direction`.
 #[derive(Clone, Copy, Default)]
@@ -108,8 +114,9 @@ fn compute_unexplained_bytes(pairs: &[SamplePair], framing_ratio: f64) -> f64 {
     let estimated_bytes = sum_pairs(pairs, |pair| {
         i128::from(pair.is_estimate) * pair.flow_bytes.max(pair.counter_bytes)
     });
-    let flow_count = sum_pairs(pairs, |pair| pair.flow_count).max(1.0);
-    difference.abs() - SAMPLING_ERROR_FACTOR * estimated_bytes / flow_count.sqrt()
+    let min_sample_count = sum_pairs(pairs, |pair| pair.flow_packets) / MAX_PACKETS_PER_SAMPLE;
+    let sample_count = sum_pairs(pairs, |pair| pair.flow_count).max(min_sample_count).max(1.0);
+    difference.abs() - estimated_bytes * (SAMPLING_ERROR_FACTOR / sample_count.sqrt()).min(MAX_SAMPLING_ERROR)
 }
 
 /// Returns how many bytes long records can move into or out of the two intervals of `window`. They average the rate
@@ -141,6 +148,9 @@ fn compare_direction(direction: Direction, pairs: &[SamplePair], settings: Compa
         if compute_unexplained_bytes(window, framing_ratio) > allowed_bytes {
             mismatched_ms.extend(window.iter().map(|pair| pair.start_ms));
         }
+    }
+    if settings.tolerance_percent >= UNLIMITED_TOLERANCE_PERCENT {
+        mismatched_ms.clear();
     }
     let flow_bytes = pairs.iter().map(|pair| pair.flow_bytes).sum::<i128>();
     CounterComparison {
@@ -210,6 +220,7 @@ mod tests {
         exported: Vec<i128>,
         has_packet_counters: bool,
         sampled_flow_count: Option<i128>,
+        tolerance_percent: f64,
     }
 
     fn create_hour(counted: &[i128], exported: &[i128]) -> Hour {
@@ -218,6 +229,7 @@ mod tests {
             exported: exported.to_vec(),
             has_packet_counters: true,
             sampled_flow_count: None,
+            tolerance_percent: 3.0,
         }
     }
 
@@ -238,7 +250,7 @@ mod tests {
             let counters = starts_ms.clone().zip(self.counted.iter().map(create_counter)).collect();
             let flows = starts_ms.zip(self.exported.iter().map(create_flow)).collect();
             let settings = ComparisonSettings {
-                tolerance_percent: 3.0,
+                tolerance_percent: self.tolerance_percent,
                 active_timeout_ms: INTERVAL_MS,
             };
             let [inbound, outbound] = compare_counters(&counters, &flows, settings).try_into().unwrap();
@@ -302,6 +314,28 @@ mod tests {
         counted[5] = 400;
         exported[4..7].fill(200);
         assert_eq!(create_hour(&counted, &exported).list_mismatches(), [0; 0]);
+    }
+
+    #[test]
+    fn loss_is_a_mismatch_on_a_sampled_link_that_starts_no_flow() {
+        for (counted, exported) in [(100, 1), (100_000, 70_000)] {
+            let hour = Hour {
+                sampled_flow_count: Some(0),
+                ..create_hour(&[counted; 12], &[exported; 12])
+            };
+            assert_eq!(hour.list_mismatches().len(), 12, "{exported} of {counted}");
+        }
+    }
+
+    #[test]
+    fn full_tolerance_accepts_any_difference() {
+        for (tolerance_percent, expected_count) in [(99.0, 12), (100.0, 0)] {
+            let hour = Hour {
+                tolerance_percent,
+                ..create_hour(&[100; 12], &[500; 12])
+            };
+            assert_eq!(hour.list_mismatches().len(), expected_count);
+        }
     }
 
     #[test]

@@ -68,8 +68,8 @@ fn list_interfaces(
                 let key = format!("{}.{vlan}", mapping.index());
                 let cause = || {
                     format!(
-                        "needs the key {key:?} in `subinterfaces` of the router {}",
-                        router.address
+                        "needs the key {key:?} in `subinterfaces` of router {}",
+                        router_index + 1
                     )
                 };
                 *router.subinterfaces.get(&key).ok_or_else(cause)?
@@ -118,7 +118,7 @@ mod tests {
     fn link_without_all_its_counters_is_not_polled() {
         for (mappings, expected) in [
             ("12 192.0.2.3/11", "no [[router]]"),
-            ("12 11.100", "\"11.100\" in `subinterfaces` of the router r2.example"),
+            ("12 11.100", "\"11.100\" in `subinterfaces` of router 2"),
             ("11 192.0.2.1/11.100=b", "shares its counters"),
         ] {
             assert!(plan_link(mappings).unwrap_err().contains(expected), "{mappings}");

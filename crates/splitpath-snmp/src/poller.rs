@@ -134,7 +134,14 @@ impl Poller {
                 Ok(session) => session.read_interface(interface.snmp_index, &self.options).await,
                 Err(error) => Err(anyhow::anyhow!("{error:#}")),
             };
-            let describe_error = |error| format!("interface {} of {}: {error:#}", interface.snmp_index, router.address);
+            let describe_error = |error| {
+                let cause = remove_addresses(&format!("{error:#}"), &router.address);
+                format!(
+                    "interface {} of router {}: {cause}",
+                    interface.snmp_index,
+                    router_index + 1
+                )
+            };
             (
                 interface,
                 result
@@ -148,4 +155,16 @@ impl Poller {
             .collect()
             .await
     }
+}
+
+/// A failure is sent to the cluster, but the routers' addresses stay on the tap's host.
+fn remove_addresses(message: &str, configured_address: &str) -> String {
+    let is_address = |word: &str| word.contains(configured_address) || word.parse::<std::net::SocketAddr>().is_ok();
+    let words = message
+        .split(' ')
+        .map(|word| match is_address(word.trim_end_matches(':')) {
+            true => "the router",
+            false => word,
+        });
+    Vec::from_iter(words).join(" ")
 }

@@ -237,7 +237,10 @@ impl Coordinator {
 
     async fn apply_link_settings(&self) -> Result<()> {
         let archive = &self.services.archive;
+        // A publication in progress may have used the previous settings, so its hours must be listed too.
+        let publication_guard = self.publication_lock.lock().await;
         let state = archive.synchronize_catalog().await?;
+        drop(publication_guard);
         let links_version = state.links.get_version();
         let stored_version = archive.read_counter_document(&state).await?.links_version;
         let checked_version = stored_version.max(self.counter_status.lock().checked_links_version);
