@@ -273,7 +273,7 @@ impl RunStart {
     }
 }
 
-/// The timeout of [`LedgerStore::check_saved_batches`] has expired.
+/// The timeout of [`LedgerStore::check_saved_batches`], or of a query with `may_postpone`, has expired.
 #[derive(Debug)]
 pub struct UnavailableBatches;
 

@@ -17,6 +17,8 @@ pub struct PieceQuery {
     pub awaited_epochs: SequenceSet,
     /// Whether the query fails after a while, instead of waiting for nodes that are down while the cluster works.
     pub has_timeout: bool,
+    /// Whether the query soon fails with `UnavailableBatches` if a batch is only on nodes that are down.
+    pub may_postpone: bool,
 }
 
 impl PieceQuery {
@@ -33,6 +35,7 @@ impl PieceQuery {
             own_batch_count: u64::MAX,
             awaited_epochs: SequenceSet::default(),
             has_timeout: false,
+            may_postpone: false,
         }
     }
 

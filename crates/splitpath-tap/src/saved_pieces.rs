@@ -77,7 +77,13 @@ pub(crate) async fn read_saved_pieces(
                 sequences: sequence..prefix.batch_count,
                 filter: saved.filter.clone(),
             };
-            let (page, body) = retry_while_available(&client, timeout, || read_page(&client, &state, &request)).await?;
+            let page_timeout = query.may_postpone.then_some(AVAILABILITY_TIMEOUT).or(timeout);
+            let (page, body) = retry_while_available(&client, page_timeout, || read_page(&client, &state, &request))
+                .await
+                .map_err(|error| match query.may_postpone && !is_permanent(&error) {
+                    true => error.context(splitpath_record::UnavailableBatches),
+                    false => error,
+                })?;
             let (mut batches, checksums) = postcard::take_from_bytes::<Vec<BatchPieces>>(&body)?;
             let piece_count = batches.iter().map(|batch| batch.pieces.len()).sum();
             // A node of 0.4.0 sends no checksums of the evidence.

@@ -100,15 +100,12 @@ pub(super) async fn plan_file(
         time_ms.union(&found.entry.summary.time_ms)
     });
     // The exporter state has had a file that is repeated as a whole, so a watching tap can send later files first.
-    let is_repeated = matches.iter().any(|found| {
-        let summary = &found.entry.summary;
-        found.is_whole_file && summary.kind == EntryKind::Complete && summary.is_intact(&round.ledger)
-    });
-    // An unavailable page hides whether the file is repeated. Without an exporter state, the order does not matter.
-    let may_be_repeated =
-        !has_exporter_state && (entries.iter()).any(|entry| entry.summary.kind == EntryKind::Unidentified);
-    let may_postpone = options.is_live && (is_repeated || may_be_repeated);
-    if (may_postpone || !matches.is_empty())
+    let may_postpone = options.is_live
+        && (matches.iter()).any(|found| {
+            let summary = &found.entry.summary;
+            found.is_whole_file && summary.kind == EntryKind::Complete && summary.is_intact(&round.ledger)
+        });
+    if !matches.is_empty()
         && let Some(current) = round.store.check_saved_batches(matched_ms, may_postpone).await?
         && current.count_withdrawals() > round.ledger.count_withdrawals()
     {
@@ -317,6 +314,10 @@ pub(super) async fn plan_file(
     let mut summary = MatchSummary::default();
     let mut next_query = Some(PieceQuery {
         awaited_epochs: live_epochs.clone(),
+        // An unavailable page hides whether the file is repeated. Without an exporter state, the order does not matter.
+        may_postpone: options.is_live
+            && !has_exporter_state
+            && (entries.iter()).any(|entry| entry.summary.kind == EntryKind::Unidentified),
         ..PieceQuery::new(PieceFilter::new(time_filter, times.build_candidate_filter(offset)))
     });
     while let Some(query) = next_query {
