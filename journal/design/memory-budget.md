@@ -78,6 +78,8 @@ Without a flood, two nodes took 7.14, 6.77 and 7.03 CPU-seconds for 9 million fl
 - **Reserving a page when it is parsed is too late.** A new owner starts all reads of a prefetched step at once, and their pages queued
   behind the holder's hashing: 565 MiB. With two reads per stream, the same phase stayed under 460 in the samples.
 - **Returning free memory is no substitute.** Near the budget it freed 0 to 170 MB at a time, but nothing during that queue.
+- **The scaled-down test reached 181 MiB on a saturated machine,** against its limit of 170. Parts of 8 MiB are large for a budget
+  of 128, and a release gave up silently if the heap was busy. Parts now follow a budget under 512 MiB, and a release waits for the heap.
 - **A quota for a correction's differing keys** would have needed 128 passes over the log for a rule that relabels the flood. The patch is
   now stored for some partitions at a time, from one join.
 

@@ -191,6 +191,7 @@ fn filter_run(run: &[u8], hash_seed: u64, is_selected: impl Fn(KeyHash) -> bool)
 pub struct CheckpointParts {
     time_ms: u64,
     hash_seed: u64,
+    target_part_bytes: usize,
     classes: ClassTable,
     unlisted_partitions: PartitionSet,
     sections: VecDeque<(PartitionSet, SectionSource)>,
@@ -233,10 +234,7 @@ impl CheckpointParts {
     fn encode_next_part(&mut self) -> Result<Option<(PartitionSet, Bytes)>, JoinError> {
         let mut sections = Vec::new();
         let mut part_bytes = 0;
-        while let Some((partitions, source)) = self
-            .sections
-            .pop_front_if(|_| part_bytes < get_limits().target_page_bytes)
-        {
+        while let Some((partitions, source)) = self.sections.pop_front_if(|_| part_bytes < self.target_part_bytes) {
             if let Some(content) = self.load_section(source)? {
                 part_bytes += content.estimate_bytes(&partitions);
                 sections.push((partitions, content));
@@ -262,6 +260,14 @@ impl CheckpointParts {
 }
 
 impl Joiner {
+    /// A node holds several parts at once, while it loads, encodes, sends and receives them.
+    fn get_target_part_bytes(&self) -> usize {
+        const PARTS_PER_PASS: usize = 8;
+        let page_bytes = get_limits().target_page_bytes;
+        let pass_bytes = self.memory.as_ref().map_or(usize::MAX, |memory| memory.pass_bytes);
+        (pass_bytes / PARTS_PER_PASS).clamp(page_bytes / 4, page_bytes)
+    }
+
     /// Returns a snapshot of the state. Totals are not part of it.
     pub fn start_checkpoint(&self) -> CheckpointParts {
         let runs = self.live_flows.values().flatten().map(|run| {
@@ -318,6 +324,7 @@ impl Joiner {
         CheckpointParts {
             time_ms: self.time_ms,
             hash_seed: self.hash_seed,
+            target_part_bytes: self.get_target_part_bytes(),
             classes: self.classes.clone(),
             _reservation: self
                 .memory

@@ -214,10 +214,13 @@ pub fn release_unused_memory() {
     }
 }
 
+/// Waits for the heap, whose user is often preempted on a busy machine.
 fn trim_heap() {
     #[cfg(target_env = "gnu")]
     // SAFETY: the function is thread-safe, and touches only free memory.
-    ALLOCATOR.try_use_heap(|| unsafe { libc::malloc_trim(0) });
+    while ALLOCATOR.try_use_heap(|| unsafe { libc::malloc_trim(0) }).is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 /// Returns the free memory of both allocators to the system whenever the process nears `budget_bytes`. Returns only
@@ -226,13 +229,13 @@ pub fn release_memory_near_budget(budget_bytes: usize) {
     /// About the rate at which one thread touches fresh pages.
     const GROWTH_BYTES_PER_MS: usize = 1 << 20;
     const POLL_INTERVAL_MS: RangeInclusive<usize> = 25..=1000;
-    /// After a release, a smaller growth cannot have left much to release.
-    const MIN_GROWTH_BYTES: usize = 16 << 20;
+    // After a release, a smaller growth cannot have left much to release.
+    let min_growth_bytes = (budget_bytes / 32).max(4 << 20);
     let max_bytes = budget_bytes / 8 * 7;
     let mut min_resident_bytes = 0;
     while let Some(resident_bytes) = read_resident_bytes() {
         min_resident_bytes = resident_bytes.min(min_resident_bytes);
-        if resident_bytes > max_bytes.max(min_resident_bytes + MIN_GROWTH_BYTES) {
+        if resident_bytes > max_bytes.max(min_resident_bytes + min_growth_bytes) {
             trim_heap();
             // SAFETY: the function is thread-safe, and touches only free memory.
             unsafe { mimalloc::sys::mi_collect(true) };
