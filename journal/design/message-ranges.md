@@ -86,6 +86,8 @@ unless `template_ids = "shared"` is declared. The design gave the data up after 
 - **Clock steps.** Only the first message after a jump of the export time is a step. Each step begins a run.
 - **A file over a live gap.** An unnamed file never joins the run of a named stream, so its resent ranges are subtracted even if they
   continue the file's own run.
+- **Another address.** A standby's copy from an address that `--interface` does not name has the numbers, but none of the records. So a
+  run from a new address closes an end only once it has a record of the link.
 
 ## Open
 

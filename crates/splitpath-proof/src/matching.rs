@@ -63,7 +63,7 @@ impl<'a> Matching<'a> {
         }
         // An undeclared stream can share its address or domain with another one, so each end needs a start of its own.
         matching.match_remaining(Succession::Join, |end, start| {
-            end.has_next_number(start) && end.may_precede(start)
+            end.has_next_number(start) && end.may_precede(start) && !end.lacks_records_at_new_address(start)
         });
         let is_before = |end: &Run, start: &Run| end.may_precede(start) && end.first_ms <= start.first_ms;
         matching.match_remaining(Succession::Gap, |end, start| {
@@ -120,6 +120,11 @@ impl<'a> Matching<'a> {
                 continue;
             };
             let key = (stream, self.runs[start].stream.version);
+            if (latest_ends.get(&key))
+                .is_some_and(|&end: &usize| self.runs[end].lacks_records_at_new_address(&self.runs[start]))
+            {
+                continue;
+            }
             let Some(end) = latest_ends.insert(key, start).filter(|&end| !self.has_successor[end]) else {
                 continue;
             };

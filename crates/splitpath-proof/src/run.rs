@@ -87,6 +87,14 @@ impl Run {
             && self.get_next_number() == next.first_number
     }
 
+    /// Whether `next` comes from another address, and has none of the link's records although this run has some.
+    /// `--interface` may not name that address, so its numbers do not prove that the link has its records.
+    pub fn lacks_records_at_new_address(&self, next: &Self) -> bool {
+        (self.stream.exporter.zip(next.stream.exporter)).is_some_and(|(address, other)| address != other)
+            && self.record_time_ms.is_some()
+            && next.record_time_ms.is_none()
+    }
+
     fn is_continued_by(&self, next: &Self) -> bool {
         self.stream == next.stream
             && self.has_next_number(next)

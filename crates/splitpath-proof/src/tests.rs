@@ -513,3 +513,17 @@ fn record_of_an_unset_clock_does_not_extend_the_mark_of_a_gap() {
     link.send_minutes(router, 70..END_MINUTE);
     assert_eq!(link.close_input(), [(55, 75)]);
 }
+
+#[test]
+fn numbers_from_another_address_without_records_of_the_link_close_no_end() {
+    for profiles in ["[exporter]", "[exporter.router]\ndomains = [1]"] {
+        let mut link = Link::default();
+        link.declare_profiles(profiles);
+        link.send_minutes(create_router(1, 1, 500), 0..60);
+        let mut ranges = create_router(2, 1, 500).list_ranges(60..END_MINUTE);
+        ranges.iter_mut().for_each(|range| range.record_time_ms = None);
+        link.send_ranges(ranges);
+        let marks = link.close_input();
+        assert!(matches!(marks[..], [(55, END_MINUTE..)]), "{profiles}: {marks:?}");
+    }
+}

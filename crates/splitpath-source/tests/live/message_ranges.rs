@@ -77,6 +77,14 @@ async fn save_messages(messages: &[Vec<u8>], exporters: Arc<LinkExporters>) -> L
     fixture
 }
 
+/// Leaves out the assumptions about meters, which do not depend on the numbering.
+fn list_assumptions(fixture: &LiveFixture) -> Vec<Assumption> {
+    let values = fixture.evidence.assumptions.iter().map(|stated| stated.value);
+    values
+        .filter(|value| !matches!(value, Assumption::Meter { .. }))
+        .collect()
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_numbering_gives_one_chain_unless_a_message_is_lost() {
     use Convention::*;
@@ -101,7 +109,7 @@ async fn each_numbering_gives_one_chain_unless_a_message_is_lost() {
                 "{convention:?}, {name}"
             );
             assert_eq!(chains.len(), chain_count, "{convention:?}, {name}: {chains:?}");
-            assert_eq!(fixture.evidence.assumptions, [], "{convention:?}, {name}");
+            assert_eq!(list_assumptions(&fixture), [], "{convention:?}, {name}");
         }
     }
 }
@@ -134,8 +142,7 @@ async fn constant_numbers_are_an_assumption() {
             end: u32::MAX - 6
         }]
     );
-    let values = Vec::from_iter(fixture.evidence.assumptions.iter().map(|stated| stated.value));
-    assert_eq!(values, [Assumption::Unnumbered; 7]);
+    assert_eq!(list_assumptions(&fixture), [Assumption::Unnumbered; 7]);
 }
 
 #[tokio::test(start_paused = true)]
