@@ -80,6 +80,7 @@ Without a flood, two nodes took 7.14, 6.77 and 7.03 CPU-seconds for 9 million fl
 - **Returning free memory is no substitute.** Near the budget it freed 0 to 170 MB at a time, but nothing during that queue.
 - **The scaled-down test reached 181 MiB on a saturated machine,** against its limit of 170. Parts of 8 MiB are large for a budget
   of 128, and a release gave up silently if the heap was busy. Parts now follow a budget under 512 MiB, and a release waits for the heap.
+  Most of the excess came from the threads, though: 16 instead of 2 added 30 to 50 MiB. A node now has at most one per 32 MiB of its budget.
 - **A quota for a correction's differing keys** would have needed 128 passes over the log for a rule that relabels the flood. The patch is
   now stored for some partitions at a time, from one join.
 

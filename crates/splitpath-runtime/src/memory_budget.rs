@@ -48,6 +48,12 @@ impl MemoryBudget {
             .max(self.total_bytes / 16)
     }
 
+    /// The threads of each compute pool. Each keeps a few MiB of buffers and of the allocator's pages.
+    pub fn get_max_thread_count(self) -> usize {
+        const BYTES_PER_THREAD: usize = 32 << 20;
+        (self.total_bytes / BYTES_PER_THREAD).max(2)
+    }
+
     /// The hashed records of one revision that a holder keeps for owners.
     pub fn get_holder_bytes(self) -> usize {
         self.total_bytes / 16

@@ -66,10 +66,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 
     let revocations = NodeRevocations::load_files(path, &config.directory, credential.revocations.clone())?;
     let directory = config.directory.clone();
-    let host = Arc::new(
-        file.compute_threads
-            .map_or_else(OsHost::default, |count| OsHost::with_core_count(count.get())),
-    );
+    let max_thread_count = config
+        .engine
+        .get_memory_budget(&OsHost::default())
+        .get_max_thread_count();
+    let thread_count = usize::from(config.profile.core_count).min(max_thread_count);
+    let host = Arc::new(OsHost::with_core_count(thread_count));
     let lane_runtimes = start_lane_threads(host.get_compute_thread_count())?;
     let router = Router::with_audit_sink(create_audit_sink(&directory)?).with_lane_runtimes(lane_runtimes);
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
