@@ -54,7 +54,12 @@ def test_live_records_count_once_after_cancelled_withdrawal(cluster: Cluster, ca
         assert byte_count == 7 * len(KEYS) or not is_complete
     else:
         assert byte_count == (INPUT_BYTES if case == "same_records" else restored_bytes + 7 * len(KEYS))
-        assert is_complete
+        if case == "control":
+            # Two exports of records that are hours old look like those of a router whose clock is wrong.
+            cluster.run_remedy("export_delay", "link01")
+            assert query_last_interval(cluster, "link01") == (byte_count, True)
+        else:
+            assert is_complete
 
 
 def test_replacement_in_unlisted_standby_counts_once(cluster: Cluster) -> None:
