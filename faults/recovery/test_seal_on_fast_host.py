@@ -44,6 +44,8 @@ def test_hour_after_restore_is_complete(cluster, offset):
     assert command.wait(40) == 0
     wait_for_up_count(cluster, 3)
     cluster.write_file("offset", b"+0")
+    # The link continues with text files.
+    cluster.run_command("exporters", "retire", "--link", "a", "127.0.0.1/1")
 
     content = encode_csv(build_records(range(120), 1000, LATER_HOUR))
     cluster.send_file("later.csv", content, "--allow-future", "--until", LATER_HOUR + HOUR + 30)

@@ -48,7 +48,7 @@ def test_tap_continues_without_two_other_nodes(cluster):
 
 
 def test_log_decides_while_page_is_on_stopped_nodes(cluster):
-    """The tap has moved to another home node. Repair has copied its first batches, but not their page."""
+    """The tap has moved to another home node. Its first batches have other copies, but their page has none."""
     nodes = NodeGroup(cluster, node_count=5, storage="repair_delay_ms = 0")
     cluster.wait_until(lambda: len(nodes.list_nodes("leader", "voter")) == 5, "5 voters")
     send_records(cluster, range(60), home_index=1)

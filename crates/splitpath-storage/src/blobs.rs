@@ -117,6 +117,26 @@ impl Storage {
         })
     }
 
+    /// Adds one holder to `blob`, preferably of `preferred_nodes`, unless none accepts it within two hedge delays.
+    pub(crate) async fn add_blob_copy(
+        &self,
+        blob: &mut BlobRef,
+        content: Bytes,
+        purpose: BlobPurpose,
+        preferred_nodes: &[NodeId],
+    ) {
+        let digest = blob.digest;
+        let mut candidates = self.rank_members(digest, |node, _| !preferred_nodes.contains(&node));
+        let state = self.control.get_state();
+        let is_active = |node: &NodeId| state.membership.members.get(node).is_some_and(Member::is_active);
+        candidates.retain(|node| is_active(node) && !blob.holders.contains(node));
+        let write_copy = |node| self.write_copy(WriteBlob { node, digest, purpose }, content.clone());
+        let copy = run_hedged(candidates, 1, blob.length, write_copy);
+        if let Ok(Ok(holders)) = timeout(2 * get_hedge_delay(blob.length), copy).await {
+            blob.holders.extend(holders);
+        }
+    }
+
     /// Returns the verified content of `blob` from this node, else from its first holders, else from a copy by repair.
     /// Sets `has_unreachable_node` if one of those does not respond.
     pub(crate) async fn read_any_copy(&self, blob: &BlobRef, has_unreachable_node: &AtomicBool) -> Result<Bytes> {

@@ -107,9 +107,16 @@ impl Storage {
         // A ledger shrinks irreversibly, so its budget must not follow the free space, which can be 0 for a moment.
         let disk_budget_bytes = self.config.disk_budget_bytes.unwrap_or(u64::MAX);
         let tap_bytes = disk_budget_bytes / LEDGER_CAPACITY_DIVISOR / state.streams.taps.len() as u64;
+        let node_count = state.membership.assignment.len().max(COPY_COUNT);
+        // Such a cluster continues without any two nodes, and so must a tap that had its batches on those.
+        let has_third_copy = !preferred_nodes.is_empty() && state.membership.members.len() > 2 * COPY_COUNT;
         let budget_bytes =
-            tap_bytes.saturating_mul(state.membership.assignment.len().max(COPY_COUNT) as u64) / COPY_COUNT as u64;
-        Ok((self.put_blob_on(content, purpose, preferred_nodes).await?, budget_bytes))
+            tap_bytes.saturating_mul(node_count as u64) / (COPY_COUNT as u64 + u64::from(has_third_copy));
+        let mut blob = self.put_blob_on(content.clone(), purpose, preferred_nodes).await?;
+        if has_third_copy {
+            self.add_blob_copy(&mut blob, content, purpose, preferred_nodes).await;
+        }
+        Ok((blob, budget_bytes))
     }
 
     /// A tap gets what the other taps leave on the fullest node, and at least an equal share.
@@ -288,7 +295,7 @@ pub async fn copy_ledger_blobs(
                 Ok(((), content)) => write_file(&Path::new("blobs").join(digest.to_string()), &content)?,
                 Err(error) => {
                     let state = client.fetch_state().await?;
-                    if !holders.iter().any(|&node| state.membership.is_up(node)) {
+                    if state.membership.are_holders_down(holders) {
                         ensure!(
                             allows_incomplete,
                             "the nodes with a part of the ledger of tap {:?} are down, and no backup was written. \

@@ -258,9 +258,8 @@ async fn read_available_blob(
     };
     let state = client.fetch_state().await?;
     let is_lost = !(state.streams.taps[&tap].ledger.value.content.collect_digests()).contains(&digest);
-    let are_holders_down = !blob.holders.iter().any(|&node| state.membership.is_up(node));
     let is_retained = time_ms.is_disjoint(&(0..state.processing.get_retained_from_ms(tap)).into());
-    if is_lost || are_holders_down && is_retained {
+    if is_lost || state.membership.are_holders_down(&blob.holders) && is_retained {
         return Ok(None);
     }
     Err(error.into())

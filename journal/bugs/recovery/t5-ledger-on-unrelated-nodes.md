@@ -10,3 +10,5 @@
 - **A second cause,** which that test found once the tap continued: the report waited for the open hour's sums, whose two nodes were down. The leader now repeats
   the work since the last checkpoint after 5 s. A first version also did that from earlier checkpoints. Those are spread over all nodes too, so it could have dropped
   one after the other, and replayed the whole log for two nodes that only reboot.
+- **A regression of that fix.** With the ledger on exactly the nodes of the batches, their loss always blocked a tap that could save elsewhere, where it had done so only by chance.
+  `test_repeated_file_beside_outage.py` showed it. From five members on, a ledger blob therefore gets a third copy, if a node accepts it within a second.

@@ -173,6 +173,11 @@ impl MembershipState {
         self.members.get(&node).is_some_and(Member::is_up)
     }
 
+    /// Whether an outage explains a failed read from `holders`: a further holder can have lost its copy.
+    pub fn are_holders_down(&self, holders: &[NodeId]) -> bool {
+        holders.iter().filter(|&&node| !self.is_up(node)).count() >= holders.len().min(crate::streams::COPY_COUNT)
+    }
+
     /// Returns the members that are up, in the order of their ids.
     pub fn list_up_members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         self.members
