@@ -20,6 +20,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [breakdown](design/breakdown.md): Top servers of a label
 - [capacity-trend](design/capacity-trend.md): Capacity trend
 - [checkpoint-spacing](design/checkpoint-spacing.md): Distance between checkpoints
+- [ci-time](design/ci-time.md): CI time: run the steps side by side, and build each release once
 - [closing-step](design/closing-step.md): From the last watermark to the report
 - [cluster-clock](design/cluster-clock.md): The cluster's clock, and files beside a live tap
 - [columnar-decoder](design/columnar-decoder.md): A columnar decoder
@@ -41,6 +42,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [generator](design/generator.md): A stateless trace generator
 - [hedged-reads](design/hedged-reads.md): Hedged reads
 - [hot-keys](design/hot-keys.md): Hot keys
+- [input-model-test](design/input-model-test.md): The model test of input
 - [interface-counters](design/interface-counters.md): Checking flows against interface counters
 - [join-design](design/join-design.md): The join's design: hash or sort, slice length, idle flows, checkpoints
 - [join-speed](design/join-speed.md): The node's CPU time per flow
