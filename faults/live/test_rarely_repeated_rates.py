@@ -1,5 +1,7 @@
 """A sampling rate that is unchanged applies until its next announcement (LIVE-24, LIVE-25, COV-9)."""
 
+import os
+
 import pytest
 
 from flow_encoding import Exporter
@@ -51,6 +53,19 @@ def test_overdue_rate_is_not_replaced_without_mark(cluster):
     """Three announcements at equal distances look like those of a timer, which then seems to have stopped."""
     cluster.start_nodes()
     cluster.export_datagrams(encode_export((0, 1, 2, 61), True), "--interface", 11)
+    assert_measured_intervals_exact(cluster, 100 * INTERVAL_BYTES)
+
+
+def test_overdue_rate_is_marked_before_upgrade_is_finished(cluster):
+    """Cluster version 4 cannot save the assumed rate."""
+    current_binary = cluster.binary
+    cluster.binary = os.environ.get("SPLITPATH_0_4_BINARY") or pytest.skip("SPLITPATH_0_4_BINARY is not set")
+    cluster.start_nodes()
+    cluster.stop_nodes()
+    cluster.binary = current_binary
+    cluster.start_nodes()
+    cluster.export_datagrams(encode_export((0, 1, 2, 61), True), "--interface", 11)
+    assert cluster.query_json("status")["cluster_version"] == 4
     assert_measured_intervals_exact(cluster, 100 * INTERVAL_BYTES)
 
 

@@ -81,7 +81,8 @@ cases that assert "exact or marked", which pass trivially once everything is mar
 ## What remains
 
 - Sampled or single-packet copies without element 61 are not found, nor are copies with other times or counters.
-- Before `finish-upgrade` no assumption is saved. An overdue or changed rate and a rerouted total, which 0.4.0 marked, then have no mark.
+- Before `finish-upgrade` no assumption is saved. An assumed rate then becomes a permanent mark. An assumed timeout does not, because that would mark every
+  interval of an exporter with totals. So a rerouted total, which 0.4.0 marked, has no mark in that time.
 - With repeated starts and no timeout, a late file that is withdrawn and sent twice can keep a cold mark on exact bytes.
 - Two short flows with one key and start look like a repeated start. Before any longer delta has a known start, that marks the first deltas of a session as cold.
 - A profile has one sampling interval, so it cannot settle one of several samplers.

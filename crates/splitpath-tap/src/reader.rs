@@ -17,7 +17,7 @@ use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{
-    AlarmKind, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
+    AlarmKind, Assumption, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
     TapDiagnostics,
 };
 use splitpath_runtime::{Environment, Host, NEWEST_CLUSTER_VERSION, Worker};
@@ -141,8 +141,13 @@ impl SourceState {
         }
         let delay_ms = if is_final { 0 } else { self.extra_delay.get_delay_ms() };
         if self.cluster_version < 5 {
-            // A node of 0.4.0 would store its copy of the batch without it.
-            self.builder.take_evidence();
+            // A node of 0.4.0 would store its copy of the batch without the evidence, so a doubtful rate becomes a mark.
+            for stated in self.builder.take_evidence().assumptions {
+                if matches!(stated.value, Assumption::SamplingInterval(_)) {
+                    self.builder
+                        .add_quality(stated.record_time_ms, SourceQuality::new_mark());
+                }
+            }
         }
         let mut batch = self.builder.finish(&SourceProgress {
             watermark_ms: watermark_ms.saturating_sub(delay_ms),
