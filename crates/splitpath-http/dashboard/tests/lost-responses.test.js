@@ -77,7 +77,10 @@ test("an outcome is called unknown for as long as no response arrives", async ()
 
 test("a failure that names an unreachable node ends when the node answers", async () => {
   await openAsAdmin("settings");
-  await page.route("**/api/**", (route) => route.abort());
+  // A reload of the page's data can be in progress, and its failure would replace the form (D1).
+  await page.route("**/api/**", (route, request) =>
+    request.method() === "GET" && !request.url().includes("/status") ? route.continue() : route.abort(),
+  );
   const form = await submitForm("Set capacity", { Links: "a", "Gbit/s": "400" });
   await form.getByText("cannot be reached").waitFor();
   await page.unrouteAll();
