@@ -202,7 +202,8 @@ def check_coverage(audit: Audit) -> Iterator[str]:
         for tap in audit.schedule.live_taps:
             if (count := coverage.get(tap, {}).get("measured_sample_count")) != expected_count:
                 yield f"hour {hour_ms}, {tap}: expected {expected_count} measured intervals, got {count}"
-        for tap in (tap for tap, row in coverage.items() if row["partial_sample_count"]):
+        # The probes have byte counts that no link can carry, which makes their intervals partial.
+        for tap in (tap for tap, row in coverage.items() if row["partial_sample_count"] and tap not in PROBE_TAPS):
             yield f"hour {hour_ms}, {tap}: an interval is partial"
 
 

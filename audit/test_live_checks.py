@@ -90,6 +90,8 @@ def record_history(directory: Path, cleanup: ExitStack) -> History:
     # The watermark passes this time once the tap has saved all input that has arrived.
     drained_ms = get_time_ms() - start_ms + schedule.start_ms - schedule.watermark_delay_ms
     wait_until(lambda: any(save["watermark_ms"] > drained_ms for save in read_events(Path(saves_file.name))))
+    # The tap is still running, so only the operator knows that its exporter has ended.
+    run_recorded("exporters", "retire", cluster_option, "--link", LIVE_TAP, "127.0.0.1/0")
     run_recorded("tap", cluster_option, "--name", LIVE_TAP, "--until", schedule.get_watermark_ms(LATE_ROUND))
     wait_until(lambda: read_latest_version() == 1)
     run_recorded("contracts", "set", cluster_option, LIVE_TAP, "--currency=USD", "--price=1", "--direction-rule=sum")

@@ -87,7 +87,7 @@ fn write_join_seeds() -> Result<()> {
             write_seed("join_frames", &input)?;
             return joiner
                 .start_checkpoint()
-                .try_for_each(|(_, part)| write_seed("checkpoints", &part));
+                .try_for_each(|part| write_seed("checkpoints", &part?.1));
         }
         joiner.process_slices([(joiner.time_ms(), vec![input.into()])].into(), &POLICY)?;
     }

@@ -30,7 +30,7 @@ pub fn create_joiner(time_ms: u64) -> Joiner {
 /// Uses everything that `joiner` has accepted: writes it to a checkpoint, joins it, and expires it.
 pub fn drain_joiner(mut joiner: Joiner) {
     joiner.start_checkpoint().for_each(drop);
-    joiner.advance_to(joiner.time_ms() + 2 * HOUR_MS, &POLICY);
+    joiner.advance_to(joiner.time_ms() + 2 * HOUR_MS, &POLICY).unwrap();
     joiner.take_totals().encode();
 }
 
