@@ -15,19 +15,19 @@ No test was dropped or retried, and no timeout or seed changed. Expected failure
 
 ## Times
 
-In seconds, on 32 cores that other work shared. Steps overlap, so they do not add up to the total. The second column had compiled
-dependencies and cached releases, so it understates a machine's first run. It is from f9869a9c, where 16 fault cases and several Rust
-tests failed, and the planted bugs stopped at the third.
+In seconds, on 32 cores. Steps overlap, so they do not add up to the total. The run of 0.4.0 was a cold one that shared the machine after its
+builds. The other two had compiled dependencies and cached releases, so they understate a machine's first run, which is not measured.
+a0f4ed50 shared the machine, and failed a lint and four tests, two of them after a timeout of 120 s. f635507a passed, and had few crates to rebuild.
 
-| step | 0.4.0 | after |
-|---|---|---|
-| build of each earlier release | 265 to 331 | cached |
-| optimised build | 354 | 165 |
-| build of the tests | 318 | 123 |
-| lints: Rust; scripts | 327; 88 | 252; 6 |
-| planted bugs | 378 | 241 |
-| Rust, browser and documentation tests | 474 | 204 |
-| rolling upgrade | 214 | 108 (run alone) |
-| timed fault cases | in the next row | 201 (30 cases) |
-| other fault cases | 1,375 (2,587 cases) | 710 (3,143 cases) |
-| total | 2,227 | 1,198 |
+| step | 0.4.0 | a0f4ed50 | f635507a |
+|---|---|---|---|
+| build of each earlier release | 265 to 331 | cached | cached |
+| optimised build | 354 | 119 | 63 |
+| build of the tests | 318 | 72 | 22 |
+| lints: Rust; scripts | 327; 88 | 103; 3 | 3; 3 |
+| planted bugs | 378 | 300 | 236 |
+| Rust, browser and documentation tests | 474 | 279 | 185 |
+| rolling upgrade | 214 | 131 | 109 |
+| 30 timed fault cases | in the next row | 192 | 228 |
+| other fault cases | 1,375 (2,587 cases) | 666 | 638 (3,162 cases) |
+| total | 2,227 | 1,066 | 931 |
