@@ -6,3 +6,24 @@
 - **Fix.** 3 keys that are not hot suffice. No fix is possible below 3 keys, or for a small share among many new records of the same time: a corrected row and a healthy late record with the key and times of a saved one are the same input (`a_withdrawn_file_is_accepted_if_only_a_late_record_of_a_larger_file_resembles_it`).
 - **Cost.** A healthy file is refused if 40% of its late records, of 3 keys, have the key and times of saved ones.
 - **Test.** `faults/known/test_known_repeats.py`; `crates/splitpath-source/tests/files/versions.rs`, which also sends healthy files at 200,000 records/s.
+
+## Copies with only hot keys
+
+- **Symptom.** A copy of a file with two hot keys and some corrected rows was accepted, and those rows counted twice. Other evidence or packets of a hot key were ignored.
+- **Cause.** A hot key's record was evidence only if no other one had its times. With times in seconds, none is.
+- **Fix.** The records with one key and equal times are compared as a group: they are replaced if the file has exactly one new record for each
+  saved one that it lacks. By chance, two Poisson counts above 0 are equal with a probability of at most 1/e, so the thresholds stay valid.
+  A file whose new records all replace saved ones is refused at any size. Equal records with other packets or evidence are refused for hot keys too.
+- **Test.** `corrected_copies_with_only_hot_keys_are_refused`, `other_evidence_of_a_hot_key_is_refused` and, for false refusals,
+  `rotated_files_with_late_records_of_hot_keys_are_accepted`, in `versions.rs`.
+
+What remains is not a copy: corrected rows of a hot key without the other rows of their times, or among many new rows and without the rest of their batch.
+A late record of a key with 1,000 records per second nearly always has the times of a saved one, so both are the same input. Two stricter rules were built:
+
+| refuse if | healthy input that it refused |
+|---|---|
+| the file has most records of a batch, and replaces any | overlapping exports (`overlapping_and_merged_files_with_a_hot_key_are_accepted_and_count_once`) |
+| most new records have the key and times of a saved one | a backfill of the records that a live tap has missed (three tests in `tests/live/`). A live tap would mark instead |
+
+A refusal of every such record would stop each rotated file of a link with a tunnel, although CSV must work without configuration. Its only remedy,
+`--allow-duplicates`, or a declaration with the same meaning, also disables the refusals that are right, so such a link would be less safe than it is.

@@ -377,8 +377,9 @@ fn may_have_saved_end(round: &LedgerRound, entries: &[Arc<FileEntry>], ends_ms: 
 /// decides on those that end before `ledger_end_ms`.
 fn measure_related_candidates(times: &FileTimes, matcher: &PieceMatcher, ledger_end_ms: u64) -> u64 {
     // Only the share of all similar records shows whether those of a hot key are versions.
-    let is_small_or_old =
-        times.record_count < get_digest_limit() || times.candidates.len() as u64 > times.record_count / 4 * 3;
+    let is_small_or_old = times.record_count < get_digest_limit()
+        || times.candidates.len() as u64 > times.record_count / 4 * 3
+        || matcher.has_most_of_batch();
     let is_related =
         |record: &RecordDigest| record.end_ms < ledger_end_ms || matcher.has_related_piece(record, is_small_or_old);
     match times.candidates.iter().rposition(is_related) {

@@ -25,9 +25,10 @@ struct SavedPiece {
     is_matched: bool,
     /// The input is the rest of the file that has saved it.
     accepts_copies: bool,
-    /// The new records that end within `HOT_DISTANCE_MS`, and those of them that have the same times.
+    /// The new records that end within `HOT_DISTANCE_MS`.
     nearby_count: u8,
-    same_time_count: u8,
+    /// Only in the first of the pieces with one key and equal times: the new records that can be versions of those.
+    same_time_count: u32,
     /// How a new record resembles this piece.
     resemblance: Option<RefusalCause>,
     /// Whether any equal piece of the input has its packet count. `None` until one with a packet count is compared.
@@ -120,6 +121,13 @@ impl PieceMatcher {
         (self.pieces.iter().map(|piece| piece.digest.end_ms))
             .filter(|&end_ms| ends_ms.contains(end_ms))
             .max()
+    }
+
+    /// Returns whether the filter has selected most pieces of some batch, as it does for a copy of that batch.
+    pub fn has_most_of_batch(&self) -> bool {
+        let mut selected_counts = vec![0; self.batches.len()];
+        (self.pieces.iter()).for_each(|piece| selected_counts[piece.batch_index as usize] += 1);
+        (self.batches.iter().zip(selected_counts)).any(|(batch, count)| 2 * count > batch.total_count)
     }
 
     /// Returns whether the log would have `piece` if its record were saved.
@@ -390,9 +398,6 @@ impl PieceMatcher {
             for index in neighbours {
                 let saved = &mut self.pieces[index];
                 let is_nearby = has_same_direction(&saved.digest, digest) && !previous_indexes.contains(&index);
-                saved.same_time_count = saved
-                    .same_time_count
-                    .saturating_add(has_same_times(&saved.digest, digest).into());
                 saved.nearby_count = saved.nearby_count.saturating_add(is_nearby.into());
             }
             match self.find_similar_piece(digest) {
@@ -408,6 +413,17 @@ impl PieceMatcher {
         if !is_similar || !similar.iter().any(has_own_time) || self.is_part_of_longer_record(record, matches, &similar)
         {
             similar.clear();
+        }
+        // `find_similar_piece` does not reach all of a hot key's pieces with equal times.
+        if matches.len() == 1 || !similar.is_empty() {
+            for MatchedPiece { digest, .. } in matches.iter().filter(|piece| piece.is_new()) {
+                let indexes = self.find_pieces(digest, 0);
+                let pieces = &mut self.pieces[indexes];
+                let first_index = pieces.partition_point(|saved| saved.digest.duration_ms < digest.duration_ms);
+                if let Some(first) = pieces.get_mut(first_index) {
+                    first.same_time_count += u32::from(has_same_times(&first.digest, digest));
+                }
+            }
         }
         if similar.is_empty() && matches.iter().all(MatchedPiece::is_new) {
             similar = (self.find_other_start(*record))
@@ -655,32 +671,36 @@ impl PieceMatcher {
                 || pieces
                     .iter()
                     .any(|saved| saved.nearby_count > u8::from(!saved.is_matched));
-            for (index, saved) in pieces.iter().enumerate() {
-                let neighbours = pieces[index.saturating_sub(1)..].iter().take(3);
-                let is_time_unique = saved.same_time_count == 1
-                    && neighbours
-                        .filter(|other| has_same_times(&other.digest, &saved.digest))
-                        .count()
-                        == 1;
-                equal_counts[saved.batch_index as usize] += u64::from(saved.is_matched);
-                for (is_equal, cause) in [
-                    (saved.has_equal_packets, RefusalCause::OtherPackets),
-                    (saved.has_equal_evidence, RefusalCause::OtherEvidence),
-                ] {
-                    if saved.is_matched && is_equal == Some(false) && !is_hot {
-                        summary.changed_fields.add_time(cause, saved.digest.get_start_ms());
-                    }
-                }
-                // A record replaces no piece that the input has too.
-                if let Some(cause) = saved.resemblance
-                    && (saved.unmatched_count > 0 || cause == RefusalCause::FurtherCopies)
-                    && (!is_hot || is_time_unique || cause != RefusalCause::ChangedRecords)
-                {
+            for group in pieces.chunk_by(|left, right| has_same_times(&left.digest, &right.digest)) {
+                let new_count = group[0].same_time_count;
+                let unmatched_count: u32 = group.iter().map(|saved| saved.unmatched_count).sum();
+                for saved in group {
                     let start_ms = saved.digest.get_start_ms();
-                    let evidence = summary.get_evidence(&self.batches[saved.batch_index as usize]);
-                    evidence.add_resemblance(cause, start_ms, is_hot);
-                    // A periodic flow often differs from its previous record by less than a minute.
-                    summary.has_replaced_piece |= !is_hot && (saved.nearby_count > 0 || saved.same_time_count > 0);
+                    equal_counts[saved.batch_index as usize] += u64::from(saved.is_matched);
+                    for (is_equal, cause) in [
+                        (saved.has_equal_packets, RefusalCause::OtherPackets),
+                        (saved.has_equal_evidence, RefusalCause::OtherEvidence),
+                    ] {
+                        if saved.is_matched && is_equal == Some(false) {
+                            summary.changed_fields.add_time(cause, start_ms);
+                        }
+                    }
+                    // A copy has one new record for each saved one with the same times that it lacks.
+                    let resemblance = match saved.resemblance {
+                        None | Some(RefusalCause::ChangedRecords) if is_hot => {
+                            (new_count == unmatched_count).then_some(RefusalCause::ChangedRecords)
+                        }
+                        resemblance => resemblance,
+                    };
+                    // A record replaces no piece that the input has too.
+                    if let Some(cause) = resemblance
+                        && (saved.unmatched_count > 0 || cause == RefusalCause::FurtherCopies)
+                    {
+                        let evidence = summary.get_evidence(&self.batches[saved.batch_index as usize]);
+                        evidence.add_resemblance(cause, start_ms, is_hot);
+                        // A periodic flow often differs from its previous record by less than a minute.
+                        summary.has_replaced_piece |= !is_hot && (saved.nearby_count > 0 || new_count > 0);
+                    }
                 }
             }
         }

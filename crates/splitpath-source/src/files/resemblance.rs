@@ -109,6 +109,8 @@ impl MatchSummary {
         }
         if self.has_replaced_piece
             || all.exceeds_chance(new_count)
+            // A patch has no other new records.
+            || all.count_pieces(|_, _| true) >= new_count
             || self.batches.values().any(BatchEvidence::is_other_version)
         {
             all.0.values().for_each(|(_, found)| conflicts.add_conflicts(found));

@@ -219,3 +219,77 @@ fn expired_records_are_refused_if_the_live_tap_does_not_acknowledge_the_reservat
     fixture.send_file(format_rows(&retained_rows));
     assert_saved_bytes(&fixture, &retained_rows, 0);
 }
+
+/// Returns distinct rows of two keys that end in the 20 s after `from_ms`, with times in multiples of `unit_ms`.
+fn generate_hot_rows(random: &mut Rng, row_count: usize, from_ms: u64, unit_ms: u64) -> Vec<Row> {
+    let generate_row = |index| {
+        let end_ms = from_ms + 2000 + random.u64(..18_000);
+        let row = Row {
+            key: random.u32(..2),
+            start_ms: end_ms - random.u64(..2) * random.u64(..2000),
+            end_ms,
+            byte_count: 1001 + 2 * index as u64,
+        };
+        row.round_times(unit_ms)
+    };
+    let mut rows = Vec::from_iter((0..row_count).map(generate_row));
+    rows.sort_unstable_by_key(|row| row.end_ms);
+    rows
+}
+
+#[test]
+fn corrected_copies_with_only_hot_keys_are_refused() {
+    for seed in 0..200 {
+        let mut random = Rng::with_seed(seed);
+        let mut fixture = FileFixture::new(random.choice([50, 1000, 20_000]).unwrap());
+        let unit_ms = random.choice([1, 1000]).unwrap();
+        let row_count = random.choice([300, 300, 10_000]).unwrap();
+        let mut rows = generate_hot_rows(&mut random, row_count, HOUR_START_MS, unit_ms);
+        fixture.send_file(format_rows(&rows));
+        if random.bool() {
+            fixture.ledger.expire_records(HOUR_START_MS + INTERVAL_MS);
+        }
+        // The part ends between two times, so it has all rows with the times of any of its rows.
+        let part_count = rows.partition_point(|row| row.end_ms <= rows[row_count / 3].end_ms);
+        let mut copy = rows[..if seed % 3 == 0 { part_count } else { row_count }].to_vec();
+        random.shuffle(&mut copy);
+        let corrected_count = random.choice([1, 5, copy.len() / 3 * 2, copy.len()]).unwrap();
+        copy[..corrected_count].iter_mut().for_each(|row| row.byte_count *= 2);
+        let later_rows = generate_hot_rows(&mut random, 2 * row_count, HOUR_START_MS + 20_000, unit_ms);
+        copy.extend(later_rows.iter().filter(|_| seed % 3 == 1));
+        let result = fixture.run_batches(&[fixture.write_file("copy", format_rows(&copy))], usize::MAX);
+        assert!(
+            format!("{result:?}").contains("records withdraw"),
+            "seed {seed}: {result:?}"
+        );
+        fixture.send_file(format_rows(&later_rows));
+        rows.extend(later_rows);
+        assert_saved_bytes(&fixture, &rows, seed);
+    }
+}
+
+#[test]
+fn rotated_files_with_late_records_of_hot_keys_are_accepted() {
+    for seed in 0..40 {
+        let mut random = Rng::with_seed(seed);
+        let mut fixture = FileFixture::new(random.choice([1000, 20_000]).unwrap());
+        let unit_ms = random.choice([1, 1000]).unwrap();
+        let mut rows = generate_hot_rows(&mut random, 20_000, HOUR_START_MS, unit_ms);
+        rows.sort_by_cached_key(|row| row.end_ms + u64::from(random.u8(..10) == 0) * random.u64(..5000));
+        let file_rows = &rows[..16_000];
+        (file_rows.chunks(4000)).for_each(|rows| fixture.send_file(format_rows(rows)));
+        assert_saved_bytes(&fixture, file_rows, seed);
+    }
+}
+
+#[test]
+fn other_evidence_of_a_hot_key_is_refused() {
+    let format_file = |server_name: &str| {
+        let format_row = |end_ms| format!("{end_ms},{end_ms},udp,192.0.2.1,192.0.2.2,1,2,600,{server_name}\n");
+        let rows = String::from_iter((HOUR_START_MS..HOUR_START_MS + 10).map(format_row));
+        format!("{},server_name\n{rows}", HEADER.trim_end())
+    };
+    let mut fixture = FileFixture::new(50);
+    fixture.send_file(format_file("video.example"));
+    fixture.assert_file_refused(format_file("other.example"), "by their evidence");
+}
