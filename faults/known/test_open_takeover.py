@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from cluster_driver import MAX_DELAY, send_datagrams
 from flow_encoding import START, Exporter, build_flow, build_key, build_record, encode_csv
 from interval_checker import assert_measured_intervals_exact, encode_messages
@@ -32,10 +34,11 @@ def test_gap_between_killed_tap_and_file_is_marked(cluster):
     assert_measured_intervals_exact(cluster)
 
 
-def test_rows_after_writer_that_exits_at_row_end_are_marked(cluster):
+@pytest.mark.parametrize("keys", [{"is_continuous": True}, {}], ids=["declared", "default"])
+def test_rows_after_writer_that_exits_at_row_end_are_marked(cluster, keys):
     """N252: the first writer fails directly after row 400, and the second begins with row 500."""
     cluster.start_nodes()
-    cluster.declare_exporter(is_continuous=True)
+    cluster.declare_exporter(**keys)
     records = [build_record(START + second, 1000, build_key(second)) for second in range(3600)]
     for part in (records[:400], records[500:]):
         cluster.run_tap("--stdin", "--max-delay", f"{MAX_DELAY}s", stdin=encode_csv(part).decode())

@@ -90,6 +90,10 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
             "has_start_jitter",
             "has rows that were taken for one flow although their starts differ",
         ),
+        Assumption::CompleteRun => (
+            "is_continuous",
+            "has a piped run that may lack its last rows, because no later run has repeated its end",
+        ),
         Assumption::OneWay => ("is_one_way", "has rows that would not show reverse counters or events"),
     };
     (name, text.to_owned())
@@ -132,6 +136,7 @@ pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> 
             Assumption::Unnumbered => (Setting::new("numbering", Numbering::None.to_string()), false),
             Assumption::Cold => return None,
             Assumption::StartJitter => (Setting::new("has_start_jitter", true), false),
+            Assumption::CompleteRun => (Setting::new("is_continuous", false), false),
             Assumption::OneWay => (Setting::new("is_one_way", true), false),
         };
         match settings.iter().find(|other| other.key == setting.key) {

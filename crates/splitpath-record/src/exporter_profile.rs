@@ -129,6 +129,8 @@ pub enum Assumption {
     Cold,
     StartJitter,
     OneWay,
+    /// A piped run has ended with its writer's last row, although the next run does not repeat that row.
+    CompleteRun,
 }
 
 impl Assumption {
@@ -146,6 +148,7 @@ impl Assumption {
             Self::MinExportDelay { seconds } => profile.export_delay_ms >= Some(u64::from(seconds) * 1000),
             Self::Cold => false,
             Self::StartJitter => profile.has_start_jitter == Some(true),
+            Self::CompleteRun => profile.is_continuous == Some(false),
             Self::OneWay => profile.is_one_way == Some(true),
         }
     }

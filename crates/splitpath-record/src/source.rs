@@ -3,10 +3,23 @@
 use crate::source_progress::SourceProgress;
 use crate::{BatchBuilder, DatedQuality, LedgerStore, LinkExporters, TapDiagnostics};
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The epoch of a batch's stream, and its sequence in that stream.
 pub type BatchNumber = (u32, u64);
+
+/// Identifies the spool of a live stream that reads a pipe. Piped text has no sequence numbers, so only this spool, or a
+/// node that has not restarted, can prove where the stream ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PipeSpool {
+    pub run_id: u64,
+    /// The run id and the index of the spool's oldest segment when the stream was opened.
+    pub first_segment: (u64, u32),
+}
+
+/// Returns whether a source has all input that the given spool has received after the given position.
+pub type ResendCheck = Arc<dyn Fn(PipeSpool, &[u8]) -> bool + Send + Sync>;
 
 /// A resumable sequence of records. Its methods may block, so the sender calls them on a blocking thread.
 pub trait Source: Send {
@@ -68,6 +81,16 @@ pub trait Source: Send {
     /// Returns whether the source receives input before it is read.
     fn has_spool(&self) -> bool {
         false
+    }
+
+    /// Returns `None` unless the source spools a pipe. Called before the stream is opened.
+    fn get_pipe_spool(&self) -> Option<PipeSpool> {
+        None
+    }
+
+    /// Returns `None` unless the source has a spool. Called before the tap's previous stream is sealed.
+    fn create_resend_check(&self) -> Option<ResendCheck> {
+        None
     }
 
     /// Called before a live batch is sent whose records, from `from_ms` on, are later than the stream's earlier ones.

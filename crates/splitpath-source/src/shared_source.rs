@@ -8,7 +8,8 @@ use crate::transitions::update_transitions;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{
-    BatchBuilder, DatedQuality, LedgerStatus, LedgerStore, Source, SourceProgress, SourceQuality, TapDiagnostics,
+    BatchBuilder, DatedQuality, LedgerStatus, LedgerStore, PipeSpool, ResendCheck, Source, SourceProgress,
+    SourceQuality, TapDiagnostics,
 };
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -167,6 +168,18 @@ impl Source for SharedPositionSource {
 
     fn has_spool(&self) -> bool {
         self.source.has_spool()
+    }
+
+    fn get_pipe_spool(&self) -> Option<PipeSpool> {
+        self.source.get_pipe_spool()
+    }
+
+    fn create_resend_check(&self) -> Option<ResendCheck> {
+        let can_resend = self.source.create_resend_check()?;
+        Some(Arc::new(move |spool, position| {
+            decode_shared_position(position)
+                .is_ok_and(|mut positions| can_resend(spool, &positions.remove(&SourceKind::Spool).unwrap_or_default()))
+        }))
     }
 
     fn has_reached_barrier(&mut self, barrier_id: u64) -> bool {

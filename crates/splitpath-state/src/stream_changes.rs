@@ -301,6 +301,11 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: StreamsCommand) -
                 tap.first_link = Some(first_link);
             }
         }
+        StreamsCommand::SetPipeSpool { stream, spool } => {
+            if let Some(stream) = state.streams.get_unsealed_mut(stream)? {
+                stream.pipe_spool = Some(spool);
+            }
+        }
         StreamsCommand::ExtendRestoreMarks {
             stream,
             restore_number,

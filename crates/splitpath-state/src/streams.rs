@@ -6,7 +6,7 @@ pub use super::tap::Tap;
 use super::tap_changes::TapChange;
 use serde::{Deserialize, Serialize};
 pub use splitpath_record::SavedPrefix;
-use splitpath_record::{BlobRef, LedgerContent, NodeId, SequenceSet, StreamId, TapId};
+use splitpath_record::{BlobRef, LedgerContent, NodeId, PipeSpool, SequenceSet, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
@@ -68,6 +68,8 @@ pub struct Stream {
     pub late_announcement: Option<LateAnnouncement>,
     #[serde(with = "splitpath_record::since_v4")]
     pub announced_marks: AnnouncedMarks,
+    #[serde(with = "splitpath_record::since_v5")]
+    pub pipe_spool: Option<PipeSpool>,
 }
 
 /// States that the first `batch_count` batches of a stream, which may not all be saved, have late records from `from_ms` on.
@@ -235,6 +237,8 @@ pub enum StreamsCommand {
     },
     /// Sets [`Tap::first_link`].
     SetFirstLink { stream: StreamId, first_link: TapId },
+    /// Sets [`Stream::pipe_spool`], before the stream's first batch.
+    SetPipeSpool { stream: StreamId, spool: PipeSpool },
 }
 
 impl StreamsCommand {
@@ -256,6 +260,7 @@ impl StreamsCommand {
             | Self::AnnounceMarks { stream, .. }
             | Self::ExtendRestoreMarks { stream, .. }
             | Self::SetFirstLink { stream, .. }
+            | Self::SetPipeSpool { stream, .. }
             | Self::SealAfterLoss { stream, .. }
             | Self::Seal { stream, .. } => Some(stream.tap),
             Self::ChangeTap { .. } | Self::ExtendSavedPrefixes(_) => None,
@@ -421,6 +426,7 @@ impl StreamsState {
                 eligible_version: 0,
                 is_paused: false,
                 late_announcement: None,
+                pipe_spool: None,
                 announced_marks: Default::default(),
                 saved_prefix,
             },

@@ -20,6 +20,8 @@ use tokio::time::timeout;
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for marks, which can recur. It keeps the pause of saving under 500 ms.
 const MARK_TIMEOUT: Duration = Duration::from_millis(300);
+/// Piped text has no sequence numbers that would show the loss of an unannounced batch, and its spool or writer can wait.
+const NO_TIMEOUT: Duration = Duration::MAX;
 
 /// What the control state has not confirmed yet.
 #[derive(Clone, Default, PartialEq)]
@@ -72,6 +74,7 @@ pub(crate) async fn report_lost_late_records(
 #[derive(Default)]
 struct AnnouncementTracker {
     is_live: bool,
+    has_pipe: bool,
     prefix: SavedPrefix,
     marked_ms: SequenceSet,
 }
@@ -80,12 +83,14 @@ impl AnnouncementTracker {
     /// Adds to `pending` what the next batch needs. Returns how long it waits for that, if at all.
     fn add_batch(&mut self, header: &BatchHeader, pending: &mut Announcements) -> Option<Duration> {
         let sequence = self.prefix.batch_count;
-        let previous = std::mem::replace(&mut self.prefix, SavedPrefix::from_last_batch(sequence, header)).totals;
+        let previous = std::mem::replace(&mut self.prefix, SavedPrefix::from_last_batch(sequence, header));
         let batch_count = self.prefix.batch_count;
         let mut wait_duration = None;
         let marks = (header.quality.iter()).filter(|dated| dated.quality.has_loss() && !dated.quality.is_retraction());
         let time_ms = SequenceSet::from_iter(marks.map(|dated| dated.time_ms.clone())).align_ranges(INTERVAL_MS);
         if !time_ms.is_subset(&self.marked_ms) {
+            // The seal of a lost end marks the time from the watermark on without an announcement.
+            let is_required = self.has_pipe && time_ms.get_bounds().start < previous.watermark_ms;
             self.marked_ms = time_ms.clone();
             let announcement = MarkAnnouncement {
                 sequences: sequence..batch_count,
@@ -95,16 +100,17 @@ impl AnnouncementTracker {
                 .marks
                 .get_or_insert(announcement.clone())
                 .merge_later(&announcement);
-            wait_duration = Some(MARK_TIMEOUT);
+            wait_duration = Some(if is_required { NO_TIMEOUT } else { MARK_TIMEOUT });
         }
-        let Some(from_ms) = find_risen_lateness(&previous, header).filter(|_| self.is_live) else {
+        let Some(from_ms) = find_risen_lateness(&previous.totals, header).filter(|_| self.is_live) else {
             return wait_duration;
         };
         pending.late = Some(LateAnnouncement {
             batch_count,
             from_ms: pending.late.map_or(from_ms, |earlier| earlier.from_ms.min(from_ms)),
         });
-        Some(ANNOUNCEMENT_TIMEOUT)
+        let is_required = self.has_pipe && from_ms < previous.watermark_ms || wait_duration == Some(NO_TIMEOUT);
+        Some(if is_required { NO_TIMEOUT } else { ANNOUNCEMENT_TIMEOUT })
     }
 }
 
@@ -113,12 +119,14 @@ pub(crate) async fn announce_late_batches(
     client: &ControlClient,
     stream: StreamId,
     kind: StreamKind,
+    has_pipe: bool,
     prefix: SavedPrefix,
     mut input: mpsc::Receiver<PendingBatch>,
     output: mpsc::Sender<PendingBatch>,
 ) {
     let mut tracker = AnnouncementTracker {
         is_live: kind == StreamKind::Live,
+        has_pipe,
         prefix,
         ..AnnouncementTracker::default()
     };
@@ -134,7 +142,7 @@ pub(crate) async fn announce_late_batches(
                 wait_duration = tracker.add_batch(&next.batch.header, pending);
                 wait_duration.is_some()
             });
-            if let Some(duration) = wait_duration.filter(|_| !is_overdue) {
+            if let Some(duration) = wait_duration.filter(|&duration| duration == NO_TIMEOUT || !is_overdue) {
                 _ = timeout(duration, confirmations.wait_for(is_confirmed)).await;
             }
             permit.send(next);

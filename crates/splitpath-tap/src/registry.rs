@@ -26,7 +26,15 @@ pub async fn change_tap(client: &ControlClient, name: &str, change: TapChange) -
 pub async fn seal_tap_streams(client: &ControlClient, name: &str) -> Result<(Arc<ClusterState>, TapId)> {
     let tap_id = client.fetch_state().await?.streams.require_tap(name)?;
     let seal_stream = || async {
-        seal_previous_streams(client, client.fetch_state().await?, tap_id, StreamKind::Finite, false).await
+        seal_previous_streams(
+            client,
+            client.fetch_state().await?,
+            tap_id,
+            StreamKind::Finite,
+            false,
+            None,
+        )
+        .await
     };
     let state = retry_operation("seal the tap's stream", Some(SEAL_TIMEOUT), seal_stream).await?;
     Ok((state, tap_id))

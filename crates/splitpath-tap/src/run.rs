@@ -20,7 +20,7 @@ use futures::FutureExt;
 use splitpath_archive::fetch_exporters;
 use splitpath_control::ClusterClock;
 use splitpath_control::{ControlClient, ControlError, DIAGNOSTICS_INTERVAL, ProcessRole};
-use splitpath_record::{JoinSettings, RunStart, Source, StreamId, TapId};
+use splitpath_record::{JoinSettings, ResendCheck, RunStart, Source, StreamId, TapId};
 use splitpath_runtime::Environment;
 use splitpath_state::restores::ForgottenBatches;
 use splitpath_state::streams::{COPY_COUNT, StreamKind, StreamsCommand};
@@ -67,6 +67,7 @@ pub async fn run_tap(
         None
     };
     let (clock, clock_receiver) = watch::channel(clock);
+    let (pipe_spool, resend_check) = (source.get_pipe_spool(), source.create_resend_check());
     let OpenedStream {
         stream,
         kind,
@@ -79,7 +80,14 @@ pub async fn run_tap(
         cluster_version,
         eligible_version,
         writer_id,
-    } = retry_startup(&config, || open_stream(&client, &config)).await??;
+    } = retry_startup(&config, || open_stream(&client, &config, resend_check.as_ref())).await??;
+    if let Some(spool) = pipe_spool.filter(|_| cluster_version >= 5) {
+        let command = StreamsCommand::SetPipeSpool { stream, spool };
+        retry_startup(&config, || async {
+            Ok(client.propose(Command::Streams(command.clone())).await?)
+        })
+        .await?;
+    }
     observer(TapEvent::StreamOpened {
         stream,
         resume_point: &resume_point,
@@ -150,7 +158,15 @@ pub async fn run_tap(
 
     let (batch_sender, batch_receiver) = mpsc::channel(1);
     let (announced_sender, announced_receiver) = mpsc::channel(1);
-    let announcements = announce_late_batches(&client, stream, kind, resume_point, batch_receiver, announced_sender);
+    let announcements = announce_late_batches(
+        &client,
+        stream,
+        kind,
+        pipe_spool.is_some(),
+        resume_point,
+        batch_receiver,
+        announced_sender,
+    );
     let checkpoints = CheckpointStore::new(&client, stream);
     let transfer = futures::future::try_join(
         futures::future::join(
@@ -271,7 +287,11 @@ pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<
 }
 
 /// The inner error says that another process has completed the takeover first.
-async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Result<OpenedStream, FencedError>> {
+async fn open_stream(
+    client: &ControlClient,
+    config: &TapConfig,
+    resend_check: Option<&ResendCheck>,
+) -> Result<Result<OpenedStream, FencedError>> {
     let (mut state, tap) = find_tap(client, &config.name).await?;
     let had_live_stream = (state.streams.list_unsealed_streams(tap)).any(|(_, stream)| stream.kind == StreamKind::Live);
     let live_prefix = loop {
@@ -301,10 +321,10 @@ async fn open_stream(client: &ControlClient, config: &TapConfig) -> Result<Resul
             if stream.epoch >= epoch {
                 return Ok(Err(FencedError(stream)));
             }
-            state = fence_and_seal(client, state, stream, false).await?;
+            state = fence_and_seal(client, state, stream, false, resend_check).await?;
         }
     }
-    let state = seal_previous_streams(client, state, tap, kind, !config.is_live).await?;
+    let state = seal_previous_streams(client, state, tap, kind, !config.is_live, resend_check).await?;
     let placement = Placement {
         tap,
         home_node: config.home_node.as_deref(),

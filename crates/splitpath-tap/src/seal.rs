@@ -1,12 +1,13 @@
 //! Seals a stream whose writer has gone: fences it, finds its end, and gives every batch two copies.
 
 use crate::activity::{WriterStatus, wait_for_writer};
+use crate::extra_delay::split_position;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use splitpath_control::ControlClient;
-use splitpath_record::{NodeId, StreamId, TapId};
+use splitpath_record::{NodeId, ResendCheck, StreamId, TapId};
 use splitpath_runtime::RpcError;
 use splitpath_state::streams::{COPY_COUNT, Stream, StreamKind, StreamStatus, StreamsCommand};
 use splitpath_state::{ClusterState, Command};
@@ -38,9 +39,10 @@ pub(crate) async fn seal_previous_streams(
     tap: TapId,
     kind: StreamKind,
     is_temporary: bool,
+    resend_check: Option<&ResendCheck>,
 ) -> Result<Arc<ClusterState>> {
     while let Some(stream_id) = find_conflicting_stream(&state, tap, kind) {
-        state = fence_and_seal(client, state, stream_id, is_temporary).await?;
+        state = fence_and_seal(client, state, stream_id, is_temporary, resend_check).await?;
     }
     Ok(state)
 }
@@ -51,7 +53,7 @@ pub(crate) async fn seal_stream(
     state: Arc<ClusterState>,
     stream_id: StreamId,
 ) -> Result<Arc<ClusterState>> {
-    fence_and_seal(client, state, stream_id, true).await
+    fence_and_seal(client, state, stream_id, true, None).await
 }
 
 /// Seals each of [`ClusterState::list_degraded_streams`] whose writer is silent. A running one replaces its lost node.
@@ -73,6 +75,7 @@ pub(crate) async fn fence_and_seal(
     mut state: Arc<ClusterState>,
     stream_id: StreamId,
     is_temporary: bool,
+    resend_check: Option<&ResendCheck>,
 ) -> Result<Arc<ClusterState>> {
     // A seal can repeat the source position that the state has, and the caller's state may lack it.
     let client = &client.for_tap(&state.streams.taps[&stream_id.tap].name);
@@ -96,7 +99,9 @@ pub(crate) async fn fence_and_seal(
         } else {
             let tails = read_tails(client, &state, stream_id, stream).await?;
             let saved_prefix = replicate_tail(client, &state, stream_id, stream, &tails).await?;
-            match find_lost_end_ms(&state, stream, &tails, saved_prefix.batch_count) {
+            let lost_end_ms = find_lost_end_ms(&state, stream, &tails, saved_prefix.batch_count);
+            let is_proven = is_end_proven(stream, &tails, &saved_prefix, resend_check);
+            match lost_end_ms.or((!is_proven).then_some(u64::MAX)) {
                 None => StreamsCommand::Seal {
                     stream: stream_id,
                     saved_prefix,
@@ -145,6 +150,25 @@ fn find_lost_end_ms(state: &ClusterState, stream: &Stream, tails: &Tails, sequen
         .list_copy_pairs()
         .any(|pair| pair.iter().all(has_lost_batch) || may_hide_batch(&pair)))
     .then(|| damaged.map(|(_, &start_ms)| start_ms).fold(u64::MAX, u64::min))
+}
+
+/// Returns false if `stream` may have confirmed batches after `saved_prefix` whose loss leaves no other evidence.
+///
+/// A restarted node cannot tell a log that has lost its last batches from one that never had them. Message ranges and
+/// the ledger cover the other kinds of input.
+fn is_end_proven(
+    stream: &Stream,
+    tails: &Tails,
+    saved_prefix: &SavedPrefix,
+    resend_check: Option<&ResendCheck>,
+) -> bool {
+    stream.pipe_spool.is_none_or(|spool| {
+        stream
+            .list_copy_pairs()
+            .all(|pair| has_authoritative_node(&pair, tails))
+            || resend_check
+                .is_some_and(|can_resend| can_resend(spool, &split_position(&saved_prefix.source_position).0))
+    })
 }
 
 /// Returns tails that cover every saved batch. Unless the eligible nodes prove that, all members are asked, since
@@ -353,6 +377,7 @@ mod tests {
         };
         let stream = Stream {
             late_announcement: None,
+            pipe_spool: None,
             announced_marks: Default::default(),
             kind: StreamKind::Live,
             status: StreamStatus::Fenced,

@@ -15,4 +15,11 @@ Found by the model tester of known issues.
   never written. A write that was not synced can also leave zeros, or no file. The first needs a mark, and the second none. One
   intact copy tells them apart, so this takes two disks that lose synced data at once.
 - **IPFIX and NetFlow.** A live stream whose tap has not stopped in order has an open end, which `--until` does not close. So
-  `test_truncated_last_batches_are_marked[all-copies]` passes. Text has no message ranges, and its loss is still not noticed.
+  `test_truncated_last_batches_are_marked[all-copies]` passes.
+- **Piped text** has no message ranges. Its stream records its spool in the control state (`PipeSpool`), and a seal needs a witness of the end:
+  the writer's own pause, a node of each copy pair that has not restarted, or that spool with all input after the sealed position. Without one, the
+  seal marks from the last known watermark, like any lost end. So "no fix" was wrong: the two equal inputs differ in whether the spool returns.
+  - *Cost.* If both holders restart, the tap is killed, and a file command or another spool comes before the tap's own restart, the mark may be needless.
+    That tap has a listening gap anyway. The rule needs cluster version 5.
+  - *Rejected.* The same rule for all live streams: a standby that takes over after a power loss would get a permanent mark that sequence numbers disprove.
+  - *Test.* `test_end_of_text_is_proven_or_marked`; its `own-spool` cases and `test_running_node_proves_end_of_text` expect no mark.

@@ -9,6 +9,9 @@
   to the present. Without an announcement, as before `nodes finish-upgrade`, it marks all of the stream's unpublished time.
 - **Cost.** One Raft commit for each batch that marks other intervals than the last, awaited for at most 0.3 s and then repeated
   in the background. An unannounced mark of a published hour is still erased: the alternative marks every hour of a stream
-  that may have run for months. So is one whose tap and both copies are lost without a leader, which leaves no trace at all.
+  that may have run for months.
+- **Without a leader,** a batch could be confirmed whose mark or late record precedes the watermark, and then be lost with its tap. Message ranges show that
+  for IPFIX and NetFlow. A tap with a pipe now saves such a batch only after its announcement. Its spool holds the input until there is a leader
+  (`test_mark_before_watermark_is_saved_only_after_its_announcement`).
 - **Test.** `test_release_keeps_interval_of_lost_mark_partial`, `test_release_keeps_lost_mark_before_watermark`,
   `test_release_keeps_lost_mark_during_upgrade`.

@@ -1,11 +1,11 @@
-//! Marks the event times between a piped text that has ended irregularly and the first later record of another run.
+//! Marks the event times between the end of a piped text and the first later record of another run.
 
 use super::session_progress::{MessageDigest, compute_digest};
 use super::succession::report_mark;
 use crate::Output;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{LinkExporters, SourceQuality};
+use splitpath_record::{Assumption, ExportStream, LinkExporters, SourceQuality, StatedAssumption};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -22,6 +22,8 @@ pub enum IrregularEnd {
     NoRecords,
     /// Its writer exited while it was waiting for more rows, as `tail -F` does when it is terminated.
     WriterIdle,
+    /// Its writer may have failed at the end of a row. Only from cluster version 5 on.
+    Unrepeated,
 }
 
 /// The start, the end, the bytes and the ports of a record.
@@ -51,6 +53,9 @@ pub(super) struct TextGaps {
     open_ends: Vec<(IrregularEnd, RunTimes, MessageDigest)>,
     #[serde(skip)]
     unreported_ms: Vec<Range<u64>>,
+    /// Like `unreported_ms`, for the gaps that `is_continuous = false` lifts.
+    #[serde(skip)]
+    assumed_ms: Vec<Range<u64>>,
 }
 
 impl TextGaps {
@@ -58,18 +63,23 @@ impl TextGaps {
         self.is_current_run = false;
     }
 
-    /// Before the first record of a run, makes the previous run's end a gap until its last record is repeated, if `exporters`
-    /// declares continuous input for that time.
-    pub fn require_repetition(&mut self, exporters: &LinkExporters) {
+    /// Before the first record of a run, makes the previous run's end a gap until its last record is repeated. Without
+    /// `has_proof`, that applies only if `exporters` declares continuous input for that time.
+    pub fn require_repetition(&mut self, exporters: &LinkExporters, has_proof: bool) {
         let end_ms = self.times.latest_end_ms;
+        if self.is_current_run || end_ms == 0 {
+            return;
+        }
         let mut profiles = exporters
             .profiles
             .get_value(end_ms)
             .into_iter()
             .flat_map(BTreeMap::values);
-        if !self.is_current_run && end_ms > 0 && profiles.any(|profile| profile.is_continuous == Some(true)) {
+        if profiles.any(|profile| profile.is_continuous == Some(true)) {
             self.open_ends.retain(|(.., digest)| *digest != self.last_digest);
             self.open_end(IrregularEnd::Truncated);
+        } else if has_proof && !self.open_ends.iter().any(|(.., digest)| *digest == self.last_digest) {
+            self.open_end(IrregularEnd::Unrepeated);
         }
     }
 
@@ -94,7 +104,11 @@ impl TextGaps {
 
     fn open_end(&mut self, end: IrregularEnd) {
         self.open_ends.insert(0, (end, self.times, self.last_digest));
-        self.open_ends.truncate(MAX_OPEN_END_COUNT);
+        if self.open_ends.len() > MAX_OPEN_END_COUNT
+            && let Some((_, times, _)) = self.open_ends.pop()
+        {
+            (self.assumed_ms).push(times.latest_end_ms - times.max_age_ms..times.latest_end_ms + 1);
+        }
     }
 
     #[inline]
@@ -131,17 +145,20 @@ impl TextGaps {
                 IrregularEnd::NoRecords => !is_continued,
                 // A writer that follows its source has rows of advancing times.
                 IrregularEnd::WriterIdle => !is_continued && times.max_step_ms > 0,
+                IrregularEnd::Unrepeated => false,
             };
-            if !has_gap {
-                continue;
-            }
+            let gaps_ms = if has_gap {
+                &mut self.unreported_ms
+            } else {
+                &mut self.assumed_ms
+            };
             let gap_start_ms = times.latest_end_ms - times.max_age_ms;
             if step_ms <= HOUR_MS {
-                self.unreported_ms.push(gap_start_ms..end_ms + 1);
+                gaps_ms.push(gap_start_ms..end_ms + 1);
             } else {
                 // The intervals in between are unmeasured, unless they have had another kind of input.
                 let edge_start_ms = start_ms.max(end_ms - HOUR_MS);
-                (self.unreported_ms).extend([gap_start_ms..times.latest_end_ms + 1, edge_start_ms..end_ms + 1]);
+                gaps_ms.extend([gap_start_ms..times.latest_end_ms + 1, edge_start_ms..end_ms + 1]);
             }
         }
     }
@@ -149,6 +166,14 @@ impl TextGaps {
     /// Must follow the last `add_record` of each chunk.
     pub fn finish_chunk(&mut self, last_digest: MessageDigest, output: &mut dyn Output) {
         self.last_digest = last_digest;
+        for time_ms in self.assumed_ms.drain(..) {
+            output.state_assumption(StatedAssumption {
+                stream: ExportStream::default(),
+                export_time_ms: time_ms.start..=time_ms.end - 1,
+                record_time_ms: time_ms,
+                value: Assumption::CompleteRun,
+            });
+        }
         for time_ms in self.unreported_ms.drain(..) {
             let cause = "an earlier run's text has ended irregularly or is declared continuous, and no run has repeated its last row";
             report_mark(SourceQuality::new_mark(), cause, time_ms, output);

@@ -33,9 +33,9 @@ pub struct TextChunk {
 }
 
 impl TextChunk {
-    pub fn new(progress: &ExportProgress, exporters: &LinkExporters) -> Self {
+    pub fn new(progress: &ExportProgress, exporters: &LinkExporters, has_proof: bool) -> Self {
         let mut gaps = progress.text_gaps.clone();
-        gaps.require_repetition(exporters);
+        gaps.require_repetition(exporters, has_proof);
         let session = progress.sessions.get(&TEXT_STREAM_KEY);
         let unproven = session.filter(|session| session.unproven_until_ms.is_some());
         Self {

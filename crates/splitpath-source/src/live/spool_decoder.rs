@@ -223,6 +223,7 @@ impl SpoolDecoder {
             defects,
             source: &"spool",
         };
+        let has_proof = options.decode.link.coverage.has_proof;
         let mut watermark_ms = 0;
         match entry {
             None => {
@@ -278,7 +279,7 @@ impl SpoolDecoder {
             Some(SpoolEntry::Records) => decode_trace(
                 payload,
                 &[],
-                &collector.settings.options.exporters,
+                TextChunk::new(progress, &collector.settings.options.exporters, has_proof),
                 output,
                 progress,
                 *drained_ms,
@@ -286,7 +287,7 @@ impl SpoolDecoder {
             Some(SpoolEntry::ObservedRecords(observations)) => decode_trace(
                 payload,
                 &observations,
-                &collector.settings.options.exporters,
+                TextChunk::new(progress, &collector.settings.options.exporters, has_proof),
                 output,
                 progress,
                 *drained_ms,
@@ -365,14 +366,13 @@ fn apply_exporters(collector: &mut Collector, exporters: Arc<LinkExporters>) {
 fn decode_trace(
     mut trace: &[u8],
     observations: &[(Observation, u8)],
-    exporters: &LinkExporters,
+    mut chunk: TextChunk,
     output: &mut dyn Output,
     progress: &mut ExportProgress,
     received_ms: u64,
 ) -> Result<()> {
     let mut observations = observations.iter();
     let mut buffer = None;
-    let mut chunk = TextChunk::new(progress, exporters);
     let mut emit_record = |record: &Record| {
         chunk.add_record(record);
         match observations.next() {

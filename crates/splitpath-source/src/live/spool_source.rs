@@ -21,8 +21,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
-    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, SequenceSet,
-    Source, SourceProgress, TapDiagnostics,
+    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, PipeSpool,
+    ResendCheck, SequenceSet, Source, SourceProgress, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
@@ -75,6 +75,7 @@ pub struct SpoolSource {
     cluster_version: u8,
     /// That of the link's stream.
     epoch: u32,
+    has_pipe: bool,
 }
 
 impl SpoolSource {
@@ -88,7 +89,8 @@ impl SpoolSource {
             .chain(&inputs.inherited_udp_sockets)
             .try_for_each(udp_receiver::configure_socket)?;
         let directory = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
-        let (source, writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
+        let (mut source, writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
+        source.has_pipe = inputs.stream.is_some();
         writer
             .intake
             .create_staging_file()
@@ -148,6 +150,7 @@ impl SpoolSource {
             standby: StandbyState::default(),
             cluster_version: NEWEST_CLUSTER_VERSION,
             epoch: 0,
+            has_pipe: false,
         }
     }
 
@@ -155,7 +158,10 @@ impl SpoolSource {
     pub fn create_link_source(&self, link: LinkOptions) -> Self {
         let mut options = self.options.clone();
         options.decode.link = link;
-        Self::from_spool(self.spool.clone(), options)
+        Self {
+            has_pipe: self.has_pipe,
+            ..Self::from_spool(self.spool.clone(), options)
+        }
     }
 
     pub fn get_intake_handle(&self) -> IntakeHandle {
@@ -469,6 +475,28 @@ impl Source for SpoolSource {
 
     fn has_spool(&self) -> bool {
         true
+    }
+
+    fn get_pipe_spool(&self) -> Option<PipeSpool> {
+        let intake = &self.spool.intake;
+        let first_segment = intake.list_segments().into_keys().next().filter(|_| self.has_pipe)?;
+        Some(PipeSpool {
+            run_id: intake.run_id,
+            first_segment: (first_segment.run_id, first_segment.index),
+        })
+    }
+
+    fn create_resend_check(&self) -> Option<ResendCheck> {
+        let intake = self.spool.intake.clone();
+        Some(Arc::new(move |spool, position| {
+            let segments = intake.list_segments();
+            let (run_id, index) = spool.first_segment;
+            // Segments are deleted oldest first, and never the last one that a confirmed batch has read.
+            let has_position = SpoolPosition::decode(position)
+                .is_ok_and(|position| position.get_last_offset().is_some() && !position.is_from_other_spool(&segments));
+            segments.keys().any(|segment| segment.run_id == spool.run_id)
+                && (has_position || segments.contains_key(&SpoolSegmentId { run_id, index }))
+        }))
     }
 
     fn has_reached_barrier(&mut self, barrier_id: u64) -> bool {

@@ -72,6 +72,7 @@ impl From<StreamV1> for Stream {
             eligible_version,
             is_paused: false,
             late_announcement: None,
+            pipe_spool: None,
             announced_marks: Default::default(),
             saved_prefix: saved_prefix.into(),
         }
