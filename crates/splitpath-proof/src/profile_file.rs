@@ -88,7 +88,7 @@ mod tests {
                     numbering = 'per-file'\nactive_timeout = 60\nexport_delay = '1.5s'\nsampling_interval = 100\n\
                     counters = 'totals'\nmeter_out_ipv6 = 'both'\nmeter_out = 'egress'\nmeter = 'ingress'\n\
                     template_ids = 'shared'\nfile_period = '5m'\nis_continuous = true\nhas_start_jitter = false\n\
-                    is_one_way = true\n[exporter.other]\nmeter = 'either'";
+                    is_one_way = true\nomits_creation_events = true\n[exporter.other]\nmeter = 'either'";
         let profiles = parse_profiles(text).unwrap();
         let edge = &profiles["edge 1"];
         assert_eq!(edge.addresses, [[192, 0, 2, 1].into()].into());

@@ -11,7 +11,7 @@ use toml::Value;
 
 const KEY_LIST: &str = "addresses, domains, numbering, active_timeout, export_delay, sampling_interval, counters, \
                         meter, meter_in, meter_out, meter_in_ipv4, meter_in_ipv6, meter_out_ipv4, meter_out_ipv6, \
-                        template_ids, file_period, is_continuous, has_start_jitter, is_one_way";
+                        template_ids, file_period, is_continuous, has_start_jitter, is_one_way, omits_creation_events";
 /// Indexed like [`ExporterProfile::meters`].
 pub(crate) const METER_KEYS: [[&str; 2]; 2] =
     [["meter_in_ipv4", "meter_in_ipv6"], ["meter_out_ipv4", "meter_out_ipv6"]];
@@ -53,6 +53,7 @@ impl Setting {
             "file_period" => parse_duration(value).map(|time_ms| profile.file_period_ms = Some(time_ms)),
             "is_continuous" => parse_flag(value).map(|flag| profile.is_continuous = Some(flag)),
             "has_start_jitter" => parse_flag(value).map(|flag| profile.has_start_jitter = Some(flag)),
+            "omits_creation_events" => parse_flag(value).map(|flag| profile.omits_creation_events = Some(flag)),
             "is_one_way" => parse_flag(value).map(|flag| profile.is_one_way = Some(flag)),
             _ => bail!("unknown key {key:?}; expected one of {KEY_LIST}"),
         }
@@ -106,6 +107,7 @@ pub(crate) fn list_settings(profile: &ExporterProfile) -> Vec<Setting> {
         ("is_continuous", profile.is_continuous.map(Value::from)),
         ("has_start_jitter", profile.has_start_jitter.map(Value::from)),
         ("is_one_way", profile.is_one_way.map(Value::from)),
+        ("omits_creation_events", profile.omits_creation_events.map(Value::from)),
     ];
     let meters = profile.meters.as_flattened();
     if meters.iter().all(|meter| *meter == meters[0]) {

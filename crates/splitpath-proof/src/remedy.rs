@@ -95,6 +95,10 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
             "has a piped run that may lack its last rows, because no later run has repeated its end",
         ),
         Assumption::OneWay => ("is_one_way", "has rows that would not show reverse counters or events"),
+        Assumption::NoCreationEvents => (
+            "omits_creation_events",
+            "has teardowns without a creation event, which may include updates that were never sent",
+        ),
     };
     (name, text.to_owned())
 }
@@ -138,6 +142,7 @@ pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> 
             Assumption::StartJitter => (Setting::new("has_start_jitter", true), false),
             Assumption::CompleteRun => (Setting::new("is_continuous", false), false),
             Assumption::OneWay => (Setting::new("is_one_way", true), false),
+            Assumption::NoCreationEvents => (Setting::new("omits_creation_events", true), false),
         };
         match settings.iter().find(|other| other.key == setting.key) {
             None => settings.push(setting),

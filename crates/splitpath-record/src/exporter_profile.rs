@@ -91,6 +91,8 @@ pub struct ExporterProfile {
     pub has_start_jitter: Option<bool>,
     /// The records have no reverse counters or events, so nfdump's CSV omits nothing.
     pub is_one_way: Option<bool>,
+    /// A firewall exports no creation events, so the first update that nfdump prints of a connection is its first one.
+    pub omits_creation_events: Option<bool>,
 }
 
 impl ExporterProfile {
@@ -131,6 +133,8 @@ pub enum Assumption {
     OneWay,
     /// A piped run has ended with its writer's last row, although the next run does not repeat that row.
     CompleteRun,
+    /// A connection had no updates before the first one that was read.
+    NoCreationEvents,
 }
 
 impl Assumption {
@@ -150,6 +154,7 @@ impl Assumption {
             Self::StartJitter => profile.has_start_jitter == Some(true),
             Self::CompleteRun => profile.is_continuous == Some(false),
             Self::OneWay => profile.is_one_way == Some(true),
+            Self::NoCreationEvents => profile.omits_creation_events == Some(true),
         }
     }
 }

@@ -12,7 +12,9 @@ use super::record_parser::{FieldError, RecordParser, parse_counter};
 use crate::DecodeOptions;
 use crate::defects::{CollectorOutput, Defects, log_warning};
 use crate::scan_output::ScanOutput;
-use splitpath_netflow::{CollectedRow, Collector, CollectorSettings, ConnectionEvent, FieldMapping, RecordOutput};
+use splitpath_netflow::{
+    CollectedRow, Collector, CollectorSettings, ConnectionEvent, ConnectionStart, FieldMapping, RecordOutput,
+};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{Record, SourceQuality};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -274,7 +276,7 @@ impl NfdumpReader {
         }
         let fields = &Layer2Fields::new(fields);
         let mut times = RowTimes::parse(parser, fields)?;
-        let unknown_until_ms = self.restore_connection_start(fields, &mut times);
+        let connection = self.restore_connection_start(fields, &mut times).unwrap_or_default();
         let is_tagged = [Column::IngressVlan, Column::EgressVlan].map(|column| !is_unset(fields, column));
         let has_zero = [Column::IngressVlan, Column::EgressVlan]
             .iter()
@@ -293,6 +295,7 @@ impl NfdumpReader {
             || !is_unmapped(Column::IngressInterface)
             || !is_unmapped(Column::EgressInterface);
         self.row.is_on_link = is_on_link;
+        self.row.lacks_creation = connection.lacks_creation;
         let output = &mut CollectorOutput {
             records,
             defects: &mut self.defects,
@@ -318,7 +321,7 @@ impl NfdumpReader {
             log_warning(&"nfdump", LOSSY_HEADER_WARNING);
         }
         let earliest_ms = times.end_ms.saturating_sub(HOUR_MS);
-        if let Some(until_ms) = unknown_until_ms.filter(|_| is_on_link) {
+        if let Some(until_ms) = connection.unknown_until_ms.filter(|_| is_on_link) {
             let cause = "a firewall's event lacks the earlier ones of its connection, whose start nfdump 1.7.2 to 1.7.9 drops, \
                          so the hour before it is partial; export the creation events too, and send the files in order, or use \
                          another version of nfdump";
@@ -332,8 +335,12 @@ impl NfdumpReader {
     }
 
     /// If nfdump has replaced the start of a firewall's connection by the time of the event, takes the start from the
-    /// connection's earlier events. If those are missing or were out of order, returns the end of the time to mark.
-    fn restore_connection_start<'a>(&mut self, fields: &impl Fields<'a>, times: &mut RowTimes) -> Option<u64> {
+    /// connection's earlier events.
+    fn restore_connection_start<'a>(
+        &mut self,
+        fields: &impl Fields<'a>,
+        times: &mut RowTimes,
+    ) -> Option<ConnectionStart> {
         let event = match parse_integer(fields.get_field(Column::FirewallEvent), u8::MAX.into()).unwrap_or(0) {
             CREATED_EVENT if !has_traffic(fields) => ConnectionEvent::Creation,
             _ if !is_connection_event(fields) || !has_traffic(fields) => return None,
@@ -345,11 +352,11 @@ impl NfdumpReader {
         }
         let exporter_id = hash_columns(fields, &[Column::Exporter], 0);
         let ids = [exporter_id, hash_columns(fields, &CONNECTION_COLUMNS, exporter_id)];
-        let unknown_until_ms;
-        (times.start_ms, unknown_until_ms) =
-            self.collector
-                .find_connection_start(ids, event, times.start_ms..times.end_ms);
-        unknown_until_ms
+        let connection = self
+            .collector
+            .find_connection_start(ids, event, times.start_ms..times.end_ms);
+        times.start_ms = connection.start_ms;
+        Some(connection)
     }
 }
 
