@@ -7,7 +7,8 @@ import { getRoute } from "./route.js";
 
 /**
  * What the frame shows. After an error, `view` is the last one of the same page, whose controls stay in use.
- * @type {{pageName: string, isLoading: boolean, view?: View, error?: Error, exportError?: Error}}
+ * After a `reloadError`, `view` is still that of the route, so that a failure of the cluster discards no edited form.
+ * @type {{pageName: string, isLoading: boolean, view?: View, error?: Error, reloadError?: Error, exportError?: Error}}
  */
 export const loaded = { pageName: "", isLoading: true };
 
@@ -25,17 +26,22 @@ function getDataVersions() {
 /** @returns {Promise<void>} */
 export function loadPage() {
   const page = findPage();
+  const isReload = !loaded.isLoading && !loaded.error;
   loadedDataVersions = getDataVersions();
-  /** @type {(result: {view?: View, error?: Error}) => void} */
+  /** @type {(result: {view?: View, error?: Error, reloadError?: Error}) => void} */
   const storeResult = (result) => {
     if (pendingLoad !== load) return;
     const view = page.name === loaded.pageName ? loaded.view : undefined;
-    Object.assign(loaded, { pageName: page.name, isLoading: false, view, error: undefined }, result);
+    Object.assign(
+      loaded,
+      { pageName: page.name, isLoading: false, view, error: undefined, reloadError: undefined },
+      result,
+    );
     pendingLoad = undefined;
   };
   const load = page.load(getRoute().parameters).then(
     (view) => storeResult({ view }),
-    (error) => storeResult({ error }),
+    (error) => storeResult(isReload && !(error instanceof InvalidRequestError) ? { reloadError: error } : { error }),
   );
   pendingLoad = load;
   return load;
@@ -44,7 +50,7 @@ export function loadPage() {
 /** Whether loading the same route again can give another result. @returns {boolean} */
 export function isStale() {
   if (pendingLoad) return false;
-  const canRetry = loaded.error && !(loaded.error instanceof InvalidRequestError);
+  const canRetry = loaded.reloadError || (loaded.error && !(loaded.error instanceof InvalidRequestError));
   return Boolean(findPage().showsStatus || (!health.error && (canRetry || loadedDataVersions !== getDataVersions())));
 }
 

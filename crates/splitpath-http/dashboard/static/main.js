@@ -33,7 +33,7 @@ function createExportButtons([name, { parameters }]) {
 /** @returns {void} */
 function drawFrame() {
   const page = findPage();
-  const { view, error, exportError, isLoading, pageName } = loaded;
+  const { view, error, reloadError, exportError, isLoading, pageName } = loaded;
   const shown = error ? undefined : view;
   const heading = createGroup("", createElement("h1", {}, shown?.title ?? page.title), createCaption(shown?.subtitle));
   const createControls = view?.createControls ?? page.createControls;
@@ -52,6 +52,7 @@ function drawFrame() {
     createControls && createGroup("controls", createControls()),
     exportError && createNotice(`The export failed: ${exportError.message}`, "bad"),
     error && !isErrorExpected && createNotice(`This page cannot be shown: ${error.message}`, "bad", recoveryLinks),
+    reloadError && createNotice(`This page may be outdated: ${reloadError.message}`, "bad"),
     shown?.content,
   );
   document.title = `${page.title} · splitpath`;

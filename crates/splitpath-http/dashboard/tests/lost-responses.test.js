@@ -77,10 +77,7 @@ test("an outcome is called unknown for as long as no response arrives", async ()
 
 test("a failure that names an unreachable node ends when the node answers", async () => {
   await openAsAdmin("settings");
-  // A reload of the page's data can be in progress, and its failure would replace the form (D1).
-  await page.route("**/api/**", (route, request) =>
-    request.method() === "GET" && !request.url().includes("/status") ? route.continue() : route.abort(),
-  );
+  await page.route("**/api/**", (route) => route.abort());
   const form = await submitForm("Set capacity", { Links: "a", "Gbit/s": "400" });
   await form.getByText("cannot be reached").waitFor();
   await page.unrouteAll();
@@ -98,4 +95,15 @@ test("a change is reported as stored if the cluster has only kept that fact", as
   });
   await clickButton("Confirm");
   await page.getByText(`${SUCCESS} Saved.`).waitFor();
+});
+
+test("a failed reload keeps an edited form", async () => {
+  await openAsAdmin("settings");
+  await page.getByLabel("Gbit/s").fill("123");
+  await page.route(/\/api\/(?!.*status)/, (route) => route.abort());
+  cluster.runCommand("links", "set-capacity", "700G", "a");
+  await page.getByText("This page may be outdated").waitFor();
+  await page.unrouteAll();
+  await page.getByText("This page may be outdated").waitFor({ state: "detached" });
+  assert.equal(await page.getByLabel("Gbit/s").inputValue(), "123");
 });
