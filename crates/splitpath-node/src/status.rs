@@ -7,10 +7,12 @@ use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ControlClient, ControlError, DiagnosticsReport, ProcessRole, QuorumDiagnosis, VoterList};
 use splitpath_engine::CorrectionStatus;
+use splitpath_proof::UnprovenInput;
 use splitpath_record::time::format_time;
 use splitpath_record::{ExporterActivity, PartitionSet};
 use splitpath_state::ClusterState;
 use splitpath_storage::{ReplicationStatus, fetch_replication_status};
+use std::collections::BTreeMap;
 
 /// Times are event times in RFC 3339, and `None` until there is one.
 #[derive(Debug, Serialize)]
@@ -81,7 +83,34 @@ pub struct TapStatus {
     /// What the tap's running or recently finished processes have received.
     pub exporters: Vec<ExporterActivity>,
     /// Why its messages do not prove some intervals complete, the most recent cause first.
-    pub unproven: Vec<splitpath_proof::UnprovenInput>,
+    pub unproven: Vec<UnprovenInput>,
+}
+
+/// The part of a [`ClusterStatus`] that needs an operator's attention.
+#[derive(Debug, Serialize)]
+pub struct ClusterProblems<'a> {
+    pub conditions: &'a [Alarm],
+    /// The causes of partial intervals that have ended, and so raise no alarm, by tap.
+    pub unproven: BTreeMap<&'a str, Vec<&'a UnprovenInput>>,
+    /// The nodes that own no partitions because they keep going down.
+    pub flapping_nodes: Vec<&'a str>,
+}
+
+impl ClusterStatus {
+    pub fn find_problems(&self) -> ClusterProblems<'_> {
+        let mut unproven = BTreeMap::<_, Vec<_>>::new();
+        for tap in &self.taps {
+            for input in tap.unproven.iter().filter(|input| !input.is_ongoing()) {
+                unproven.entry(tap.name.as_str()).or_default().push(input);
+            }
+        }
+        let flapping_nodes = self.nodes.iter().filter(|node| node.state == "flapping");
+        ClusterProblems {
+            conditions: &self.conditions,
+            unproven,
+            flapping_nodes: flapping_nodes.map(|node| node.name.as_str()).collect(),
+        }
+    }
 }
 
 pub fn count_standbys(diagnostics: &[DiagnosticsReport], tap: &str) -> usize {

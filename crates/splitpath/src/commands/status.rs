@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
-use splitpath_node::status::{ClusterStatus, fetch_cluster_status};
+use splitpath_node::status::{ClusterProblems, ClusterStatus, fetch_cluster_status};
 use splitpath_report::output::{Sheet, Value, describe_source_quality, format_bytes, format_line};
 use splitpath_storage::DiskUsage;
 use std::io::{self, Write};
@@ -14,15 +14,41 @@ pub struct Arguments {
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: SummaryFormat,
+    /// Print only what needs attention
+    #[arg(long)]
+    problems: bool,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let status = fetch_cluster_status(&arguments.cluster.connect()?).await?;
-    match arguments.format {
-        SummaryFormat::Table => write_status(&mut io::stdout().lock(), &status)?,
-        SummaryFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&status)?)?,
+    let output = &mut io::stdout().lock();
+    match (arguments.format, arguments.problems) {
+        (SummaryFormat::Table, false) => write_status(output, &status)?,
+        (SummaryFormat::Table, true) => match format_problems(&status.find_problems()) {
+            text if text.is_empty() => writeln!(output, "Nothing needs attention.")?,
+            text => write!(output, "{text}")?,
+        },
+        (SummaryFormat::Json, false) => writeln!(output, "{}", serde_json::to_string_pretty(&status)?)?,
+        (SummaryFormat::Json, true) => writeln!(output, "{}", serde_json::to_string_pretty(&status.find_problems())?)?,
     }
     Ok(())
+}
+
+fn format_problems(problems: &ClusterProblems) -> String {
+    let alarms = problems
+        .conditions
+        .iter()
+        .map(|alarm| format!("Alarm: {}", alarm.message));
+    let nodes = problems.flapping_nodes.iter().map(|name| {
+        format!("Node {name:?} has gone down repeatedly, and gets no partitions until it stays up; check its machine")
+    });
+    let unproven = (problems.unproven.iter())
+        .flat_map(|(tap, inputs)| inputs.iter().map(move |input| format!("Tap {tap:?}: {input}")));
+    alarms
+        .chain(nodes)
+        .chain(unproven)
+        .map(|line| format_line(&line))
+        .collect()
 }
 
 fn format_usage(usage: &DiskUsage) -> String {
@@ -163,10 +189,6 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             writeln!(output, "Input of tap {:?} so far: {description}", tap.name)?;
         }
-        // The others are alarms.
-        for input in tap.unproven.iter().filter(|input| !input.is_ongoing()) {
-            write!(output, "Tap {:?}: {}", tap.name, format_line(&input.to_string()))?;
-        }
     }
     writeln!(output, "Copies: {}", status.replication)?;
     if let Some(zones) = &status.zones {
@@ -216,8 +238,5 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         )?;
     }
     writeln!(output, "The next report waits for: {}", status.waiting_for)?;
-    status
-        .alarms
-        .iter()
-        .try_for_each(|alarm| write!(output, "Alarm: {}", format_line(alarm)))
+    write!(output, "{}", format_problems(&status.find_problems()))
 }
