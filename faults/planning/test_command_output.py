@@ -32,7 +32,8 @@ def test_dash_is_standard_output(cluster):
 def test_hourly_report_names_an_unmeasured_link(cluster):
     publish_first_link(cluster, "a", "b")
     report = ["report", "--hour", format_time(START)]
-    assert "b is unmeasured" in cluster.run_command(*report).stderr
+    for output_format in ("table", "json", "csv"):
+        assert "b is unmeasured" in cluster.run_command(*report, "--format", output_format).stderr
     cluster.run_command("links", "declare-outage", "b", "--from", START, "--to", START + 3600)
     assert cluster.run_command(*report).stderr == ""
 

@@ -105,3 +105,5 @@ def test_withdrawal_names_the_issued_bills_that_cover_its_time(cluster):
 
     assert cluster.query_json(*withdrawal)["bills"] == [{"number": 2, "link": "transit", "month": "2026-11"}]
     assert 'Bill 2 of "transit" for 2026-11' in cluster.run_command(*withdrawal).stdout
+    retirement = cluster.run_command("taps", "retire", "a", "--at", parse_date("2026-12-01")).stdout
+    assert re.findall(r"Bill \d+ of \S+ for \S+", retirement) == ['Bill 4 of "transit" for 2026-12']

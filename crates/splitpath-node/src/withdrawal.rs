@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::ControlClient;
 use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
-use splitpath_planning::billing::{BillReference, CoveringBillQuery};
+use splitpath_planning::billing::{BillReference, fetch_covering_bills};
 use splitpath_record::time::format_time;
 use splitpath_state::processing::WithdrawalRequest;
 use splitpath_state::{Rejection, RequestTopic};
@@ -73,14 +73,7 @@ pub async fn withdraw_records(
         reason,
     };
     request.check_fields()?;
-    let mut bills = Vec::new();
-    if state.billing.version > 0 && state.cluster_version >= 5 {
-        let query = CoveringBillQuery {
-            link: tap_name.clone(),
-            time_ms: request.time_ms.clone(),
-        };
-        bills = splitpath_archive::fetch_result(client, query).await?;
-    }
+    let bills = fetch_covering_bills(client, &tap_name, request.time_ms.clone()).await?;
     let ledger_version = if is_confirmed {
         Some(splitpath_tap::wait_for_ledger(client, tap).await?)
     } else {

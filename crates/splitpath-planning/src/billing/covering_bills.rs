@@ -1,10 +1,12 @@
 //! Finds the issued bills that a change of one link's records can move.
 
+use std::fmt;
 use std::ops::Range;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splitpath_archive::{Archive, define_query};
+use splitpath_archive::{Archive, define_query, fetch_result};
+use splitpath_control::ControlClient;
 
 use super::store::BillingStore;
 
@@ -21,6 +23,30 @@ pub struct BillReference {
     /// The link or group that it bills.
     pub link: String,
     pub month: String,
+}
+
+impl fmt::Display for BillReference {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { number, link, month } = self;
+        write!(
+            formatter,
+            "Bill {number} of {link:?} for {month} covers this time, and gets a pending adjustment if its total changes."
+        )
+    }
+}
+
+/// Returns no bills before cluster version 5, whose nodes may not know the query.
+pub async fn fetch_covering_bills(
+    client: &ControlClient,
+    link: &str,
+    time_ms: Range<u64>,
+) -> Result<Vec<BillReference>> {
+    let state = client.fetch_state().await?;
+    if state.billing.version == 0 || state.cluster_version < 5 {
+        return Ok(Vec::new());
+    }
+    let link = link.to_owned();
+    Ok(fetch_result(client, CoveringBillQuery { link, time_ms }).await?)
 }
 
 define_query!(CoveringBillQuery => Vec<BillReference>, list_covering_bills, method = 438, timeout_seconds = 30, size = Small);

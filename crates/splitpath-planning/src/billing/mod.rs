@@ -24,7 +24,7 @@ pub use action::{BillingAction, BillingRequest, Confirmation, OutdatedVersionErr
 pub use bill::{Adjustment, Bill, BillList, BillSummary, Voiding};
 pub use charges::{ChargeKind, ChargeLine, ChargeSegment, Charges};
 pub use contract::{ContractChange, ContractList, ContractTerms, DatedContract, PriceTier};
-pub use covering_bills::{BillReference, CoveringBillQuery};
+pub use covering_bills::{BillReference, CoveringBillQuery, fetch_covering_bills};
 pub(crate) use evaluation::separate_query_error;
 pub use issuing::{IssueOptions, VoidOptions};
 pub use link_changes::LinkChangeQuery;

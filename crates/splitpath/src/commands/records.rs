@@ -75,11 +75,7 @@ fn print_summary(summary: &WithdrawalSummary) -> io::Result<()> {
         )?;
     }
     for bill in &summary.bills {
-        writeln!(
-            output,
-            "Bill {} of {:?} for {} covers this time, and gets a pending adjustment if its total changes.",
-            bill.number, bill.link, bill.month
-        )?;
+        writeln!(output, "{bill}")?;
     }
     if let Some(time) = &summary.retained_from {
         writeln!(

@@ -5,7 +5,7 @@ use anyhow::Result;
 use splitpath_archive::{fetch_reports, fetch_result};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 use splitpath_record::time::HOUR_MS;
-use splitpath_report::output::{Format, format_line};
+use splitpath_report::output::format_line;
 use splitpath_report::range::{RangeParameters, TrafficQuery, parse_utc_time};
 
 #[derive(clap::Args)]
@@ -28,9 +28,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let reports = fetch_reports(&client, query).await?;
     arguments.output.write_report(&reports[..])?;
     // A version has no row for a link without records. The latest versions and the link settings show which those are.
-    if arguments.output.get_format()? == Format::Table
-        && let (Some(first), Some(last)) = (reports.first(), reports.last())
-    {
+    if let (Some(first), Some(last)) = (reports.first(), reports.last()) {
         let time_ms = parse_utc_time(&first.hour)?..parse_utc_time(&last.hour)? + HOUR_MS;
         let query = TrafficQuery {
             range: RangeParameters::default().with_bounds(time_ms),

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_planning::billing::fetch_covering_bills;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind, parse_time};
 use splitpath_state::Command;
 use splitpath_state::requests::RequestTopic;
@@ -60,8 +61,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = tap.cluster.connect()?;
     let name = tap.name;
     let Some(time_ms) = time_ms else {
-        println!("tap {name} is {}", retire_tap(&client, &name).await?);
-        return Ok(());
+        return print_change(&client, &name, retire_tap(&client, &name).await?).await;
     };
     let change = TapChange { kind, time_ms };
     if kind == TapChangeKind::Added && client.fetch_state().await?.streams.find_tap(&name).is_none() {
@@ -69,9 +69,19 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     } else {
         change_tap(&client, &name, change).await?;
     }
-    println!("tap {name} is {change}");
+    print_change(&client, &name, change).await?;
     if kind == TapChangeKind::Retired {
         complete_retirement(&client, &name).await?;
+    }
+    Ok(())
+}
+
+/// A link's life decides which intervals are samples, so a backdated change can move issued bills.
+async fn print_change(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
+    println!("tap {name} is {change}");
+    match fetch_covering_bills(client, name, change.time_ms..u64::MAX).await {
+        Ok(bills) => bills.iter().for_each(|bill| println!("{bill}")),
+        Err(error) => eprintln!("It is unknown whether issued bills cover this time: {error:#}"),
     }
     Ok(())
 }
