@@ -46,7 +46,7 @@ pub async fn fetch_covering_bills(
         return Ok(Vec::new());
     }
     let link = link.to_owned();
-    Ok(fetch_result(client, CoveringBillQuery { link, time_ms }).await?)
+    fetch_result(client, CoveringBillQuery { link, time_ms }).await
 }
 
 define_query!(CoveringBillQuery => Vec<BillReference>, list_covering_bills, method = 438, timeout_seconds = 30, size = Small);
