@@ -5,6 +5,7 @@ The cases that declared-cases.tsv lists run both with and without their profile.
 
 import random
 import time
+from collections.abc import Sequence
 
 import pytest
 
@@ -36,7 +37,9 @@ ROUTES = pytest.mark.parametrize("route", ["file", "udp", "nfdump", "nfdump-pipe
 Flow = tuple[float, float, int, Key]
 
 
-def send_flows(cluster: Cluster, route: str, flows: list[Flow], domain_count: int = 1) -> None:
+def send_flows(
+    cluster: Cluster, route: str, flows: list[Flow], domain_count: int = 1, fields: Sequence[Field] = ()
+) -> None:
     """Sends each of `flows` at its end. Consecutive ones are in different domains, if there are several."""
     cluster.start_nodes()
     if route.startswith("nfdump"):
@@ -49,7 +52,7 @@ def send_flows(cluster: Cluster, route: str, flows: list[Flow], domain_count: in
     exporters = [Exporter(domain=domain + 1) for domain in range(domain_count)]
     messages = [
         exporters[index % domain_count].encode_records(
-            build_flow(byte_count, key, start, end - start), export_time=int(end) + 1
+            [*build_flow(byte_count, key, start, end - start), *fields], export_time=int(end) + 1
         )
         for index, (start, end, byte_count, key) in enumerate(flows)
     ]
@@ -155,6 +158,48 @@ def test_equal_records_count_twice_if_they_are_declared_distinct(cluster: Cluste
     ]
     send_flows(cluster, route, flows, domain_count=2)
     assert_exact_and_complete(cluster, 60 * 30_000)
+
+
+def build_sampled_flows(sampler_count: int) -> list[Flow]:
+    """Each sampler selects its own packets of a 20 s flow, so its record has other times and bytes."""
+    generator = random.Random(1)
+    return [
+        (start + generator.random(), start + 19 + generator.random(), generator.randrange(24_000, 36_000), key)
+        for start in range(START, START + HOUR, 20)
+        for key in [build_key(start - START)] * sampler_count
+    ]
+
+
+def build_packet_flows(copy_counts: list[int]) -> list[Flow]:
+    """Returns records of one packet, 2 ms apart. The flows take their number of records from `copy_counts` in turn."""
+    return [
+        (start + 0.002 * offset, start + 0.002 * offset, 100, build_key(index))
+        for index, start in enumerate(range(START, START + HOUR, 10))
+        for offset in range(copy_counts[index % len(copy_counts)])
+    ]
+
+
+@pytest.mark.parametrize("route", ["file", "udp"])
+@pytest.mark.parametrize("kind", ["sampled", "single-packet", "sampled-single-packet"])
+def test_inexact_copies_count_twice_if_they_are_declared_distinct(cluster: Cluster, kind: str, route: str) -> None:
+    """V18: like the test above, with copies whose equality alone would prove nothing."""
+    flows = build_sampled_flows(2) if kind == "sampled" else build_packet_flows([2])
+    interval = 1 if kind == "single-packet" else 100
+    send_flows(cluster, route, flows, domain_count=2, fields=[(34, 4, interval)])
+    assert (list_partial_minutes(cluster), cluster.get_total_bytes()) == ([], interval * sum(flow[2] for flow in flows))
+
+
+@pytest.mark.parametrize("kind", ["one-sampler", "consecutive-records", "unequal-rates", "packet-bursts"])
+def test_sampled_records_of_one_meter_need_no_profile(cluster: Cluster, kind: str) -> None:
+    flows = build_sampled_flows(1)
+    if kind == "consecutive-records":
+        flows = [(start, end, byte_count, build_key(0)) for start, end, byte_count, _ in flows]
+    elif kind == "unequal-rates":
+        flows = sorted(flows + [(start + 1, end - 1, 3000, key) for start, end, _, key in flows])
+    elif kind == "packet-bursts":
+        flows = build_packet_flows([1, 2, 1, 3, 1, 1, 2, 4])
+    send_flows(cluster, "file", flows, fields=[(34, 4, 100)])
+    assert list_partial_minutes(cluster) == []
 
 
 def test_rare_equal_records_need_no_profile(cluster: Cluster) -> None:

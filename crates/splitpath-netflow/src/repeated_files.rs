@@ -79,6 +79,7 @@ impl Collector {
     /// Adds the session that a file's `message` begins. If an earlier file had that message, the session gets the
     /// templates and options of that file, so that both give the same records.
     pub(crate) fn begin_file_session(&mut self, message: &ExportMessage) -> SessionKey {
+        let local_address = self.settings.options.local_address;
         let original = self.file_gaps.find_range_end(message).and_then(|last| {
             let measure_distance = |(key, entry): (&SessionKey, &SessionEntry)| {
                 let newest = entry
@@ -88,14 +89,17 @@ impl Collector {
                     .filter(|newest| last.precedes(*newest))?;
                 Some((newest.sequence.wrapping_sub(last.sequence), *key))
             };
-            let candidates = self.sessions.iter_candidates(Exporter::Local, message);
+            let candidates = (self.sessions.iter_candidates(Exporter::Local, message))
+                .filter(|(_, entry)| entry.identity.may_have_address(local_address));
             let (_, key) = candidates.filter_map(measure_distance).min()?;
             Some((
                 self.sessions.entries[&key].session.clone(),
                 self.sessions.processes[&key.process_id].clone(),
             ))
         });
-        let key = self.sessions.begin_session(Exporter::Local, message, None);
+        let key = self
+            .sessions
+            .begin_session(Exporter::Local, local_address, message, None);
         if let Some((original_session, original_process)) = original {
             let index = self.sessions.open_entry(key);
             let session = &mut self.sessions.entries[index].session;

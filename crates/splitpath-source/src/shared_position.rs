@@ -4,7 +4,7 @@ use crate::position_encoding::{decode_position, encode_position};
 use anyhow::Result;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::Collector;
+use splitpath_netflow::{Collector, FinalOptions};
 use splitpath_record::with_schema_version;
 use std::collections::BTreeMap;
 
@@ -29,9 +29,9 @@ pub enum SourceKind {
     Transitions,
 }
 
-pub(crate) fn encode_file_state(state: &Collector) -> Bytes {
+pub(crate) fn encode_file_state(state: &Collector, final_options: FinalOptions) -> Bytes {
     let points = state.link_selector.list_counted_points().remove_histories();
-    let content = (&state.coverage_monitor, points, state.list_final_options());
+    let content = (&state.coverage_monitor, points, final_options);
     with_schema_version(FILE_STATE_SCHEMA_VERSION, || encode_position(FILE_STATE_TAG, &content))
 }
 

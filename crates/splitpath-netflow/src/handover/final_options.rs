@@ -47,6 +47,11 @@ impl SequenceOptions {
 }
 
 impl FinalOptions {
+    /// Returns those of the files that `collectors` have decoded.
+    pub fn from_files<'a>(collectors: impl Iterator<Item = &'a Collector>) -> Self {
+        Self::from_ends(collectors.flat_map(Collector::iter_final_options))
+    }
+
     /// Keeps the latest `ends`.
     fn from_ends(ends: impl Iterator<Item = SequenceOptions>) -> Self {
         let (mut ends, mut item_count) = (Vec::from_iter(ends), 0);
@@ -71,8 +76,7 @@ impl ExportProgress {
 }
 
 impl Collector {
-    /// Returns those of the files that this collector has decoded.
-    pub fn list_final_options(&self) -> FinalOptions {
+    fn iter_final_options(&self) -> impl Iterator<Item = SequenceOptions> {
         let sessions = self
             .sessions
             .entries
@@ -81,7 +85,7 @@ impl Collector {
                 let last = session.sequence.get_newest()?;
                 SequenceOptions::from_session(key.domain, last, &session.metadata)
             });
-        FinalOptions::from_ends(self.file_announcements.iter_final_rates().chain(sessions))
+        self.file_announcements.iter_final_rates().chain(sessions)
     }
 
     /// Gives the session at `index` the options of `inherited_options` that directly precede `message`. Only a session

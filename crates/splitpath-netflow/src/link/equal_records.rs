@@ -1,8 +1,11 @@
 //! Finds two meters whose records do not say where they were metered: a material share of the records is there twice.
+//!
+//! See journal/design/ambiguous-input.md.
 
 use super::record_signature::{MAX_TRANSIT_MS, MIN_DECISIVE_BYTES, RecordSignature};
 use crate::ExportedRun;
 use crate::ambiguity::{extend_range, get_record_times};
+use crate::continuation::HEADER_JITTER_MS;
 use splitpath_record::{Address, Assumption, Direction, Meter, Record, SelectedRow, StatedAssumption, mix_words};
 use std::net::IpAddr;
 use std::ops::Range;
@@ -16,11 +19,68 @@ const COPY_WEIGHT: u64 = 64;
 const DECISIVE_SCORES: [u64; 2] = [8 * COPY_WEIGHT, MIN_DECISIVE_BYTES * COPY_WEIGHT];
 const PORT_HASH_MULTIPLIER: u16 = 0x9e37;
 
+/// One in this many bytes must have a second sampler's record. Small flows mostly have one record or none.
+const SAMPLED_COPY_WEIGHT: i128 = 8;
+/// The same for single packets. An exporter with one record per packet has equal ones by chance, but also triples.
+const PACKET_COPY_WEIGHT: i128 = 3;
+/// The number of sampled or single-packet copies whose share is judged at once.
+const WINDOW_COPY_COUNT: u32 = 16;
+
+/// Selects the test for a copy.
+#[derive(Clone, Copy, PartialEq)]
+enum RecordKind {
+    Exact,
+    SinglePacket,
+    /// Two samplers select different packets, so their counters and times differ.
+    Sampled,
+}
+
 #[derive(Clone, Copy)]
 struct RecordSample {
-    /// Covers the flow key, the counters and an outbound record's interface.
+    /// Covers the flow key, the kind, an outbound record's interface and, unless they are sampled, the counters.
     hash: u64,
     times_ms: [u64; 2],
+    byte_count: u64,
+    /// 0 if it is unknown.
+    ingress_index: u32,
+    /// It is the copy of an earlier single packet, and remains only to find a third one.
+    is_copy: bool,
+}
+
+/// The samples since the first of some sampled or single-packet copies.
+#[derive(Clone, Default)]
+struct CopyWindow {
+    /// The weighted bytes of the copies, minus those of the other samples.
+    balance: i128,
+    copy_count: u32,
+    /// The previous window has had a material share of copies.
+    is_confirmed: bool,
+    /// Covers the copies that are not yet reported.
+    undecided_ms: Option<Range<u64>>,
+}
+
+impl CopyWindow {
+    fn add_distinct_bytes(&mut self, byte_count: i128) {
+        if self.copy_count > 0 || self.is_confirmed {
+            self.balance -= byte_count;
+        }
+    }
+
+    /// Returns the times of the copies that `record` proves.
+    fn add_copy(&mut self, record: &Record, weight: i128) -> Option<Range<u64>> {
+        self.balance += weight * i128::from(record.byte_count);
+        self.copy_count += 1;
+        extend_range(&mut self.undecided_ms, get_record_times(record));
+        let is_complete = self.copy_count == WINDOW_COPY_COUNT;
+        let proven_ms = (self.undecided_ms).take_if(|_| self.balance > 0 && (is_complete || self.is_confirmed));
+        if is_complete {
+            *self = Self {
+                is_confirmed: proven_ms.is_some(),
+                ..Self::default()
+            };
+        }
+        proven_ms
+    }
 }
 
 #[derive(Clone, Default)]
@@ -32,8 +92,9 @@ pub(super) struct EqualRecordDetector {
     /// The start of the current period of `SAMPLE_LIFETIME_MS`, and the number of its samples.
     period: (u64, usize),
     scores: [u64; 2],
-    /// Covers the copies that are not yet reported.
+    /// Covers the exact copies that are not yet reported.
     undecided_ms: Option<Range<u64>>,
+    window: CopyWindow,
 }
 
 impl EqualRecordDetector {
@@ -54,8 +115,9 @@ impl EqualRecordDetector {
         let (record, observation) = (run.records.get_record(row), run.get_observation(row));
         let is_outbound = row.direction == Direction::Out;
         // Multicast leaves by several interfaces of one link.
-        let interface_index = observation.egress_interface.filter(|_| is_outbound).unwrap_or(0);
-        if let Some(record_time_ms) = self.add_record(&record, run.exporter, interface_index) {
+        let egress_index = observation.egress_interface.filter(|_| is_outbound).unwrap_or(0);
+        let ingress_index = observation.ingress_interface.unwrap_or(0);
+        if let Some(record_time_ms) = self.add_record(&record, run.exporter, [ingress_index, egress_index]) {
             assumptions.push(StatedAssumption {
                 stream: run.stream,
                 export_time_ms: record.end_ms..=record.end_ms,
@@ -70,34 +132,70 @@ impl EqualRecordDetector {
     }
 
     /// Returns the times of the copies that `record` proves.
-    fn add_record(&mut self, record: &Record, exporter: Option<Address>, interface_index: u32) -> Option<Range<u64>> {
+    fn add_record(
+        &mut self,
+        record: &Record,
+        exporter: Option<Address>,
+        [ingress_index, egress_index]: [u32; 2],
+    ) -> Option<Range<u64>> {
         self.update_sampling_shift(record.end_ms);
-        // Single packets of one flow can be equal, and two samplers select different packets.
-        if record.is_estimate || record.packet_count <= 1 && record.start_ms == record.end_ms || record.byte_count == 0
-        {
+        if record.byte_count == 0 {
             return None;
         }
-        let words = [record.byte_count, record.packet_count, interface_index.into()];
+        let kind = RecordKind::from_record(record);
+        let counts =
+            [record.byte_count, record.packet_count].map(|count| count * u64::from(kind != RecordKind::Sampled));
+        let words = counts.into_iter().chain([u64::from(egress_index) << 2 | kind as u64]);
         let sample = RecordSample {
-            hash: words
-                .into_iter()
-                .fold(RecordSignature::new(record, exporter).flow_hash, mix_words),
+            hash: words.fold(RecordSignature::new(record, exporter).flow_hash, mix_words),
             times_ms: [record.start_ms, record.end_ms],
+            byte_count: record.byte_count,
+            ingress_index,
+            is_copy: false,
         };
         self.samples.resize(SLOT_COUNT, None);
         let slot = &mut self.samples[sample.hash as usize % SLOT_COUNT];
-        let weights = [1, record.byte_count];
-        if slot.take_if(|other| is_copy(&sample, other)).is_none() {
+        let Some(original) = slot.take_if(|other| other.hash == sample.hash && kind.is_copy(&sample, other)) else {
             let is_waiting = |other: RecordSample| {
-                other.hash != sample.hash && other.times_ms[1].abs_diff(record.end_ms) < SAMPLE_LIFETIME_MS
+                other.hash != sample.hash
+                    && !other.is_copy
+                    && other.times_ms[1].abs_diff(record.end_ms) < SAMPLE_LIFETIME_MS
             };
             if !slot.is_some_and(is_waiting) {
                 *slot = Some(sample);
-                self.scores = [0, 1].map(|index| self.scores[index].saturating_sub(weights[index]));
-                self.undecided_ms.take_if(|_| self.scores == [0; 2]);
+                self.add_distinct_record(record, kind);
             }
             return None;
+        };
+        match kind {
+            RecordKind::Exact => self.add_exact_copy(record),
+            RecordKind::Sampled => self.window.add_copy(record, SAMPLED_COPY_WEIGHT),
+            RecordKind::SinglePacket => {
+                *slot = Some(RecordSample {
+                    is_copy: true,
+                    ..sample
+                });
+                if original.is_copy {
+                    (self.window).add_distinct_bytes(PACKET_COPY_WEIGHT * i128::from(record.byte_count));
+                    return None;
+                }
+                self.window.add_copy(record, PACKET_COPY_WEIGHT)
+            }
         }
+    }
+
+    fn add_distinct_record(&mut self, record: &Record, kind: RecordKind) {
+        self.window.add_distinct_bytes(record.byte_count.into());
+        if kind == RecordKind::Exact {
+            let weights = [1, record.byte_count];
+            self.scores = [0, 1].map(|index| self.scores[index].saturating_sub(weights[index]));
+            self.undecided_ms.take_if(|_| self.scores == [0; 2]);
+        }
+    }
+
+    /// Returns the times of the copies that `record` proves.
+    fn add_exact_copy(&mut self, record: &Record) -> Option<Range<u64>> {
+        let weights = [1, record.byte_count];
         self.scores = [0, 1].map(|index| {
             (weights[index].saturating_mul(COPY_WEIGHT))
                 .saturating_add(self.scores[index])
@@ -126,9 +224,41 @@ impl EqualRecordDetector {
     }
 }
 
-/// Consecutive records of a steady flow can be equal too, but they do not overlap.
-fn is_copy(left: &RecordSample, right: &RecordSample) -> bool {
-    let ([left_start_ms, left_end_ms], [right_start_ms, right_end_ms]) = (left.times_ms, right.times_ms);
-    let offset_ms = (left_start_ms.abs_diff(right_start_ms)).max(left_end_ms.abs_diff(right_end_ms));
-    left.hash == right.hash && offset_ms <= MAX_TRANSIT_MS.min((left_end_ms - left_start_ms) / 2 + 1)
+impl RecordKind {
+    fn from_record(record: &Record) -> Self {
+        // The packet count of a sampled record is scaled.
+        if record.start_ms == record.end_ms && (record.packet_count <= 1 || record.is_estimate) {
+            Self::SinglePacket
+        } else if record.is_estimate {
+            Self::Sampled
+        } else {
+            Self::Exact
+        }
+    }
+
+    /// Takes two samples with equal hashes.
+    fn is_copy(self, left: &RecordSample, right: &RecordSample) -> bool {
+        let ([left_start_ms, left_end_ms], [right_start_ms, right_end_ms]) = (left.times_ms, right.times_ms);
+        let offset_ms = (left_start_ms.abs_diff(right_start_ms)).max(left_end_ms.abs_diff(right_end_ms));
+        let durations_ms = [left_end_ms - left_start_ms, right_end_ms - right_start_ms];
+        // Consecutive records of a steady flow can be equal too, but they do not overlap.
+        let has_equal_times = offset_ms <= MAX_TRANSIT_MS.min(durations_ms[0] / 2 + 1);
+        // Load balancing by packet divides one flow among several interfaces.
+        let has_same_ingress =
+            left.ingress_index == right.ingress_index || left.ingress_index.min(right.ingress_index) == 0;
+        match self {
+            Self::Exact => has_equal_times,
+            Self::SinglePacket => has_same_ingress && offset_ms <= MAX_TRANSIT_MS,
+            Self::Sampled => {
+                let overlap_ms = (left_end_ms.min(right_end_ms)).saturating_sub(left_start_ms.max(right_start_ms));
+                let is_concurrent = overlap_ms > HEADER_JITTER_MS.max(durations_ms[0].min(durations_ms[1]) / 2);
+                // The parts of a flow with two types of service mostly have very different rates.
+                let left_rate = u128::from(left.byte_count) * u128::from(durations_ms[1]);
+                let right_rate = u128::from(right.byte_count) * u128::from(durations_ms[0]);
+                has_same_ingress
+                    && (has_equal_times || is_concurrent)
+                    && left_rate.max(right_rate) <= 2 * left_rate.min(right_rate)
+            }
+        }
+    }
 }

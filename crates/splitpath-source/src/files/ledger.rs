@@ -1,7 +1,7 @@
 //! A round: the time from locking the ledger to committing the files that were sent meanwhile.
 
 use super::entry::{EntryKind, FileEntry};
-use super::file_times::FileTimes;
+use super::exporter_states::ExporterStates;
 use super::legacy::list_legacy_files;
 use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
@@ -21,12 +21,11 @@ use splitpath_record::{
     TimeReservation,
 };
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 const POSITION_TAG: &[u8] = b"F\x03";
-const EXPORTER_STATE_TAG: &[u8] = b"E\x01";
 /// A round ends at this many files, which bounds the source position.
 const MAX_ROUND_FILE_COUNT: usize = 16;
 
@@ -52,112 +51,6 @@ impl RoundPosition {
 pub(crate) fn get_position_suffix(position: &[u8]) -> &[u8] {
     let content = position.strip_prefix(POSITION_TAG).unwrap_or_default();
     postcard::take_from_bytes::<RoundPosition>(content).map_or(&[], |(_, suffix)| suffix)
-}
-
-/// The decoder's state between files.
-#[derive(Default)]
-pub(super) struct ExporterStates {
-    pub current: Collector,
-    /// The state of the files that are sent again, and the end of the last one.
-    /// `current` has counted their running totals already.
-    pub resent: Option<(u64, Collector)>,
-}
-
-impl ExporterStates {
-    /// Makes `resent` fit a file of `time_ms`, and returns what `scan_file` finds under that state. It keeps its history
-    /// if the file follows the last one or that of its router, or if all running totals that the file repeats are from messages that it has had.
-    pub fn prepare_resent_state(
-        &mut self,
-        time_ms: Range<u64>,
-        may_repeat_totals: bool,
-        withdrawal_count: usize,
-        scan_file: impl Fn(&Collector) -> Result<FileTimes>,
-    ) -> Result<FileTimes> {
-        let mut continued_times = None;
-        if let Some((end_ms, state)) = &self.resent {
-            if may_repeat_totals || time_ms.contains(end_ms) {
-                continued_times = Some(scan_file(state)?);
-            } else if state.has_repeated_starts() {
-                // The files of several routers alternate, and end at different times. The comparison refuses a record
-                // whose predecessor the state lacks.
-                continued_times = Some(scan_file(state)?).filter(|FileTimes { findings, .. }| {
-                    findings.overtaken_records.is_empty()
-                        && (time_ms.start <= *end_ms || state.is_continued_by_resent_file(findings))
-                });
-            }
-        }
-        let is_usable = |FileTimes { findings, .. }: &FileTimes| {
-            findings.repeated_ends_ms.is_none() || may_repeat_totals && findings.overtaken_count == 0
-        };
-        let times = match continued_times.filter(is_usable) {
-            Some(times) => times,
-            None => {
-                let mut collector = self.current.clone();
-                let mut output = CollectorOutput {
-                    records: &mut |_: &Record| {},
-                    defects: &mut Defects::default(),
-                    source: &"",
-                };
-                collector.mark_history_incomplete(time_ms.start - 1, &mut output);
-                collector.inherit_marks(self.resent.take().map(|(_, previous)| previous), withdrawal_count);
-                scan_file(&self.resent.insert((0, collector)).1)?
-            }
-        };
-        let unknown_until_ms = match times.findings.discontinuity_ms {
-            Some(export_ms) if export_ms == 0 || export_ms >= times.time_ms.get_bounds().start => export_ms,
-            // The file has no message headers, or their clock is behind that of the records.
-            _ => time_ms.end,
-        };
-        self.resent
-            .iter_mut()
-            .for_each(|(_, state)| state.extend_unknown_time(unknown_until_ms));
-        Ok(times)
-    }
-
-    pub fn get_state(&self, is_resent: bool) -> &Collector {
-        (self.resent.as_ref().filter(|_| is_resent)).map_or(&self.current, |(_, collector)| collector)
-    }
-
-    fn count_totals_bytes(&self) -> usize {
-        self.current.count_totals_bytes() + self.resent.as_ref().map_or(0, |(_, state)| state.count_totals_bytes())
-    }
-
-    /// The totals of resent files give way first, because sending their files again restores them.
-    fn limit_totals(&mut self, max_bytes: usize) {
-        self.current.limit_totals(max_bytes);
-        if let Some((_, state)) = &mut self.resent {
-            state.limit_totals(max_bytes - self.current.count_totals_bytes());
-        }
-    }
-
-    fn encode(&self) -> Bytes {
-        if self.current.is_empty() && self.resent.is_none() {
-            return Bytes::new();
-        }
-        let resent = self
-            .resent
-            .as_ref()
-            .map(|(end_ms, collector)| (end_ms, Bytes::from(collector.encode())));
-        encode_position(EXPORTER_STATE_TAG, &(Bytes::from(self.current.encode()), resent))
-    }
-
-    fn decode(encoded: &[u8]) -> Result<Self> {
-        if encoded.is_empty() {
-            return Ok(Self::default());
-        }
-        let content = encoded.strip_prefix(EXPORTER_STATE_TAG).unwrap_or_default();
-        if let Ok((_, newer_form @ [_, ..])) = postcard::take_from_bytes::<(&[u8], Option<(u64, &[u8])>)>(content) {
-            return Self::decode(newer_form);
-        }
-        let (current, resent): (Bytes, Option<(u64, Bytes)>) = decode_position(EXPORTER_STATE_TAG, encoded)?;
-        let resent = resent
-            .map(|(end_ms, encoded)| anyhow::Ok((end_ms, Collector::decode(&encoded)?)))
-            .transpose()?;
-        Ok(Self {
-            current: Collector::decode(&current)?,
-            resent,
-        })
-    }
 }
 
 pub(super) struct LedgerRound {
@@ -222,8 +115,8 @@ impl LedgerRound {
         Ok(round)
     }
 
-    /// Locks the ledger. `watermark_ms` is the tap's.
-    pub async fn begin(store: Arc<dyn LedgerStore>, watermark_ms: u64) -> Result<Box<Self>> {
+    /// Locks the ledger. `watermark_ms` is the tap's. Files without an `exporter` continue the state of the previous ones.
+    pub async fn begin(store: Arc<dyn LedgerStore>, watermark_ms: u64, exporter: Option<IpAddr>) -> Result<Box<Self>> {
         loop {
             let (version, ledger) = store.lock_ledger().await?;
             let mut round = Box::new(Self::new(store.clone(), version, ledger.clone(), watermark_ms)?);
@@ -248,6 +141,9 @@ impl LedgerRound {
             if ledger.uncommitted_positions.len() > 1 {
                 round.commit_entries().await?;
                 continue;
+            }
+            if let Some(address) = exporter.filter(|_| store.get_cluster_version() >= 5) {
+                round.exporter_states.select_exporter(address);
             }
             round.apply_ledger()?;
             if is_state_lost {
@@ -315,11 +211,8 @@ impl LedgerRound {
         let live_monitor;
         (live_monitor, self.live_meters, self.live_sampled_domains) =
             decode_link_state(&live_position.unwrap_or_default())?;
-        let current = &mut self.exporter_states.current;
-        with_store_version(&*self.store, || current.apply_withdrawals(&self.ledger, &live_monitor));
-        if let Some((_, resent)) = &mut self.exporter_states.resent {
-            resent.discard_stale_marks(&self.ledger);
-        }
+        let states = &mut self.exporter_states;
+        with_store_version(&*self.store, || states.apply_withdrawals(&self.ledger, &live_monitor));
         Ok(())
     }
 
@@ -337,7 +230,7 @@ impl LedgerRound {
 
     /// Makes files count the same one of an ingress and an egress copy as live input, unless they have their own choice.
     pub fn adopt_live_meters(&mut self) {
-        let ExporterStates { current, resent } = &mut self.exporter_states;
+        let ExporterStates { current, resent, .. } = &mut self.exporter_states;
         for state in [current].into_iter().chain(resent.as_mut().map(|(_, state)| state)) {
             let points = self
                 .live_meters
@@ -347,10 +240,13 @@ impl LedgerRound {
     }
 
     /// Starts a link without an exporter state from the `encoded` one of another link.
-    pub fn adopt_sibling_state(&mut self, encoded: &[u8]) -> Result<()> {
+    pub fn adopt_sibling_state(&mut self, encoded: &[u8], exporter: Option<IpAddr>) -> Result<()> {
         if !self.ledger.content.has_exporter_state() && !encoded.is_empty() {
-            let sibling =
+            let mut sibling =
                 ExporterStates::decode(encoded).context("cannot decode the exporter state of another link")?;
+            exporter
+                .into_iter()
+                .for_each(|address| sibling.select_exporter(address));
             let mut output = CollectorOutput {
                 records: &mut |_: &Record| {},
                 defects: &mut Defects::default(),
@@ -456,7 +352,7 @@ impl LedgerRound {
 
     /// All records of the added entries must be saved.
     pub async fn commit_entries(mut self: Box<Self>) -> Result<()> {
-        if self.read_file_count > 0 && self.exporter_states.count_totals_bytes() > 0 {
+        if self.read_file_count > 0 && self.exporter_states.has_totals() {
             let max_bytes = self.store.fetch_totals_budget().await?;
             self.exporter_states.limit_totals(max_bytes as usize);
         }

@@ -4,6 +4,7 @@ mod comparison;
 mod concurrent_input;
 mod content;
 mod entry;
+mod exporter_states;
 mod file_times;
 mod ledger;
 mod legacy;

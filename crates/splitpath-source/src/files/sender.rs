@@ -21,6 +21,7 @@ use crate::{DecodeOptions, Defects};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use skipped_state::SkippedState;
+use splitpath_netflow::FinalOptions;
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{
     BatchBuilder, CandidateFilter, Ledger, LedgerStore, LinkExporters, Record, SequenceSet, SourceQuality,
@@ -236,6 +237,7 @@ impl FileSender {
         let round = LedgerRound::begin(
             self.store.clone().context("the source has no ledger")?,
             self.initial_watermark_ms,
+            self.read_options.decode.exporter.local_address,
         );
         self.task = Some(Task::new(async { round.await.map(TaskResult::Locked) }));
         Ok(())
@@ -400,7 +402,8 @@ impl FileSender {
     fn scan_file(&mut self, version: FileVersion) -> Result<SenderEvent> {
         let round = self.round.as_mut().expect("a round has begun");
         if self.files.is_empty() && round.read_file_count == 0 {
-            round.adopt_sibling_state(&self.options.sibling_exporter_state)?;
+            let exporter = self.read_options.decode.exporter.local_address;
+            round.adopt_sibling_state(&self.options.sibling_exporter_state, exporter)?;
         }
         let state = self.scan_state.get_or_insert_with(|| ScanState::new(round));
         let lacks_candidates = state.is_full();
@@ -722,7 +725,8 @@ impl FileSender {
         }
         let file_ends = round.exporter_states.current.list_file_ends();
         self.file_ends = file_ends.as_ref().map(postcard::to_vec).transpose()?;
-        self.file_state = Some(encode_file_state(&round.exporter_states.current));
+        let final_options = FinalOptions::from_files(round.exporter_states.iter_current_states());
+        self.file_state = Some(encode_file_state(&round.exporter_states.current, final_options));
         // Only the committed exporter state lists the marks.
         round.has_marks |= file.has_marks;
         if !file.plan.repeats.is_file_saved {
