@@ -195,7 +195,8 @@ def test_sampled_records_of_one_meter_need_no_profile(cluster: Cluster, kind: st
     if kind == "consecutive-records":
         flows = [(start, end, byte_count, build_key(0)) for start, end, byte_count, _ in flows]
     elif kind == "unequal-rates":
-        flows = sorted(flows + [(start + 1, end - 1, 3000, key) for start, end, _, key in flows])
+        flows += [(start + 1, end - 1, 3000, key) for start, end, _, key in flows]
+        flows.sort(key=lambda flow: flow[1])
     elif kind == "packet-bursts":
         flows = build_packet_flows([1, 2, 1, 3, 1, 1, 2, 4])
     send_flows(cluster, "file", flows, fields=[(34, 4, 100)])

@@ -44,7 +44,7 @@ def test_running_totals_of_one_flow_count_for_each_router(cluster: Cluster, rout
     cluster.start_nodes()
     cluster.declare_exporter(active_timeout="1m")
 
-    def encode_totals(bytes_per_second: int) -> list[bytes]:
+    def encode_totals(bytes_per_second: int, first_age: int) -> list[bytes]:
         exporter = Exporter()
         return [
             exporter.encode_records(
@@ -56,8 +56,8 @@ def test_running_totals_of_one_flow_count_for_each_router(cluster: Cluster, rout
                 ],
                 export_time=START + age,
             )
-            for age in range(60, HOUR + 1, 60)
+            for age in [*range(first_age, HOUR, 60), HOUR]
         ]
 
-    send_alternately(cluster, route, [encode_totals(1000), encode_totals(300)])
+    send_alternately(cluster, route, [encode_totals(1000, 60), encode_totals(300, 40)])
     assert_exact_and_complete(cluster, 300 * 1300)

@@ -25,6 +25,7 @@ records until a profile confirms it. A profile also steers the decoder, so decla
 |---|---|---|
 | two meters | both points have records in one interval of a link's direction, or the copy filter drops one (`link/meter_choice.rs`) | the set of `meter` values that count the same records |
 | equal records | a hash sample; 8 copies or 100 kB, at a share of 1 in 64 (`link/equal_records.rs`) | `meter = "both"` |
+| sampled or single-packet copies | the same sample, in windows of 16 copies: concurrent records of one flow with rates within a factor of 2, at 1 in 8 bytes; single packets that are there exactly twice within 500 ms, at 1 in 3 | `meter = "both"` |
 | totals in element 1 | 256 sampled halves; +1 for growth, -4 for a decrease, decisive at 16 (`ambiguity/growing_deltas.rs`) | `counters = "deltas"` |
 | a total without a predecessor | no active timeout is known, or the total outlasts it | a least `active_timeout` |
 | a delta without its predecessor | starts are repeated, no timeout is known, and it outlasts the deltas that have one (`ambiguity/cold_deltas.rs`) | cold: only a resend lifts it |
@@ -70,7 +71,20 @@ generations must fit, so the default of 3 GiB holds 14.4 million, or 115 s. One 
 **Only marking a backfill over a live tap's first deltas.** Those bytes still counted twice. The comparison needed all pieces of the saved delta, and had read only those in the
 file's time. With repeated starts, a new record is now refused if an unmatched live piece has its key, direction and end.
 
-**Deleting `cross_pair_copies` and `translation`.** They stay: `status` proposes `either`, and their marks are what remains if an operator confirms it for a router that translates.
+**The share of 1 in 64 for single packets.** Not built. An exporter with one record per packet, such as sFlow, has equal records within 500 ms by chance.
+With Poisson arrivals, a copy's weight of 3 against 1 for a first record and 3 for each further one has a negative mean at every rate (computed, not measured).
+
+## What was deleted
+
+| module | result |
+|---|---|
+| `presumed_rates` | Deleted. An unknown rate already states an assumption. A rate that a domain had borrowed from another one now does so when its own first announcement differs |
+| `translation` | Deleted. Two counted meters in one direction state an assumption, whatever their families |
+| `cross_pair_copies` | Its scores and marks are deleted, for the same reason. The class merge still needs its samples, which are now `class_samples` |
+| `late_interims` | **Kept.** Without it, 7 cases of `faults/files` had wrong bytes in measured intervals. nfdump's rows have no numbers, and the first delta after a gap need not show that it has a predecessor, so only the late file proves the displacement |
+| `rate_history` | **Kept.** It makes no mark. It is what finds that a rate is overdue or was replaced, and states that assumption. Without it every sampled link would need a declaration, or a router that stops sampling would be billed 100 times |
+
+An operator who declares `either` for a router that translates now gets no mark. One whose meters state different interfaces gets that of the equal records, if their timers agree.
 
 ## Tests
 
@@ -80,7 +94,8 @@ cases that assert "exact or marked", which pass trivially once everything is mar
 
 ## What remains
 
-- Sampled or single-packet copies without element 61 are not found, nor are copies with other times or counters.
+- Without element 61, two samplers are not found if over 7 in 8 bytes are in flows too small for both to sample twice. Their records then have the distribution of one sampler on twice
+  the traffic, so no rule can tell them apart, and a refusal would hit every sampled exporter. Only interface counters show it. Unsampled copies with other times or counters are not found either.
 - Before `finish-upgrade` no assumption is saved. An assumed rate then becomes a permanent mark. An assumed timeout does not, because that would mark every
   interval of an exporter with totals. So a rerouted total, which 0.4.0 marked, has no mark in that time.
 - With repeated starts and no timeout, a late file that is withdrawn and sent twice can keep a cold mark on exact bytes.

@@ -1,4 +1,4 @@
-//! Frozen types of state format 1, and their conversion.
+//! Frozen types of earlier state formats, and the conversion of format 1.
 //!
 //! The types that are imported here have kept their encoding. A change to one of them must first copy it here.
 
@@ -7,7 +7,7 @@ use crate::exporter::Exporter;
 use crate::half_map::HalfKey;
 use crate::interim::{DeltaState, InterimTable, OpenHalf, TotalState};
 use crate::message::ExportTime;
-use crate::sampling::{Sampling, SamplingScope};
+use crate::sampling::{Sampling, SamplingQuery, SamplingScope};
 use crate::sequence::{MessageSummary, RecordCounts};
 use crate::session::PendingSet;
 use crate::session_table::SessionTable;
@@ -16,8 +16,16 @@ use crate::{CollectorSettings, ExporterOptions};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitpath_record::SequenceSet;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::Range;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TranslationDetectorV4([u32; 2], [[bool; 2]; 2], bool, u64, Option<Range<u64>>, bool);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct PresumedRatesV4(Vec<(SamplingQuery, Sampling, bool, Range<u64>)>, SequenceSet);
 
 #[derive(Serialize, Deserialize)]
 #[rustfmt::skip]

@@ -48,9 +48,10 @@ pub(crate) struct ProcessMetadata {
     /// The current message has announced a sampling rate.
     #[serde(skip)]
     pub has_new_rates: bool,
-    /// The rates that it has changed, each with the export times since its last announcement.
+    /// The rates that it has changed, each with the export times since its last announcement, and whether the change
+    /// also applies to the other domains.
     #[serde(skip)]
-    pub replaced_rates: Vec<(Range<u64>, Sampling)>,
+    pub replaced_rates: Vec<(Range<u64>, Sampling, bool)>,
 }
 
 impl ProcessMetadata {
@@ -277,16 +278,24 @@ impl Metadata {
             let announced_ms = (self.rate_history).add_announcement((scope, exporter), is_repeated, export_ms);
             // Without a time, the rate is from an earlier file or another input.
             let since_ms = announced_ms.unwrap_or(first_export_ms);
-            let replaced = previous.filter(|_| !is_repeated && since_ms < export_ms);
-            (process.replaced_rates).extend(replaced.map(|rate| (since_ms..export_ms, rate)));
+            // Until its first announcement, a domain has had the rate that another one has announced for it.
+            let borrowed = [scope, SamplingScope::Domain(domain), SamplingScope::All]
+                .into_iter()
+                .find_map(|scope| process.sampling.get_rate(scope, exporter))
+                .filter(|_| self.sampling.0.is_empty());
+            let replaced =
+                (previous.or(borrowed)).filter(|rate| !rate.has_same_ratio(sampling) && since_ms < export_ms);
+            let is_shared = is_process_wide
+                || narrow_scope.is_some() && !is_confined
+                || scope_domain.is_some_and(|id| id != domain);
+            (process.replaced_rates).extend(replaced.map(|rate| (since_ms..export_ms, rate, is_shared)));
             process.expired_scopes.remove(&scope);
             self.has_sampler_timed_out &= previous.is_some();
             self.sampling.insert_exporter_rate(scope, exporter, sampling);
             if narrow_scope.is_none() && values.template.has_scope(Target::MeterScope) {
                 self.insert_meter_rate(hash_meter_scope(values), sampling);
             }
-            if is_process_wide || narrow_scope.is_some() && !is_confined || scope_domain.is_some_and(|id| id != domain)
-            {
+            if is_shared {
                 process.sampling.insert_exporter_rate(scope, exporter, sampling);
             }
         }

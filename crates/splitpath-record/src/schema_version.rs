@@ -1,6 +1,8 @@
 //! Lets one type have the binary encodings of several cluster versions. See "Changing a format" in docs/storage.md.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;
+use std::marker::PhantomData;
 
 thread_local! {
     // serde passes no context to a field's functions, so the version reaches them through the thread.
@@ -54,6 +56,29 @@ macro_rules! define_field_module {
 define_field_module!(since_v3, 3);
 define_field_module!(since_v4, 4);
 define_field_module!(since_v5, 5);
+
+/// Replaces a field of type `T` that cluster version 5 has removed. Earlier versions get `T::default()`, and their
+/// value is discarded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UntilV4<T>(PhantomData<T>);
+
+impl<T: Serialize + Default> Serialize for UntilV4<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match SCHEMA_VERSION.get() {
+            ..=4 => T::default().serialize(serializer),
+            _ => serializer.serialize_unit(),
+        }
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for UntilV4<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if SCHEMA_VERSION.get() <= 4 {
+            T::deserialize(deserializer)?;
+        }
+        Ok(Self(PhantomData))
+    }
+}
 
 #[cfg(test)]
 mod tests {

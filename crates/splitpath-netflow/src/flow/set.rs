@@ -234,15 +234,6 @@ impl FlowSet<'_> {
         if !is_estimate && sampling.is_exact() && own_sampling.is_none() && !is_declared {
             profile.exact_periods.add_export(query, self.time.unix_ms);
         }
-        let is_presumed = match announced {
-            None => warning.is_some(),
-            Some(_) => own_sampling.is_none() && !self.metadata.is_sampling_announced && !sampling.is_exact(),
-        };
-        if is_presumed && stated_sampling.is_none() {
-            profile
-                .presumed_rates
-                .add_export(query, sampling, announced.is_some(), self.time.unix_ms);
-        }
         Some(Scale { sampling, is_estimate })
     }
 
@@ -261,7 +252,9 @@ impl FlowSet<'_> {
             Some((_, wider_rate)) if has_stated_rate => Some((wider_rate?, false)),
             Some((_, wider_rate)) if wider_rate.unwrap_or(Sampling::NONE).has_same_ratio(rate) => Some((rate, false)),
             Some((export_ms, wider_rate)) => {
-                profile.presumed_rates.add_expired_rate(export_ms, rate);
+                if !profile.expired_rates.contains(&(export_ms.clone(), rate)) {
+                    profile.expired_rates.push((export_ms, rate));
+                }
                 profile.raise_warning(Warning::UnknownSampling);
                 Some((wider_rate.unwrap_or(rate), true))
             }

@@ -4,8 +4,8 @@
 //! Only the first record of each class decides, because a wrong merge loses traffic, and later ones also match by chance.
 //! A match of two different flow keys can itself be chance, so that merge is undone unless another match follows.
 
+use super::class_samples::ClassSamples;
 use super::copy_filter::Meter;
-use super::cross_pair_copies::CrossPairDetector;
 use super::findings::LinkFindings;
 use super::meter_history::METER_TIMEOUT_MS;
 use super::pair_state::PairState;
@@ -67,7 +67,7 @@ impl MeteredRecord<'_> {
         &self,
         signature: &RecordSignature,
         original: &RecordSignature,
-        detector: &CrossPairDetector,
+        class_samples: &ClassSamples,
     ) -> bool {
         let is_same_flow = signature.flow_hash == original.flow_hash && signature.has_equal_rate(original);
         let is_exact = signature.is_exact_copy(original);
@@ -75,7 +75,7 @@ impl MeteredRecord<'_> {
             (is_exact || is_same_flow) && !signature.is_icmp
         } else {
             // If requests and replies have equal sizes, distinct connections from opposite sides have equal halves.
-            is_exact && !signature.has_equal_ports() && !detector.has_symmetric_half(&self.record, self.exporter)
+            is_exact && !signature.has_equal_ports() && !class_samples.has_symmetric_half(&self.record, self.exporter)
         }
     }
 
@@ -84,7 +84,7 @@ impl MeteredRecord<'_> {
         &self,
         own: &mut PairState,
         mut other: Option<(usize, &mut PairState)>,
-        detector: &CrossPairDetector,
+        class_samples: &ClassSamples,
         findings: &mut LinkFindings,
     ) {
         let (meter, signature) = (self.meter, self.create_signature());
@@ -106,8 +106,10 @@ impl MeteredRecord<'_> {
                 }
             }
             Some((other_index, other)) if !other.schedule.is_counted(meter.point, self.record.end_ms) => {
-                let is_decisive = |original: &_| self.is_decisive_match(&signature, original, detector);
-                let candidates = detector.iter_candidates(signature, *other_index).filter(|_| is_first);
+                let is_decisive = |original: &_| self.is_decisive_match(&signature, original, class_samples);
+                let candidates = class_samples
+                    .iter_candidates(signature, *other_index)
+                    .filter(|_| is_first);
                 let mut originals = other.first_record.signature.into_iter().chain(candidates);
                 if let Some(original) = originals.find(is_decisive) {
                     merge_class(own, other, findings);

@@ -6,7 +6,7 @@
 //! forward records of their pair are those of connections that the other side has begun.
 
 use super::class_merge::MeteredRecord;
-use super::cross_pair_copies::CrossPairDetector;
+use super::class_samples::ClassSamples;
 use super::findings::LinkFindings;
 use super::held_copies::{HeldCopy, MAX_HELD_BYTES};
 use super::meter_history::METER_TIMEOUT_MS;
@@ -173,10 +173,6 @@ pub(super) struct Meter {
     /// Another tap has already selected its current record.
     pub is_followed: bool,
     pub is_reverse: bool,
-    pub is_dropped: bool,
-    pub has_unknown_interface: bool,
-    /// The ingress and the egress interface.
-    pub interface_indexes: [u32; 2],
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -241,24 +237,13 @@ impl CopyFilter {
         let entry = self.pairs.entry(key);
         let pair_index = entry.index() as u32;
         entry.or_insert(PairState::new(schedule)).initialize_history();
-        let interface_indexes =
-            [observation.ingress_interface, observation.egress_interface].map(Option::unwrap_or_default);
         Some(Meter {
             pair_index,
             point,
             is_filtered,
             is_followed: false,
             is_reverse: observation.is_reverse,
-            is_dropped: observation.is_dropped,
-            interface_indexes,
-            has_unknown_interface: interface_indexes.contains(&0) && !observation.is_dropped,
         })
-    }
-
-    /// Returns whether both points of the pair of `meter` have reported.
-    #[inline(always)]
-    pub fn has_copies(&self, meter: Meter) -> bool {
-        self.pairs[meter.pair_index as usize].has_copies
     }
 
     /// Returns the meter under which `metered` is selected.
@@ -266,7 +251,7 @@ impl CopyFilter {
     pub fn merge_classes(
         &mut self,
         metered: &MeteredRecord,
-        detector: &CrossPairDetector,
+        class_samples: &ClassSamples,
         findings: &mut LinkFindings,
     ) -> Meter {
         let mut meter = metered.meter;
@@ -284,7 +269,7 @@ impl CopyFilter {
             metered.compare_classes(
                 own.expect("the meter's pair exists"),
                 other_index.zip(other),
-                detector,
+                class_samples,
                 findings,
             );
         }
@@ -373,25 +358,6 @@ impl CopyFilter {
 
     pub fn follow_gap(&mut self) {
         self.update_all_pairs(|_, state| state.follow_gap());
-    }
-
-    /// Marks `record` if its packets seem to have another address family at the other meter, which is counted for that.
-    #[inline(always)]
-    pub fn check_translation(&mut self, record: &Record, meter: Meter, findings: &mut LinkFindings) {
-        let index = meter.pair_index as usize;
-        let (&key, state) = self.pairs.get_index_mut(index).expect("the meter's pair exists");
-        let (is_ipv6, counted_point) = (key.0 & IS_IPV6 != 0, state.schedule.latest_point);
-        if !meter.is_filtered
-            && state.translation.add_record(record, is_ipv6)
-            && let Some(other) = self.pairs.get(&(key.0 ^ (IS_IPV4 | IS_IPV6), key.1, key.2))
-            && other.schedule.latest_point != counted_point
-            && let suffixes = other.translation.address_suffixes
-            && let Some(time_ms) = self.pairs[index]
-                .translation
-                .check_record(record, is_ipv6, meter.point, suffixes)
-        {
-            findings.add_mark(time_ms);
-        }
     }
 
     pub fn list_counted_points(&self) -> CountedPoints {

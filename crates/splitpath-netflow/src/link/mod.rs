@@ -2,8 +2,8 @@
 
 mod activity;
 mod class_merge;
+mod class_samples;
 mod copy_filter;
-mod cross_pair_copies;
 mod equal_records;
 mod evidence;
 mod findings;
@@ -18,7 +18,6 @@ mod record_signature;
 mod routes;
 mod selector;
 mod subscriber_prefixes;
-mod translation;
 
 pub use copy_filter::CountedPoints;
 pub use findings::LinkFindings;

@@ -10,9 +10,9 @@ use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
 use super::meter_history::{HistorySummary, METER_TIMEOUT_MS, MIN_PAUSE_MS, MIN_UNMATCHED_COUNT, MeterHistory};
 use super::meter_schedule::MeterSchedule;
-use super::translation::TranslationDetector;
+use crate::legacy::TranslationDetectorV4;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Record, SequenceSet};
+use splitpath_record::{Record, SequenceSet, UntilV4};
 use std::ops::Range;
 
 /// Replaces `METER_TIMEOUT_MS` in a gap that the counted meter has passed. A file of 5 minutes exceeds it.
@@ -84,7 +84,7 @@ pub(super) struct PairState {
     #[serde(with = "splitpath_record::since_v4")]
     may_hold_copies: bool,
     #[serde(with = "splitpath_record::since_v4")]
-    pub translation: TranslationDetector,
+    translation: UntilV4<TranslationDetectorV4>,
     #[serde(with = "splitpath_record::since_v4")]
     pub first_record: FirstRecord,
     #[serde(with = "splitpath_record::since_v4")]
@@ -105,7 +105,7 @@ impl PairState {
             history: MeterHistory::default(),
             history_status: HistoryStatus::Local,
             may_hold_copies: false,
-            translation: TranslationDetector::default(),
+            translation: UntilV4::default(),
             first_record: FirstRecord::default(),
             unconfirmed_merge: None,
             has_unconfirmed_copies: false,
