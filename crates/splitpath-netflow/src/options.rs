@@ -44,6 +44,7 @@ pub struct ExporterOptions {
 }
 
 /// The ledger identifies options by this text, so it has the later fields only if they are set.
+/// It lacks `local_address`, because the files of several exporters alternate under one set of options.
 impl fmt::Debug for ExporterOptions {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let mut fields = formatter.debug_struct("ExporterOptions");
@@ -51,7 +52,6 @@ impl fmt::Debug for ExporterOptions {
         fields.field("sampling_interval", &self.sampling_interval);
         fields.field("has_running_totals", &self.has_running_totals);
         if !self.exporters.profiles.is_empty() {
-            fields.field("local_address", &self.local_address);
             fields.field("profiles", &self.exporters.profiles);
         }
         fields.finish()

@@ -15,7 +15,7 @@ const UNDECLARED: InputModel = InputModel {
     ..DECLARED
 };
 const SEEDS: Range<u64> = 0..400;
-/// Each line has the selection, a seed and one of its failures. These are the known issues I1 to I4.
+/// Each line has the selection, a seed and one of its failures. These are the known issues I1 to I3.
 const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");
 
 const EXPECTED_FEATURES: [&str; 22] = [
