@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 use splitpath_archive::{HourQuery, fetch_reports};
 use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::SaveReport;
 use splitpath_deployment::arguments::SummaryFormat;
 use splitpath_deployment::config::read_text;
 use splitpath_deployment::usage::GetResourceUsage;
@@ -37,6 +38,9 @@ struct BenchSummary {
     save_latency_p99_ms: f64,
     save_latency_p999_ms: f64,
     save_latency_max_ms: f64,
+    /// From the arrival of a batch's oldest input to its save.
+    arrival_to_save_p50_ms: f64,
+    arrival_to_save_p99_ms: f64,
     /// From the last watermark that the first hour needs to its report.
     report_delay_ms: u64,
     /// Includes the join window and the taps' delays. Only a run in real time across an hour's end has it.
@@ -90,18 +94,20 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     let truth: GroundTruth = taps.iter().map(|tap| tap.load.truth.clone()).sum();
     let flows = truth.compute_total().flows;
 
-    let mut latencies_us: Vec<u64> = taps
-        .iter()
-        .flat_map(|tap| &tap.saves)
-        .map(|save| save.latency_us)
-        .collect();
-    latencies_us.sort_unstable();
+    let sort_latencies = |get_latency_us: fn(&SaveReport) -> u64| {
+        let mut latencies_us = Vec::from_iter(taps.iter().flat_map(|tap| &tap.saves).map(get_latency_us));
+        latencies_us.sort_unstable();
+        latencies_us
+    };
+    let latencies_us = sort_latencies(|save| save.latency_us);
+    let arrival_latencies_us = sort_latencies(|save| save.arrival_latency_us);
     ensure!(
         !latencies_us.is_empty(),
         "no batch was sent: the cluster had already saved this workload"
     );
-    let get_latency_ms =
-        |per_mille: usize| latencies_us[(latencies_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
+    let get_quantile_ms =
+        |sorted_us: &[u64], per_mille: usize| sorted_us[(sorted_us.len() * per_mille).div_ceil(1000) - 1] as f64 / 1e3;
+    let get_latency_ms = |per_mille| get_quantile_ms(&latencies_us, per_mille);
     let publications = taps
         .iter()
         .find_map(|tap| tap.publications)
@@ -129,6 +135,8 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
         save_latency_p99_ms: get_latency_ms(990),
         save_latency_p999_ms: get_latency_ms(999),
         save_latency_max_ms: get_latency_ms(1000),
+        arrival_to_save_p50_ms: get_quantile_ms(&arrival_latencies_us, 500),
+        arrival_to_save_p99_ms: get_quantile_ms(&arrival_latencies_us, 990),
         report_delay_ms: publications.first_at_ms.saturating_sub(closed_at_ms),
         hour_end_to_report_ms: taps[0]
             .hour_ended_at_ms
@@ -200,6 +208,11 @@ impl fmt::Display for BenchSummary {
         writeln!(
             output,
             "Save latency  p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, worst {worst:.1} ms"
+        )?;
+        writeln!(
+            output,
+            "              from the oldest input's arrival p50 {:.0} ms, p99 {:.0} ms",
+            self.arrival_to_save_p50_ms, self.arrival_to_save_p99_ms
         )?;
         write!(
             output,

@@ -17,6 +17,8 @@ pub struct SourceProgress {
     pub quality: SourceQuality,
     /// The fraction of a finite source that has been read, from 0 to 1.
     pub completed_fraction: Option<f64>,
+    /// An upper bound of the time since the input of this read arrived at a spool.
+    pub input_age_ms: u64,
     /// The source cannot continue until everything that it has read is saved.
     pub is_awaiting_save: bool,
     /// This read has ended at the last input of an earlier process, some of whose records this source has pushed.

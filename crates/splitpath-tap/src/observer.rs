@@ -36,6 +36,8 @@ pub enum TapEvent<'a> {
         record_count: u64,
         /// Measured from the scheduled send, so it includes any time that the tap was behind its schedule.
         latency: Duration,
+        /// How long its oldest input had waited in a spool before that.
+        input_age: Duration,
         completed_fraction: Option<f64>,
     },
 }

@@ -468,6 +468,7 @@ impl SourceReader {
                         record_count,
                         completed_fraction,
                         scheduled_at,
+                        input_age: Duration::from_millis(progress.input_age_ms),
                     })
                     .await?;
                 self.sent_batch_count += 1;
@@ -514,6 +515,7 @@ impl SourceReader {
     ) -> Result<(SourceProgress, Batch)> {
         let started_at = Instant::now();
         let mut previous = SourceProgress::default();
+        let mut first_arrival = None;
         loop {
             self.requests.run_request().await;
             let saved_position = self.take_saved_position()?;
@@ -547,9 +549,14 @@ impl SourceReader {
                     .try_for_each(|position| input.source.release_saved(position))?;
                 input.read_once(&previous, limits, &undecided_ms)
             };
-            match self.access_input(read_once).await? {
-                (progress, Some(batch)) => return Ok((progress, batch)),
-                (progress, None) => previous = progress,
+            let (mut progress, batch) = self.access_input(read_once).await?;
+            if progress.record_count > 0 && progress.input_age_ms > 0 {
+                let (read_at, age_ms) = *first_arrival.get_or_insert((Instant::now(), progress.input_age_ms));
+                progress.input_age_ms = age_ms + read_at.elapsed().as_millis() as u64;
+            }
+            match batch {
+                Some(batch) => return Ok((progress, batch)),
+                None => previous = progress,
             }
         }
     }

@@ -191,6 +191,7 @@ impl Sender {
                 record_count,
                 completed_fraction,
                 scheduled_at,
+                input_age,
             } = pending;
             let stream = self.stream;
             let header = &batch.header;
@@ -215,6 +216,7 @@ impl Sender {
                 header,
                 record_count,
                 latency,
+                input_age,
                 completed_fraction,
             });
             self.saved_prefix.send_replace(window.saved_prefix().clone());

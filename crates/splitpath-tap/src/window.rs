@@ -51,6 +51,8 @@ pub(crate) struct PendingBatch {
     pub record_count: u64,
     pub completed_fraction: Option<f64>,
     pub scheduled_at: Instant,
+    /// How long its oldest input had waited at `scheduled_at`.
+    pub input_age: Duration,
 }
 
 /// An eligible node and its address.

@@ -43,18 +43,28 @@ pub struct SaveReport {
     pub saved_at_ms: u64,
     pub watermark_ms: u64,
     pub latency_us: u64,
+    /// From the arrival of its oldest live input. Equals `latency_us` for other input.
+    #[serde(default)]
+    pub arrival_latency_us: u64,
     pub stored_bytes: u64,
 }
 
 impl SaveReport {
     pub fn from_event(event: TapEvent) -> Option<Self> {
-        let TapEvent::BatchSaved { header, latency, .. } = event else {
+        let TapEvent::BatchSaved {
+            header,
+            latency,
+            input_age,
+            ..
+        } = event
+        else {
             return None;
         };
         Some(Self {
             saved_at_ms: jiff::Timestamp::now().as_millisecond() as u64,
             watermark_ms: header.watermark_ms,
             latency_us: latency.as_micros() as u64,
+            arrival_latency_us: (input_age + latency).as_micros() as u64,
             stored_bytes: header.blocks.iter().map(|block| u64::from(block.length)).sum(),
         })
     }

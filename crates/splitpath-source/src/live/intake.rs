@@ -9,10 +9,9 @@ use super::clock::LiveClock;
 use super::reject_file::RejectFile;
 use super::spool_directory::{RUN_ID_RANDOM_BITS, SpoolDirectory, SpoolSegmentId};
 use super::spool_entry::SpoolEntry;
-use super::spool_position::SpoolOffset;
+use super::unsaved_deliveries::UnsavedDeliveries;
 use super::{LiveOptions, POLL_TIMEOUT};
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 pub(super) use frame_group::FrameGroup;
 use frame_group::MAX_GROUP_BYTES;
 use parking_lot::{Condvar, Mutex};
@@ -46,8 +45,7 @@ pub(super) struct SyncedState {
     pub segment_lengths: BTreeMap<SpoolSegmentId, u64>,
     /// How many of `IntakeBuffer::frame_count` are synced.
     pub frame_count: u64,
-    /// The latest writes by their start, so that a reader that keeps up does not read the disk.
-    pub recent_groups: VecDeque<(SpoolOffset, Bytes)>,
+    pub unsaved: UnsavedDeliveries,
     /// Without one, nothing changes while a reader waits.
     pub has_writer_thread: bool,
     pub is_finished: bool,
@@ -206,7 +204,7 @@ impl Intake {
             synced: Mutex::new(SyncedState {
                 segment_lengths,
                 frame_count: 0,
-                recent_groups: VecDeque::new(),
+                unsaved: UnsavedDeliveries::default(),
                 has_writer_thread: false,
                 is_finished: false,
             }),

@@ -14,6 +14,7 @@ mod late_batches;
 mod link_group;
 mod link_runs;
 mod receiver;
+mod recent_frames;
 mod reject_file;
 mod run_queue;
 mod snapshot_queue;
@@ -31,6 +32,7 @@ mod stream_receiver;
 mod text_state;
 mod udp_receiver;
 mod udp_socket;
+mod unsaved_deliveries;
 mod unsent_input;
 
 pub use directory_source::DirectorySource;

@@ -1,7 +1,8 @@
 //! The files of a spool: segments of entries, and snapshots of each link's decoder at the start of some segments.
 
+use super::recent_frames::{PlacedGroup, RecentFrames};
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::os::OsDisk;
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, Disk, OpenMode};
@@ -71,6 +72,7 @@ fn describe_failure(path: &Path) -> String {
 pub(super) struct SpoolDirectory {
     pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
+    pub recent_frames: Arc<Mutex<RecentFrames>>,
     lock: Option<std::fs::File>,
     snapshot_count: AtomicU64,
 }
@@ -95,6 +97,7 @@ impl SpoolDirectory {
         Self {
             disk: Arc::new(OsDisk),
             path: path.to_owned(),
+            recent_frames: Arc::default(),
             lock: None,
             snapshot_count: AtomicU64::new(0),
         }
@@ -172,20 +175,24 @@ impl SpoolDirectory {
         Ok(lengths)
     }
 
-    /// Writes and syncs `frames`. After a failure, the same call rewrites them, which makes a new sync meaningful.
-    pub fn write_frames(&self, segment: SpoolSegmentId, offset: u64, frames: &Bytes) -> io::Result<()> {
-        let file = self.disk.open_file(&self.get_segment_path(segment), OpenMode::Create)?;
-        if (offset | frames.len() as u64).is_multiple_of(DIRECT_IO_ALIGNMENT) {
-            file.write_direct_at(offset, std::slice::from_ref(frames))?;
-        } else {
-            file.write_at(offset, frames)?;
+    /// Writes and syncs consecutive `groups`. After a failure, the same call rewrites them, which makes a new sync meaningful.
+    pub fn write_groups(&self, groups: &[PlacedGroup]) -> io::Result<()> {
+        for groups in groups.chunk_by(|left, right| left.start.segment == right.start.segment) {
+            let start = groups[0].start;
+            let file = (self.disk).open_file(&self.get_segment_path(start.segment), OpenMode::Create)?;
+            for PlacedGroup { start, frames } in groups {
+                if (start.offset | frames.len() as u64).is_multiple_of(DIRECT_IO_ALIGNMENT) {
+                    file.write_direct_at(start.offset, std::slice::from_ref(frames))?;
+                } else {
+                    file.write_at(start.offset, frames)?;
+                }
+            }
+            file.sync_data()?;
+            if start.offset == 0 {
+                self.disk.sync_directory(&self.path)?;
+            }
         }
-        file.sync_data()?;
-        if offset == 0 {
-            self.disk.sync_directory(&self.path)
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 
     /// Deletes the segment's snapshots first, and durably, so that no reader starts before a missing segment.

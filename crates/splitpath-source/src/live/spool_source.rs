@@ -11,7 +11,7 @@ use super::spool_decoder::SpoolDecoder;
 use super::spool_diagnostics::{add_quiet_times, describe_refusals, list_missing_exporters};
 use super::spool_directory::{QUARANTINE_PREFIX, SpoolDirectory, SpoolSegmentId, is_disk_full};
 use super::spool_entry::SpoolEntry;
-use super::spool_position::SpoolPosition;
+use super::spool_position::{SpoolOffset, SpoolPosition};
 use super::spool_writer::SpoolWriter;
 use super::standby_cursor::StandbyState;
 use super::{LiveOptions, udp_receiver};
@@ -37,6 +37,8 @@ struct SharedSpool {
     intake: Arc<Intake>,
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
     needed_segments: Mutex<BTreeMap<Option<String>, SpoolSegmentId>>,
+    /// How far each link has saved this run.
+    saved_ends: Mutex<BTreeMap<Option<String>, SpoolOffset>>,
     group: Arc<Mutex<LinkGroup>>,
     link_runs: Mutex<LinkRuns>,
     /// The withdrawn time of each link that has opened a stream.
@@ -125,6 +127,7 @@ impl SpoolSource {
         let spool = SharedSpool {
             intake: intake.clone(),
             needed_segments: needed_segments.into(),
+            saved_ends: Mutex::default(),
             group: Arc::default(),
             withdrawals: Mutex::default(),
             skipped_run_ids: Mutex::default(),
@@ -256,13 +259,27 @@ impl SpoolSource {
         Ok(())
     }
 
-    fn find_last_saved_segment(&self, position: &[u8]) -> Result<Option<SpoolSegmentId>> {
+    fn record_saved_end(&self, position: &SpoolPosition) {
+        let intake = &self.spool.intake;
+        let Some(end) = (position.get_last_offset())
+            .filter(|end| end.segment.run_id == intake.run_id && position.split_frames.is_empty())
+        else {
+            return;
+        };
+        let needed_segments = self.spool.needed_segments.lock();
+        let mut saved_ends = self.spool.saved_ends.lock();
+        saved_ends.insert(self.options.get_extra_link_name().map(str::to_owned), end);
+        if let Some(Some(&end)) = needed_segments.keys().map(|link| saved_ends.get(link)).min() {
+            intake.synced.lock().unsaved.remove_saved(end);
+        }
+    }
+
+    fn find_last_saved_segment(&self, position: &SpoolPosition) -> Option<SpoolSegmentId> {
         // After a takeover, the position ends in the other spool until this one gets input, which a full one cannot.
-        let position = self.decode_position(position)?;
         let segments = self.spool.intake.list_segments();
-        Ok(segments
+        segments
             .into_keys()
-            .rfind(|&segment| position.covers_segment(segment, 1)))
+            .rfind(|&segment| position.covers_segment(segment, 1))
     }
 
     /// Deletes the segments that no link needs, given that this link needs no entry before `last_segment`.
@@ -400,7 +417,7 @@ impl Source for SpoolSource {
     }
 
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
-        self.resumed_segment = self.find_last_saved_segment(position)?;
+        self.resumed_segment = self.find_last_saved_segment(&self.decode_position(position)?);
         self.restart_cursor(position, watermark_ms)
     }
 
@@ -415,8 +432,15 @@ impl Source for SpoolSource {
         {
             self.release_segments(segment)?;
         }
-        self.read_link_records(builder, max_record_count)
-            .with_context(|| self.describe_failure())
+        let start = self.cursor.as_ref().map(SpoolCursor::get_offset).unwrap_or_default();
+        let progress = (self.read_link_records(builder, max_record_count)).with_context(|| self.describe_failure())?;
+        let intake = &self.spool.intake;
+        let start = Some(start).filter(|start| start.segment.run_id == intake.run_id);
+        let arrival_ms = intake.synced.lock().unsaved.find_arrival_ms(start.unwrap_or_default());
+        Ok(SourceProgress {
+            input_age_ms: arrival_ms.map_or(0, |time_ms| intake.clock.get_monotonic_ms().saturating_sub(time_ms)),
+            ..progress
+        })
     }
 
     fn has_running_totals(&self) -> bool {
@@ -520,7 +544,9 @@ impl Source for SpoolSource {
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {
         self.resumed_segment = None;
-        self.release_segments(self.find_last_saved_segment(position)?.unwrap_or_default())
+        let position = self.decode_position(position)?;
+        self.record_saved_end(&position);
+        self.release_segments(self.find_last_saved_segment(&position).unwrap_or_default())
     }
 
     fn finish_run(&mut self) -> Result<()> {

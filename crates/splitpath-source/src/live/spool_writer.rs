@@ -2,14 +2,13 @@
 
 use super::clock::LiveClock;
 use super::intake::{FrameGroup, Intake};
+use super::recent_frames::PlacedGroup;
 use super::spool_directory::SpoolSegmentId;
 use super::spool_entry::{FRAME_PREFIX_BYTES, RunSettings, SpoolEntry, write_frame};
 use super::spool_position::SpoolOffset;
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -18,20 +17,21 @@ const RESERVED_DISK_BYTES: u64 = 512 << 20;
 /// A smaller spool may use the reserve. Otherwise the full spool of a tap that is ahead would stop the tap that the
 /// cluster waits for, and neither could ever continue.
 const GUARANTEED_SPOOL_BYTES: u64 = 8 << 20;
-const RECENT_GROUP_COUNT: usize = 2;
 
 /// The writing side of a spool.
 pub struct SpoolWriter {
     pub(super) intake: Arc<Intake>,
     clock: LiveClock,
-    segment: SpoolSegmentId,
-    length: u64,
-    /// What belongs at `length`. A failed write may have left a part of it there, so it must not move or change.
-    unsynced_frames: Bytes,
-    /// The groups that are taken from the buffer, and follow `unsynced_frames`.
-    groups: VecDeque<FrameGroup>,
-    /// The number of frames up to the end of `unsynced_frames`.
+    /// The end of the last group.
+    end: SpoolOffset,
+    /// The next delivery. A failed write may have left a part of it on the disk, so it must not move or change.
+    groups: Vec<PlacedGroup>,
+    /// The number of frames up to `end`.
     frame_count: u64,
+    /// The monotonic time at which the buffer was last emptied.
+    taken_ms: u64,
+    /// The previous value of `taken_ms`, after which the input of `groups` has arrived.
+    arrival_ms: u64,
     has_reached_until: bool,
 }
 
@@ -59,17 +59,22 @@ impl SpoolWriter {
         let encoded_entry = entry.encode();
         let mut frame = vec![0; FRAME_PREFIX_BYTES + encoded_entry.len()];
         write_frame(&mut frame, *run_id, &encoded_entry, &[]);
+        let group = PlacedGroup {
+            start: SpoolOffset { segment, offset: 0 },
+            frames: frame.into(),
+        };
+        let now_ms = clock.get_monotonic_ms();
         let mut writer = Self {
             intake,
             clock,
-            segment,
-            length: 0,
-            unsynced_frames: frame.into(),
-            groups: VecDeque::new(),
+            end: group.get_end(),
+            groups: vec![group],
             frame_count: 0,
+            taken_ms: now_ms,
+            arrival_ms: now_ms,
             has_reached_until: false,
         };
-        writer.sync_frames()?;
+        writer.deliver_groups()?;
         Ok(writer)
     }
 
@@ -111,41 +116,44 @@ impl SpoolWriter {
 
     /// Syncs the buffer. Returns false while the spool is full. After an error, the next call repeats the write.
     pub fn sync_group(&mut self) -> Result<bool> {
-        self.sync_taken_groups()?;
+        self.deliver_groups()?;
+        let now_ms = self.clock.get_monotonic_ms();
         if self.intake.buffer.lock().groups.is_empty() {
+            self.taken_ms = now_ms;
             return Ok(true);
         }
         let space = self.check_space();
         let was_full = self.intake.is_spool_full.swap(space.is_err(), Ordering::AcqRel);
-        match &space {
+        let groups = match &space {
             Err(_) if was_full => return Ok(false),
             Err(error) => {
                 tracing::warn!("the spool is full: {error:#}; streams wait, and datagrams are dropped and counted");
                 // A segment can be deleted only when an entry of a later one is saved.
-                self.groups
-                    .push_back(self.intake.buffer.lock().create_empty_group(self.frame_count));
+                [self.intake.buffer.lock().create_empty_group(self.frame_count)].into()
             }
             Ok(()) => {
                 let mut buffer = self.intake.buffer.lock();
                 self.intake.buffer_changed.notify_all();
-                std::mem::swap(&mut self.groups, &mut buffer.groups);
+                self.arrival_ms = std::mem::replace(&mut self.taken_ms, now_ms);
+                std::mem::take(&mut buffer.groups)
             }
-        }
-        self.sync_taken_groups().map(|()| space.is_ok())
+        };
+        groups.into_iter().for_each(|group| self.place_group(group));
+        self.deliver_groups().map(|()| space.is_ok())
     }
 
-    fn sync_taken_groups(&mut self) -> Result<()> {
-        self.sync_frames()?;
-        while let Some(group) = self.groups.pop_front() {
-            if group.get_size_bytes() == 0 || self.length >= self.intake.get_segment_bytes() {
-                self.segment.index += 1;
-                self.length = 0;
-            }
-            self.frame_count = group.frame_count;
-            self.unsynced_frames = group.into_bytes(self.segment.run_id, self.length);
-            self.sync_frames()?;
+    fn place_group(&mut self, group: FrameGroup) {
+        if group.get_size_bytes() == 0 || self.end.offset >= self.intake.get_segment_bytes() {
+            self.end.segment.index += 1;
+            self.end.offset = 0;
         }
-        Ok(())
+        self.frame_count = group.frame_count;
+        let group = PlacedGroup {
+            start: self.end,
+            frames: group.into_bytes(self.end),
+        };
+        self.end = group.get_end();
+        self.groups.push(group);
     }
 
     /// Syncs the rest of the input, whatever the limits, and ends the sources. Unless the intake was stopped early, the
@@ -191,9 +199,9 @@ impl SpoolWriter {
         Ok(())
     }
 
-    /// Writes and syncs `unsynced_frames`, and passes them to the readers.
-    fn sync_frames(&mut self) -> Result<()> {
-        if self.unsynced_frames.is_empty() {
+    /// Writes and syncs `groups`, and passes them to the readers.
+    fn deliver_groups(&mut self) -> Result<()> {
+        if self.groups.is_empty() {
             return Ok(());
         }
         let Intake {
@@ -202,20 +210,14 @@ impl SpoolWriter {
             synced_changed,
             ..
         } = &*self.intake;
-        (directory.write_frames(self.segment, self.length, &self.unsynced_frames))
+        (directory.write_groups(&self.groups))
             .with_context(|| format!("cannot write to the spool {}", directory.path.display()))?;
-        let start = SpoolOffset {
-            segment: self.segment,
-            offset: self.length,
-        };
-        self.length += self.unsynced_frames.len() as u64;
+        directory.recent_frames.lock().add_written_groups(&self.groups);
         let mut synced = synced.lock();
-        synced.segment_lengths.insert(self.segment, self.length);
-        synced
-            .recent_groups
-            .push_front((start, std::mem::take(&mut self.unsynced_frames)));
+        let ends = self.groups.drain(..).map(|group| group.get_end());
+        synced.segment_lengths.extend(ends.map(|end| (end.segment, end.offset)));
+        synced.unsaved.add_delivery(self.end, self.arrival_ms);
         synced.frame_count = self.frame_count;
-        synced.recent_groups.truncate(RECENT_GROUP_COUNT);
         synced_changed.notify_all();
         Ok(())
     }

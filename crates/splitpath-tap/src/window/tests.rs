@@ -41,6 +41,7 @@ fn send_batch(window: &mut SendWindow, watermark_ms: u64, now: Instant) -> Vec<O
         batch,
         record_count: 0,
         completed_fraction: None,
+        input_age: Duration::ZERO,
         scheduled_at: now,
     });
     window.take_requests(now)
@@ -154,6 +155,7 @@ fn hedges_a_large_request_later_but_within_half_a_second() {
         batch,
         record_count: 0,
         completed_fraction: None,
+        input_age: Duration::ZERO,
         scheduled_at: now,
     });
     let requests = window.take_requests(now);
@@ -230,6 +232,7 @@ fn capacity_grows_with_the_saved_bytes() {
         batch: batch.clone(),
         record_count: 0,
         completed_fraction: None,
+        input_age: Duration::ZERO,
         scheduled_at: now,
     };
     window.push_batch(create_batch());

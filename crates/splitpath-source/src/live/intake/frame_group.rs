@@ -3,6 +3,7 @@
 use super::staging_file::{PooledSlot, StagingFile};
 use super::staging_slot::{FRAMES_OFFSET, FrameDigest, GROUP_OFFSET};
 use crate::live::spool_entry::{FRAME_PREFIX_BYTES, SpoolEntry, complete_frame, prefetch_frames, write_frame};
+use crate::live::spool_position::SpoolOffset;
 use bytes::Bytes;
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 
@@ -76,8 +77,9 @@ impl FrameGroup {
         self.slot.commit_frames(start..self.end, self.digest);
     }
 
-    /// Returns what to write at `offset` of a segment.
-    pub fn into_bytes(mut self, run_id: u64, offset: u64) -> Bytes {
+    /// Returns what to write at `start`.
+    pub fn into_bytes(mut self, start: SpoolOffset) -> Bytes {
+        let (run_id, offset) = (start.segment.run_id, start.offset);
         let header = SpoolEntry::Group {
             frame_count: self.frame_count.to_le_bytes(),
         };

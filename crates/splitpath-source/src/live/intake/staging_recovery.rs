@@ -3,8 +3,10 @@
 use super::frame_group::FrameGroup;
 use super::staging_file::{StagingFile, get_staging_path};
 use super::staging_slot::{SLOT_MAGIC, parse_slot};
+use crate::live::recent_frames::PlacedGroup;
 use crate::live::spool_directory::{SpoolDirectory, SpoolSegmentId};
 use crate::live::spool_entry::{FRAME_MARKER, SpoolEntry, get_frame_length, parse_frame};
+use crate::live::spool_position::SpoolOffset;
 use crate::live::spool_reader::{SpoolFrame, SpoolSegmentReader};
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 use std::collections::BTreeMap;
@@ -45,9 +47,13 @@ pub(in crate::live) fn recover_staged_frames(
     }
     if group.frame_count > written_count {
         // No frame ends later than it did in the run itself, so an old copy of the spool repeats no saved frame.
-        let group = group.into_bytes(segment.run_id, length);
-        directory.write_frames(segment, length, &group)?;
-        segment_lengths.insert(segment, length + group.len() as u64);
+        let start = SpoolOffset {
+            segment,
+            offset: length,
+        };
+        let frames = group.into_bytes(start);
+        segment_lengths.insert(segment, length + frames.len() as u64);
+        directory.write_groups(&[PlacedGroup { start, frames }])?;
     }
     Ok(())
 }
