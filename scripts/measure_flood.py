@@ -95,10 +95,15 @@ def start_process(command: Command, cleanup: ExitStack) -> subprocess.Popen[byte
 class LimitedNode:
     """A node with its CPU time and peak memory over all of its processes."""
 
-    def __init__(self, binary: str, config_path: Path, budget_mib: int, cleanup: ExitStack) -> None:
+    def __init__(self, arguments: argparse.Namespace, config_path: Path, cleanup: ExitStack) -> None:
+        budget_mib = arguments.budget_mib
         config = config_path.read_text().replace("[engine]\n", f"[engine]\nmemory_budget_bytes = {budget_mib << 20}\n")
+        if arguments.disk_budget_mib:
+            config = config.replace(
+                "[storage]\n", f"[storage]\ndisk_budget_bytes = {arguments.disk_budget_mib << 20}\n"
+            )
         config_path.write_text(config)
-        self.command: Command = [binary, "node", "--config", config_path]
+        self.command: Command = [arguments.binary, "node", "--config", config_path]
         self.limit_mib = budget_mib * 4 // 3
         self.cleanup = cleanup
         self.process = start_process(self.command, cleanup)
@@ -132,7 +137,7 @@ def measure_flood(arguments: argparse.Namespace, cleanup: ExitStack) -> Json:
     cluster = Splitpath(export, directory / "cluster", binary, NODE_COUNT, cleanup)
     run_command(binary, "cluster", "down", f"--data-dir={cluster.directory}")
     config_paths = sorted(cluster.directory.glob("node-*.toml"))
-    nodes = [LimitedNode(binary, path, arguments.budget_mib, cleanup) for path in config_paths]
+    nodes = [LimitedNode(arguments, path, cleanup) for path in config_paths]
     start_ms = get_time_ms() + 2 * START_DELAY_MS
     ports = dict(zip(taps, find_free_ports(TAP_COUNT), strict=True))
     commands = [[*cluster.build_command(tap, port, start_ms), "--max-extra-delay=0s"] for tap, port in ports.items()]
@@ -189,6 +194,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=31_250, help="the flows per second of the other traffic")
     parser.add_argument("--factor", type=int, default=10, help="the flood's multiple of that rate")
     parser.add_argument("--budget-mib", type=int, default=512, help="the memory budget of each node")
+    parser.add_argument("--disk-budget-mib", type=int, default=0, help="the disk budget of each node, if not 0")
     parser.add_argument("--duration", type=int, default=600, help="in seconds")
     parser.add_argument("--unanswered", action="store_true", help="send no SYN-ACKs")
     parser.add_argument("--restart-at", type=int, default=0, help="kill one node after this many seconds")

@@ -16,12 +16,12 @@ LIMIT_MIB = BUDGET_MIB * 4 // 3
 HEADER = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes\n"
 PORTS = [str(port) for port in range(10_000, 60_000)]
 # Each address opens a connection from every port, within the last 8 minutes of the hour.
-ADDRESS_COUNT = 120
-ADDRESS_INTERVAL = 4
+ADDRESS_COUNT = 240
+ADDRESS_INTERVAL = 2
 FLOOD_START = START + HOUR - ADDRESS_COUNT * ADDRESS_INTERVAL
 RECORD_BYTES = 40
-# A checkpoint has about 51 bytes for each IPv6 flow, and both nodes hold all of it.
-MIN_FLOW_BYTES = 45
+# A checkpoint has 25 bytes for each flow, and both nodes hold all of it.
+MIN_FLOW_BYTES = 22
 VICTIM = "2001:db8:1::1"
 
 
@@ -75,7 +75,7 @@ def start_limited_nodes(cluster: Cluster, budget_mib: int = BUDGET_MIB, **settin
 
 
 def send_flood(cluster: Cluster) -> None:
-    """Its live flows take 170 MiB on each node."""
+    """Its live flows take 143 MiB on each node."""
     with gzip.open(cluster.directory / "flood.csv.gz", "wt", compresslevel=1) as file:
         file.write(HEADER)
         for index in range(ADDRESS_COUNT):

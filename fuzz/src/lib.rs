@@ -24,7 +24,7 @@ pub static POLICY: LazyLock<SlicePolicy> = LazyLock::new(|| {
 });
 
 pub fn create_joiner(time_ms: u64) -> Joiner {
-    Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), time_ms)
+    Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), time_ms).with_digest_secret(Some([1; _]))
 }
 
 /// Uses everything that `joiner` has accepted: writes it to a checkpoint, joins it, and expires it.

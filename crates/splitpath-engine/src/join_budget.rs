@@ -34,7 +34,9 @@ impl Services {
     /// Returns a joiner without flows at `time_ms`.
     pub fn create_joiner(&self, role: JoinRole, partitions: PartitionSet, time_ms: u64) -> Joiner {
         let settings = &self.control.get_state().settings;
-        Joiner::new(settings.join, settings.hash_seed, partitions, time_ms).with_memory(self.get_join_memory(role))
+        Joiner::new(settings.join, settings.hash_seed, partitions, time_ms)
+            .with_digest_secret(settings.digest_secret)
+            .with_memory(self.get_join_memory(role))
     }
 
     /// Returns the memory in which `role` must join `partitions`. There is no such limit while the disk takes the

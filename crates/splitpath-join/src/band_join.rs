@@ -7,9 +7,9 @@ use crate::entry::{FrameEntry, Shape};
 use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns, iter_bits};
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
-use crate::live_flows::RunBuilder;
 use crate::pair_burst::{PairQueue, RecordPair};
 use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
+use crate::run_builder::RunBuilder;
 use crate::summary::RecordDecoder;
 use crate::tile_join::{Tile, TileBuffers, TileJoin, TileOutput};
 

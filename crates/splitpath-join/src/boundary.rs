@@ -111,7 +111,7 @@ impl FlowBoundary {
     }
 
     #[inline(always)]
-    fn end_ms(&self) -> u64 {
+    pub fn end_ms(&self) -> u64 {
         self.side_end_ms[0].max(self.side_end_ms[1])
     }
 
@@ -145,7 +145,7 @@ where
 
 /// Like a `FlowBoundary`, for eight flows that have one record from each side.
 pub(crate) struct BoundaryLanes<S: Simd> {
-    is_tcp: mask32x8<S>,
+    pub is_tcp: mask32x8<S>,
     pub starts_ms: i32x8<S>,
     pub side_ends_ms: [i32x8<S>; 2],
     pub side_flags: [u32x8<S>; 2],

@@ -1,14 +1,15 @@
 //! Checkpoints of a joiner's live flows and of its input that is not yet joined.
 //!
 //! A part is a version byte, the joiner's time, its class names and a sequence of sections. A section is its kind,
-//! its partitions, a 32-bit length and that many bytes, copied from memory without re-encoding. A compressed part
-//! is the version byte 3 and a zstd frame of such a part.
+//! its partitions, a 32-bit length and that many bytes. A compressed part is the version byte 3 and a zstd frame of
+//! such a part.
 
-use crate::flow::Flow;
 use crate::frame::IndexedFrame;
+use crate::key::{PARTITIONS_PER_GROUP, get_index_in_group};
 use crate::label::{ClassKey, ClassTable};
-use crate::legacy::unpack_run_v1;
+use crate::legacy::{filter_run_v2, unpack_run_v1, write_run_v2};
 use crate::live_flows::{FlowRun, SHORT_LIFETIME_MS};
+use crate::run_section::RunSection;
 use crate::spill::{Reservation, SpilledFrame, SpilledRun};
 use crate::{HeadRange, HeadVolumes, JoinError, Joiner, KeyHash, append_value, check_version, take_array, take_value};
 use bytes::Bytes;
@@ -17,10 +18,11 @@ use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::ops::Range;
 
-/// Version 2 adds kinds of sections, so a part of version 1 is also valid as version 2.
-const FORMAT_VERSION: u8 = 2;
+/// Versions 2 and 4 add kinds of sections, so an older part is also valid as version 4.
+const FORMAT_VERSION: u8 = 4;
+/// What a joiner without a digest secret writes, and 0.4.0 reads.
+const KEYED_VERSION: u8 = 2;
 const COMPRESSED_VERSION: u8 = 3;
 /// Saves about 40%. LZ4 saves only 25%, because flows repeat few strings of four bytes.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -31,7 +33,9 @@ enum CheckpointSectionKind {
     IndexedRun,
     Frame,
     MeasuredHead,
-    /// The slice and expiry of a run, and its flows.
+    /// Only in version 2: the slice and expiry of a run, and its flows with their keys.
+    KeyedRun,
+    /// A `RunSection`.
     Run,
 }
 
@@ -51,9 +55,9 @@ enum SectionSource {
 impl SectionContent {
     /// Returns about the encoded size.
     fn estimate_bytes(&self, partitions: &PartitionSet) -> usize {
-        const MAX_HEADER_BYTES: usize = 48;
+        const MAX_HEADER_BYTES: usize = 64;
         let content_bytes = match self {
-            Self::Run(run) => run.flows.encoded.len(),
+            Self::Run(run) => run.memory_bytes(),
             Self::Frame(frame) => {
                 let read_count: usize = frame.partitions.iter().map(|(_, entries)| entries.len()).sum();
                 frame.encoded.len() * read_count / frame.entry_count()
@@ -63,8 +67,9 @@ impl SectionContent {
         MAX_HEADER_BYTES + size_of_val(partitions.ranges()) + content_bytes
     }
 
-    fn write_section(&self, partitions: &PartitionSet, output: &mut Vec<u8>) {
+    fn write_section(&self, partitions: &PartitionSet, secret_check: Option<u32>, output: &mut Vec<u8>) {
         let kind = match self {
+            Self::Run(_) if secret_check.is_none() => CheckpointSectionKind::KeyedRun,
             Self::Run(_) => CheckpointSectionKind::Run,
             Self::Frame(_) => CheckpointSectionKind::Frame,
             Self::MeasuredHead(..) => CheckpointSectionKind::MeasuredHead,
@@ -73,10 +78,10 @@ impl SectionContent {
         output.extend([0; 4]);
         let content_offset = output.len();
         match self {
-            Self::Run(run) => {
-                append_value(output, &(run.slice_start_ms..run.expiry_ms));
-                run.write_flows(output);
-            }
+            Self::Run(run) => match secret_check {
+                Some(secret_check) => RunSection::write_run(run, secret_check, output),
+                None => write_run_v2(run, output),
+            },
             Self::Frame(frame) => output.extend_from_slice(&frame.encode_read_entries()),
             Self::MeasuredHead(head, volumes) => append_value(output, &(head, volumes)),
         }
@@ -127,17 +132,18 @@ pub fn filter_checkpoint(
     let mut input = &part[..];
     check_version("checkpoint", &mut input, FORMAT_VERSION)?;
     take_value::<(u64, Vec<ClassKey>)>(&mut input).ok_or(JoinError::InvalidCheckpoint)?;
-    let mut output = [&[FORMAT_VERSION], &part[1..part.len() - input.len()]].concat();
+    let mut output = [&[part[0].max(KEYED_VERSION)], &part[1..part.len() - input.len()]].concat();
     while !input.is_empty() {
         let (mut kind, section_partitions, content) = take_section(&mut input).ok_or(JoinError::InvalidCheckpoint)?;
         let partitions = section_partitions.intersection(partitions);
         let selected = match kind {
             _ if partitions.is_empty() => continue,
             CheckpointSectionKind::IndexedRun => {
-                kind = CheckpointSectionKind::Run;
-                unpack_run_v1(content).and_then(|run| filter_run(&run, hash_seed, &is_selected))
+                kind = CheckpointSectionKind::KeyedRun;
+                unpack_run_v1(content).and_then(|run| filter_run_v2(&run, hash_seed, &is_selected))
             }
-            CheckpointSectionKind::Run => filter_run(content, hash_seed, &is_selected),
+            CheckpointSectionKind::KeyedRun => filter_run_v2(content, hash_seed, &is_selected),
+            CheckpointSectionKind::Run => RunSection::parse(content).map(|run| run.filter_flows(&is_selected)),
             CheckpointSectionKind::Frame => {
                 let frame = IndexedFrame::take_from(&mut part.slice_ref(content), hash_seed)?;
                 let selected = frame.select_entries(&partitions, &is_selected);
@@ -165,25 +171,6 @@ pub fn filter_checkpoint(
     Ok(output.into())
 }
 
-/// Returns `run` with only the selected flows, or nothing if it has none. Returns `None` if it is invalid.
-fn filter_run(run: &[u8], hash_seed: u64, is_selected: impl Fn(KeyHash) -> bool) -> Option<Vec<u8>> {
-    let mut input = run;
-    let lifetime_ms: Range<u64> = take_value(&mut input)?;
-    let header = &run[..run.len() - input.len()];
-    let mut output = Vec::new();
-    while !input.is_empty() {
-        let encoded = input;
-        let (key, _) = Flow::take_from(&mut input, lifetime_ms.start)?;
-        if is_selected(key.compute_hash(hash_seed)) {
-            if output.is_empty() {
-                output.extend_from_slice(header);
-            }
-            output.extend_from_slice(&encoded[..encoded.len() - input.len()]);
-        }
-    }
-    Some(output)
-}
-
 /// A snapshot that shares its memory with the joiner, and encodes one part at a time.
 ///
 /// Each part comes with the partitions of which it holds some state. Every partition of the joiner is in one or more
@@ -191,6 +178,7 @@ fn filter_run(run: &[u8], hash_seed: u64, is_selected: impl Fn(KeyHash) -> bool)
 pub struct CheckpointParts {
     time_ms: u64,
     hash_seed: u64,
+    secret_check: Option<u32>,
     target_part_bytes: usize,
     classes: ClassTable,
     unlisted_partitions: PartitionSet,
@@ -240,12 +228,12 @@ impl CheckpointParts {
                 sections.push((partitions, content));
             }
         }
-        let mut output = vec![FORMAT_VERSION];
+        let mut output = vec![self.secret_check.map_or(KEYED_VERSION, |_| FORMAT_VERSION)];
         append_value(&mut output, &(self.time_ms, self.classes.names()));
         output.reserve_exact(part_bytes);
         sections
             .iter()
-            .for_each(|(partitions, content)| content.write_section(partitions, &mut output));
+            .for_each(|(partitions, content)| content.write_section(partitions, self.secret_check, &mut output));
         let mut listed = if self.sections.is_empty() {
             self.unlisted_partitions.clone()
         } else {
@@ -324,6 +312,7 @@ impl Joiner {
         CheckpointParts {
             time_ms: self.time_ms,
             hash_seed: self.hash_seed,
+            secret_check: self.identifier.get_secret_check(),
             target_part_bytes: self.get_target_part_bytes(),
             classes: self.classes.clone(),
             _reservation: self
@@ -356,13 +345,12 @@ impl Joiner {
             let partitions = partitions.intersection(&self.partitions);
             match kind {
                 _ if partitions.is_empty() => {}
-                CheckpointSectionKind::IndexedRun => {
-                    self.restore_run(
-                        &unpack_run_v1(content).ok_or(JoinError::InvalidCheckpoint)?,
-                        &class_indexes,
-                        &partitions,
-                    )?;
-                }
+                CheckpointSectionKind::IndexedRun => unpack_run_v1(content)
+                    .and_then(|run| self.restore_run_v2(&run, &class_indexes, &partitions))
+                    .ok_or(JoinError::InvalidCheckpoint)?,
+                CheckpointSectionKind::KeyedRun => self
+                    .restore_run_v2(content, &class_indexes, &partitions)
+                    .ok_or(JoinError::InvalidCheckpoint)?,
                 CheckpointSectionKind::Run => self.restore_run(content, &class_indexes, &partitions)?,
                 CheckpointSectionKind::Frame => {
                     let mut frame = IndexedFrame::take_from(&mut Bytes::copy_from_slice(content), self.hash_seed)?;
@@ -388,17 +376,24 @@ impl Joiner {
 
     fn restore_run(
         &mut self,
-        mut content: &[u8],
+        content: &[u8],
         class_indexes: &[u32],
         partitions: &PartitionSet,
     ) -> Result<(), JoinError> {
-        let lifetime_ms =
-            take_value::<Range<u64>>(&mut content).filter(|time_ms| time_ms.start < self.get_joined_until_ms());
-        let lifetime_ms @ Range {
-            start: slice_start_ms, ..
-        } = lifetime_ms.ok_or(JoinError::InvalidCheckpoint)?;
-        let flows = std::iter::from_fn(|| (!content.is_empty()).then(|| Flow::take_from(&mut content, slice_start_ms)));
-        self.import_flows(lifetime_ms, flows, class_indexes, partitions)
-            .ok_or(JoinError::InvalidCheckpoint)
+        let section = RunSection::parse(content).filter(|run| run.header.slice_start_ms < self.get_joined_until_ms());
+        let section @ RunSection { header, .. } = &section.ok_or(JoinError::InvalidCheckpoint)?;
+        if Some(header.secret_check) != self.identifier.get_secret_check() {
+            return Err(JoinError::SecretMismatch);
+        }
+        let is_owned: [_; PARTITIONS_PER_GROUP as usize] =
+            std::array::from_fn(|index| partitions.contains(header.group * PARTITIONS_PER_GROUP + index as u16));
+        let flows = section.select_flows(|hash| is_owned[get_index_in_group(hash.fingerprint)]);
+        self.import_flows(
+            header.group,
+            header.slice_start_ms..header.expiry_ms,
+            flows,
+            class_indexes,
+        )
+        .ok_or(JoinError::InvalidCheckpoint)
     }
 }

@@ -40,6 +40,7 @@ impl JoinDifference {
     pub fn new(mut old: Joiner) -> Result<Self, JoinError> {
         old.take_totals();
         let mut new = Joiner::new(old.settings, old.hash_seed, old.partitions.clone(), old.time_ms);
+        new.identifier = old.identifier.clone();
         new.memory = old.memory.clone();
         old.start_checkpoint().try_for_each(|part| new.restore(&part?.1))?;
         Ok(Self {
@@ -163,12 +164,10 @@ impl Joiner {
     ) {
         let joined_until_ms = self.get_joined_until_ms();
         let mut encoded = Vec::new();
-        for (index, hash) in run
-            .iter_hashes()
-            .filter(|(_, hash)| partitions.contains(&hash.partition))
-        {
-            let (key, flow) =
-                Flow::decode(run.flows.get_flow(index), run.slice_start_ms).expect("a joiner's flows are valid");
+        for (hash, stored) in run.iter_selected(|hash| partitions.contains(&hash.partition)) {
+            let (flow, _) = stored
+                .decode_flow(run.slice_start_ms)
+                .expect("a joiner's flows are valid");
             let Flow {
                 boundary,
                 label,
@@ -186,7 +185,7 @@ impl Joiner {
             encoded.clear();
             append_value(
                 &mut encoded,
-                &(key.as_bytes(), expiry_ms, times_ms, sides, class, pending_join),
+                &(stored.get_id(), expiry_ms, times_ms, sides, class, pending_join),
             );
             digests.push((hash, xxh3_128_with_seed(&encoded, self.hash_seed)));
         }

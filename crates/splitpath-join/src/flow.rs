@@ -1,16 +1,16 @@
-//! A live flow and its compact encoding, which is the same in memory and in checkpoints.
+//! A live flow and its compact encoding, which is the same in memory, in spill files and in checkpoints.
 //!
-//! The encoding is a layout byte, the key, three time offsets in one word, the side flags, the label, the non-zero
-//! name digests and, for a flow that still waits for its second side, a postcard `PendingJoin`.
+//! A flow is a *row*: its id, and a state word with two time offsets, both sides' flags, whether it is TCP and its
+//! label. Some flows also have an *extension*: a layout byte, and then those that it names of a wide label,
+//! each side's name digest, the kept key and a postcard `PendingJoin`.
 
 use crate::boundary::{BoundaryLanes, FlowBoundary, MAX_REQUEST_DURATION_MS};
+use crate::flow_id::{FLOW_ID_BYTES, FlowId};
 use crate::head::FlowHead;
 use crate::key::FlowKey;
 use crate::label::Label;
 use crate::padded::append_prefixes;
-use crate::prefetch::{WRITE_PREFETCH_BYTES, prefetch_element};
-use crate::summary::HAS_TCP_FLAGS;
-use crate::summary::Link;
+use crate::summary::{HAS_TCP_FLAGS, Link};
 use crate::{append_value, take_array, take_value};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
@@ -18,14 +18,27 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::lanes::keep_selected;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_report::Counters;
+use std::hint::select_unpredictable;
 
-/// Layout bits 0 and 1 say whether each side has a name digest, and bits 4 and 5 whether it lacks `HAS_TCP_FLAGS`.
-const IS_IPV6: u8 = 4;
-const HAS_PENDING_JOIN: u8 = 8;
-const TIME_OFFSET_BITS: usize = 21;
-const _: () = assert!(MAX_REQUEST_DURATION_MS + 2 * INTERVAL_MS < 1 << TIME_OFFSET_BITS);
+const TIME_OFFSET_BITS: u32 = 20;
+/// From the base time of a run.
+pub(crate) const MAX_TIME_OFFSET_MS: u64 = (1 << TIME_OFFSET_BITS) - 1;
+const _: () = assert!(MAX_REQUEST_DURATION_MS + 2 * INTERVAL_MS <= MAX_TIME_OFFSET_MS);
+const SIDE_FLAG_BITS: u32 = HAS_TCP_FLAGS.ilog2() + 1;
+const SIDE_FLAGS_SHIFT: u32 = 2 * TIME_OFFSET_BITS;
+const IS_TCP_SHIFT: u32 = SIDE_FLAGS_SHIFT + 2 * SIDE_FLAG_BITS;
+const LABEL_SHIFT: u32 = IS_TCP_SHIFT + 1;
+const ROW_LABEL_BITS: u32 = u64::BITS - LABEL_SHIFT;
+
+/// Bits 0 and 1 of an extension's layout say whether each side has a name digest.
+const HAS_WIDE_LABEL: u8 = 4;
+const HAS_KEPT_KEY: u8 = 8;
+const HAS_PENDING_JOIN: u8 = 16;
+
 /// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
 const MAX_STORED_COUNTER: i128 = 1 << 104;
+
+pub(crate) type FlowRow = [u8; FLOW_ID_BYTES + size_of::<u64>()];
 
 pub(crate) struct Flow<'a> {
     pub boundary: FlowBoundary,
@@ -46,7 +59,7 @@ pub(crate) struct PendingJoin<'a> {
 
 impl<'a> PendingJoin<'a> {
     #[inline(never)]
-    fn take_from(input: &mut &'a [u8]) -> Option<Box<Self>> {
+    pub fn take_from(input: &mut &'a [u8]) -> Option<Box<Self>> {
         take_value(input).filter(Self::is_valid).map(Box::new)
     }
 
@@ -85,169 +98,164 @@ impl<'a> PendingJoin<'a> {
     }
 }
 
-/// The low and the high half of a flow's time offsets, its side flags, and its layout byte without `IS_IPV6`.
+/// A row's state word without the label.
+///
+/// The times of a TCP flow are the ends of its sides, and those of any other flow its start and its end. No decision
+/// of a `FlowBoundary` needs the rest.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct PackedState(pub [u32; 4]);
+pub(crate) struct PackedBoundary(pub u64);
 
-impl PackedState {
+impl PackedBoundary {
+    /// The flow's last record starts at most an interval after `slice_start_ms`.
     #[inline(always)]
-    fn pack_boundary(boundary: &FlowBoundary, slice_start_ms: u64, has_pending_join: bool) -> Self {
-        let FlowBoundary {
-            start_ms,
-            side_end_ms,
-            side_flags,
-            name_digests,
-            ..
-        } = *boundary;
-        let base_ms = get_base_time_ms(slice_start_ms);
-        let times = [start_ms, side_end_ms[0], side_end_ms[1]];
-        let offsets = times.iter().rfold(0, |word, time_ms| {
-            word << TIME_OFFSET_BITS | time_ms.saturating_sub(base_ms)
-        });
-        let layout = u8::from(name_digests[0] != 0)
-            | u8::from(name_digests[1] != 0) << 1
-            | (u8::from(has_pending_join) * HAS_PENDING_JOIN)
-            | !side_flags[0] & HAS_TCP_FLAGS
-            | (!side_flags[1] & HAS_TCP_FLAGS) << 1;
-        Self([
-            offsets as u32,
-            (offsets >> u32::BITS) as u32,
-            (side_flags[0] & 15 | side_flags[1] << 4).into(),
-            layout.into(),
-        ])
-    }
-
-    /// Like `pack_boundary`, for times that are offsets from the slice's base time.
-    #[inline(always)]
-    pub fn pack_lanes<S: Simd>(boundary: &BoundaryLanes<S>) -> [u32x8<S>; 4] {
-        const BITS: u32 = TIME_OFFSET_BITS as u32;
-        let BoundaryLanes {
-            starts_ms,
-            side_ends_ms,
-            side_flags,
-            has_name_digest,
-            ..
-        } = *boundary;
-        [
-            (starts_ms | side_ends_ms[0] << BITS).cast_unsigned(),
-            (side_ends_ms[0] >> (u32::BITS - BITS) | side_ends_ms[1] << (2 * BITS - u32::BITS)).cast_unsigned(),
-            side_flags[0] & 15 | side_flags[1] << 4,
-            keep_selected(has_name_digest[0], 1)
-                | keep_selected(has_name_digest[1], 2)
-                | !side_flags[0] & u32::from(HAS_TCP_FLAGS)
-                | (!side_flags[1] & u32::from(HAS_TCP_FLAGS)) << 1,
-        ]
-    }
-
-    /// Appends a flow up to its `PendingJoin` to `output`. The layout byte selects among `name_digests`.
-    #[inline(always)]
-    pub fn write_flow(&self, key: FlowKey, label: Label, name_digests: [u64; 2], output: &mut Vec<u8>) {
-        let Self([low_offsets, high_offsets, side_flags, layout]) = *self;
-        prefetch_element(output, output.len() + WRITE_PREFETCH_BYTES);
-        let get_digest_length = |side: usize| size_of::<u64>() * (layout as usize >> side & 1);
-        append_prefixes(
-            output,
-            [
-                (&[layout as u8 | (u8::from(key.is_ipv6()) * IS_IPV6)], 1),
-                (key.as_bytes(), key.as_bytes().len()),
-                (
-                    &(u64::from(high_offsets) << u32::BITS | u64::from(low_offsets)).to_le_bytes(),
-                    8,
-                ),
-                (&[side_flags as u8], 1),
-                (&label.0.to_le_bytes(), 4),
-                (&name_digests[0].to_le_bytes(), get_digest_length(0)),
-                (&name_digests[1].to_le_bytes(), get_digest_length(1)),
-            ],
-        );
-    }
-}
-
-impl<'a> Flow<'a> {
-    /// Appends the flow, whose last record starts at most an interval after `slice_start_ms`, to `output`.
-    #[inline(always)]
-    pub fn write_to(&self, key: FlowKey, slice_start_ms: u64, output: &mut Vec<u8>) {
-        let state = PackedState::pack_boundary(&self.boundary, slice_start_ms, self.pending_join.is_some());
-        state.write_flow(key, self.label, self.boundary.name_digests, output);
-        if let Some(pending_join) = &self.pending_join {
-            append_value(output, pending_join);
-        }
-    }
-
-    /// Returns the key of the encoded flow at the front of `input`.
-    #[inline(always)]
-    pub fn decode_key(mut input: &[u8]) -> Option<FlowKey<'_>> {
-        let [layout] = take_array(&mut input)?;
-        FlowKey::take_from(&mut input, layout & IS_IPV6 != 0)
-    }
-
-    /// Inverts `write_to`. Returns `None` if `input` is invalid.
-    #[inline(always)]
-    pub fn decode(mut input: &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
-        Self::take_from(&mut input, slice_start_ms)
-    }
-
-    /// Like `decode`, but removes the flow from the front of `input`.
-    #[inline(always)]
-    pub fn take_from(input: &mut &'a [u8], slice_start_ms: u64) -> Option<(FlowKey<'a>, Self)> {
-        let [layout] = take_array(input)?;
-        let key = FlowKey::take_from(input, layout & IS_IPV6 != 0)?;
-        Some((key, Self::take_state(input, layout, key, slice_start_ms)?))
-    }
-
-    /// Returns whether the encoded flow at the front of `input` has `key`.
-    #[inline(always)]
-    pub fn has_key(input: &[u8], key: FlowKey) -> bool {
-        input.split_first().is_some_and(|(layout, mut rest)| {
-            (layout & IS_IPV6 != 0) == key.is_ipv6()
-                && FlowKey::take_from(&mut rest, key.is_ipv6()).is_some_and(|own| own.is_equal_to(key))
-        })
-    }
-
-    /// A faster `decode` for a flow that has `key`.
-    #[inline(always)]
-    pub fn decode_with_key(input: &'a [u8], key: FlowKey, slice_start_ms: u64) -> Option<Self> {
-        Self::take_state(
-            &mut input.get(1 + key.as_bytes().len()..)?,
-            input[0],
-            key,
-            slice_start_ms,
+    pub fn pack_boundary(boundary: &FlowBoundary, slice_start_ms: u64) -> Self {
+        let FlowBoundary { is_tcp, side_flags, .. } = *boundary;
+        let times_ms = select_unpredictable(is_tcp, boundary.side_end_ms, [boundary.start_ms, boundary.end_ms()]);
+        let offsets = times_ms.map(|time_ms| time_ms.saturating_sub(get_base_time_ms(slice_start_ms)));
+        let flags = u64::from(side_flags[0]) | u64::from(side_flags[1]) << SIDE_FLAG_BITS;
+        Self(
+            offsets[0] | offsets[1] << TIME_OFFSET_BITS | flags << SIDE_FLAGS_SHIFT | u64::from(is_tcp) << IS_TCP_SHIFT,
         )
     }
 
-    /// Removes the fields that follow the key from the front of `input`.
+    /// Like `pack_boundary`, for times that are offsets from the slice's base time. Returns the low and the high words.
     #[inline(always)]
-    fn take_state(input: &mut &'a [u8], layout: u8, key: FlowKey, slice_start_ms: u64) -> Option<Self> {
-        let offsets = u64::from_le_bytes(take_array(input)?);
-        let [start_ms, side_end_ms @ ..] = [0, 1, 2].map(|index| {
-            get_base_time_ms(slice_start_ms) + (offsets >> (index * TIME_OFFSET_BITS)) % (1 << TIME_OFFSET_BITS)
-        });
-        let [flags, label @ ..] = take_array::<5>(input)?;
-        let mut name_digests = [0; 2];
-        for side in (0..2).filter(|side| layout >> side & 1 == 1) {
-            name_digests[side] = u64::from_le_bytes(take_array(input)?);
-        }
-        let pending_join = match layout & HAS_PENDING_JOIN {
-            0 => None,
-            _ => Some(PendingJoin::take_from(input)?),
-        };
-        let tcp_flag_bits = if key.is_tcp() { !layout } else { 0 };
-        let side_flags = [
-            flags & 15 | tcp_flag_bits & HAS_TCP_FLAGS,
-            flags >> 4 | tcp_flag_bits >> 1 & HAS_TCP_FLAGS,
-        ];
-        let boundary = FlowBoundary {
-            is_tcp: key.is_tcp(),
-            start_ms,
-            side_end_ms,
+    pub fn pack_lanes<S: Simd>(boundary: &BoundaryLanes<S>) -> [u32x8<S>; 2] {
+        let BoundaryLanes {
+            is_tcp,
+            starts_ms,
+            side_ends_ms,
             side_flags,
-            name_digests,
+            ..
+        } = *boundary;
+        let first = is_tcp.select(side_ends_ms[0], starts_ms).cast_unsigned();
+        let second = (is_tcp.select(side_ends_ms[1], side_ends_ms[0].max(side_ends_ms[1]))).cast_unsigned();
+        [
+            first | second << TIME_OFFSET_BITS,
+            second >> (u32::BITS - TIME_OFFSET_BITS)
+                | (side_flags[0] | side_flags[1] << SIDE_FLAG_BITS) << (SIDE_FLAGS_SHIFT - u32::BITS)
+                | keep_selected(is_tcp, 1 << (IS_TCP_SHIFT - u32::BITS)),
+        ]
+    }
+
+    #[inline(always)]
+    fn unpack_boundary(self, slice_start_ms: u64) -> FlowBoundary {
+        let get_bits = |shift: u32, bit_count: u32| (self.0 >> shift) % (1 << bit_count);
+        let base_ms = get_base_time_ms(slice_start_ms);
+        let [first_ms, second_ms] = [0, TIME_OFFSET_BITS].map(|shift| base_ms + get_bits(shift, TIME_OFFSET_BITS));
+        let is_tcp = get_bits(IS_TCP_SHIFT, 1) == 1;
+        FlowBoundary {
+            is_tcp,
+            start_ms: select_unpredictable(is_tcp, base_ms, first_ms),
+            side_end_ms: [select_unpredictable(is_tcp, first_ms, second_ms), second_ms],
+            side_flags: [0, SIDE_FLAG_BITS].map(|shift| get_bits(SIDE_FLAGS_SHIFT + shift, SIDE_FLAG_BITS) as u8),
+            name_digests: [0; 2],
+        }
+    }
+
+    #[inline(always)]
+    pub fn encode_row(self, id: &FlowId, label: Label) -> FlowRow {
+        let mut row = FlowRow::default();
+        row[..FLOW_ID_BYTES].copy_from_slice(id);
+        row[FLOW_ID_BYTES..].copy_from_slice(&(self.0 | u64::from(label.0) << LABEL_SHIFT).to_le_bytes());
+        row
+    }
+}
+
+/// What a row has no room for.
+#[derive(Clone, Copy)]
+pub(crate) struct FlowExtension<'a> {
+    pub label: Label,
+    pub name_digests: [u64; 2],
+    pub kept_key: Option<FlowKey<'a>>,
+    pub pending_join: Option<&'a PendingJoin<'a>>,
+}
+
+impl FlowExtension<'_> {
+    /// Returns 0 if the flow needs no extension.
+    #[inline(always)]
+    pub fn get_layout(&self) -> u8 {
+        u8::from(self.name_digests[0] != 0)
+            | u8::from(self.name_digests[1] != 0) << 1
+            | (u8::from(self.label.0 >> ROW_LABEL_BITS != 0) * HAS_WIDE_LABEL)
+            | (u8::from(self.kept_key.is_some()) * HAS_KEPT_KEY)
+            | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN)
+    }
+
+    #[inline(always)]
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        let layout = self.get_layout();
+        let get_length = |bit: u8, length: usize| usize::from(layout & bit != 0) * length;
+        append_prefixes(
+            output,
+            [
+                (&[layout], 1),
+                (
+                    &self.label.0.to_le_bytes(),
+                    get_length(HAS_WIDE_LABEL, size_of::<u32>()),
+                ),
+                (&self.name_digests[0].to_le_bytes(), get_length(1, size_of::<u64>())),
+                (&self.name_digests[1].to_le_bytes(), get_length(2, size_of::<u64>())),
+            ],
+        );
+        if let Some(key) = self.kept_key {
+            output.extend_from_slice(key.as_bytes());
+        }
+        if let Some(pending_join) = self.pending_join {
+            append_value(output, pending_join);
+        }
+    }
+}
+
+/// An encoded flow.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredFlow<'a> {
+    pub row: &'a FlowRow,
+    /// Empty if it has none.
+    pub extension: &'a [u8],
+}
+
+impl<'a> StoredFlow<'a> {
+    #[inline(always)]
+    pub fn get_id(self) -> &'a FlowId {
+        self.row.first_chunk().expect("a row begins with an id")
+    }
+
+    #[inline(always)]
+    fn get_state(self) -> u64 {
+        u64::from_le_bytes(*self.row.last_chunk().expect("a row ends with a state word"))
+    }
+
+    /// Returns the label, unless the flow has an extension.
+    #[inline(always)]
+    pub fn get_plain_label(self) -> Option<Label> {
+        (self.extension.is_empty()).then_some(Label((self.get_state() >> LABEL_SHIFT) as u32))
+    }
+
+    /// Returns the flow and its kept key, or `None` if the extension is invalid. `slice_start_ms` is that of its run.
+    #[inline(always)]
+    pub fn decode_flow(self, slice_start_ms: u64) -> Option<(Flow<'a>, Option<FlowKey<'a>>)> {
+        let mut flow = Flow {
+            boundary: PackedBoundary(self.get_state()).unpack_boundary(slice_start_ms),
+            label: Label((self.get_state() >> LABEL_SHIFT) as u32),
+            pending_join: None,
         };
-        Some(Self {
-            boundary,
-            label: Label(u32::from_le_bytes(label)),
-            pending_join,
-        })
+        let mut kept_key = None;
+        if let Some((&layout, mut input)) = self.extension.split_first() {
+            if layout & HAS_WIDE_LABEL != 0 {
+                flow.label = Label(u32::from_le_bytes(take_array(&mut input)?));
+            }
+            for side in (0..2).filter(|side| layout >> side & 1 == 1) {
+                flow.boundary.name_digests[side] = u64::from_le_bytes(take_array(&mut input)?);
+            }
+            if layout & HAS_KEPT_KEY != 0 {
+                kept_key = Some(FlowKey::take_from(&mut input, true)?);
+            }
+            if layout & HAS_PENDING_JOIN != 0 {
+                flow.pending_join = Some(PendingJoin::take_from(&mut input)?);
+            }
+        }
+        Some((flow, kept_key))
     }
 }
 

@@ -2,14 +2,16 @@
 
 use crate::accumulator::Accumulator;
 use crate::clock_offset::ClockSamples;
-use crate::flow::Flow;
+use crate::flow::StoredFlow;
+use crate::flow_id::{DigestSecret, FlowIdentifier};
 use crate::frame::IndexedFrame;
 use crate::head_volumes::MeasuredHeads;
-use crate::key::{FlowKey, PARTITIONS_PER_GROUP};
+use crate::key::Fingerprint;
 use crate::label::{ClassKey, ClassTable, FIXED_CLASS_COUNT, Labeller, SlicePolicy};
-use crate::live_flows::{FlowRun, RunBuilder};
+use crate::live_flows::FlowRun;
 use crate::parallel::{choose_thread_count, map_in_parallel};
-use crate::slice_join::{MAX_TILE_ENTRY_COUNT, SliceJoin};
+use crate::run_builder::RunBuilder;
+use crate::slice_join::SliceJoin;
 use crate::spill::{JoinMemory, SpilledFrame, SpilledRun};
 use crate::tile_join::TileOutput;
 use crate::{JoinError, JoinInput, KeyHash, KeySet};
@@ -31,6 +33,7 @@ use std::sync::Arc;
 pub struct Joiner {
     pub(crate) settings: JoinSettings,
     pub(crate) hash_seed: u64,
+    pub(crate) identifier: FlowIdentifier,
     pub(crate) partitions: PartitionSet,
     pub(crate) time_ms: u64,
     /// The input that is not yet joined.
@@ -62,6 +65,7 @@ impl Joiner {
         Self {
             settings,
             hash_seed,
+            identifier: FlowIdentifier::without_secret(hash_seed),
             partitions,
             time_ms: align_down(time_ms, SLICE_MS),
             frames: Vec::new(),
@@ -78,6 +82,23 @@ impl Joiner {
             accumulator: Accumulator::default(),
             clock_samples: ClockSamples::default(),
         }
+    }
+
+    /// Makes a joiner without flows store IPv6 flows under a digest of their key, and write checkpoints of version 4.
+    /// Without a `secret`, it keeps the keys and writes version 2.
+    pub fn with_digest_secret(mut self, secret: Option<DigestSecret>) -> Self {
+        assert!(
+            self.live_flow_count() == 0,
+            "the secret must be set before any flow is stored"
+        );
+        if let Some(secret) = &secret {
+            self.identifier = FlowIdentifier::with_secret(secret);
+        }
+        self
+    }
+
+    pub fn has_digest_secret(&self) -> bool {
+        self.identifier.get_secret_check().is_some()
     }
 
     /// Keeps the joiner's flows and frames within `memory`.
@@ -217,18 +238,17 @@ impl Joiner {
         self.accumulator.add_totals(&totals);
         self.labellers.clear();
         let flows = self.live_flows.values().flatten().flat_map(FlowRun::decode_flows);
-        let class_indexes = self.classes.retain_classes(flows.map(|(_, flow)| flow.label));
+        let class_indexes = self.classes.retain_classes(flows.map(|(.., flow)| flow.label));
         self.used_class_count = self.classes.names().len();
-        let partitions = self.partitions.clone();
         for run in std::mem::take(&mut self.live_flows).into_values().flatten() {
-            self.import_run(&run, &class_indexes, &partitions);
+            self.import_run(&run, &class_indexes);
         }
     }
 
     /// Like `import_flows`, for a `run` that was labelled with another class table.
-    fn import_run(&mut self, run: &FlowRun, class_indexes: &[u32], partitions: &PartitionSet) {
-        let flows = run.decode_flows().map(Some);
-        self.import_flows(run.slice_start_ms..run.expiry_ms, flows, class_indexes, partitions)
+    fn import_run(&mut self, run: &FlowRun, class_indexes: &[u32]) {
+        let flows = run.iter_flows().map(|(hash, flow)| (hash.fingerprint, flow));
+        self.import_flows(run.get_group(), run.slice_start_ms..run.expiry_ms, flows, class_indexes)
             .expect("a joiner's flows are valid");
     }
 
@@ -275,6 +295,7 @@ impl Joiner {
             frames,
             measured_heads,
             live_flows,
+            identifier: &self.identifier,
         }
         .join_tiles(labellers, &mut self.accumulator)
     }
@@ -344,6 +365,9 @@ impl Joiner {
         if !self.partitions.is_disjoint(&other.partitions) {
             return Err(JoinError::OverlappingPartitions);
         }
+        if self.identifier.get_secret_check() != other.identifier.get_secret_check() {
+            return Err(JoinError::SecretMismatch);
+        }
         self.accumulator.add_totals(&other.take_totals());
         self.partitions = self.partitions.union(&other.partitions);
         self.frames.append(&mut other.frames);
@@ -356,49 +380,38 @@ impl Joiner {
         let has_same_classes = class_indexes.iter().copied().eq(0..class_indexes.len() as u32);
         for run in other.live_flows.into_values().flatten() {
             if has_same_classes {
-                self.live_flows.entry(run.get_group()).or_default().push(run);
+                self.add_run(Some(run));
             } else {
-                self.import_run(&run, &class_indexes, &other.partitions);
+                self.import_run(&run, &class_indexes);
             }
         }
         Ok(())
     }
 
-    /// Adds those `flows` of one run that belong to `partitions`, and translates their labels by `class_indexes`.
-    /// `lifetime_ms` has the run's slice and expiry. Returns `None` if a flow is invalid.
+    /// Adds `flows` as one run of `group`, and translates their labels by `class_indexes`. `lifetime_ms` has the
+    /// run's slice and expiry. Returns `None` if a flow is invalid.
     pub(crate) fn import_flows<'a>(
         &mut self,
+        group: u16,
         lifetime_ms: Range<u64>,
-        flows: impl Iterator<Item = Option<(FlowKey<'a>, Flow<'a>)>>,
+        flows: impl Iterator<Item = (Fingerprint, StoredFlow<'a>)>,
         class_indexes: &[u32],
-        partitions: &PartitionSet,
     ) -> Option<()> {
         let mut builder = RunBuilder::new(lifetime_ms.start);
-        let mut previous_partition = 0;
-        let mut runs = Vec::new();
-        for flow in flows {
-            let (key, mut flow) = flow?;
-            let KeyHash { partition, fingerprint } = key.compute_hash(self.hash_seed);
-            if !partitions.contains(partition) {
-                continue;
-            }
-            // Every tile probes a whole run, so a large run that is sorted by partition is divided.
-            let width = if builder.flow_count() >= MAX_TILE_ENTRY_COUNT {
-                1
-            } else {
-                PARTITIONS_PER_GROUP
-            };
-            if partition / width != previous_partition / width {
-                runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
-            }
-            previous_partition = partition;
-            flow.label = flow.label.translate_class(class_indexes)?;
-            builder.push_flow(fingerprint, key, &flow, lifetime_ms.end);
+        builder.reserve_flows(flows.size_hint().1.unwrap_or_default());
+        for (fingerprint, flow) in flows {
+            builder.import_flow(fingerprint, flow, lifetime_ms.end, |label| {
+                label.translate_class(class_indexes)
+            })?;
         }
-        runs.extend(builder.take_run(previous_partition / PARTITIONS_PER_GROUP));
-        runs.into_iter()
-            .for_each(|run| self.live_flows.entry(run.get_group()).or_default().push(run));
+        self.add_run(builder.take_run(group));
         Some(())
+    }
+
+    pub(crate) fn add_run(&mut self, run: Option<FlowRun>) {
+        if let Some(run) = run {
+            self.live_flows.entry(run.get_group()).or_default().push(run);
+        }
     }
 
     /// Drops the state of the partitions outside `partitions`. Totals that were not yet taken are kept.
@@ -426,8 +439,8 @@ impl Joiner {
             .live_flows
             .values()
             .flatten()
-            .flat_map(FlowRun::iter_hashes)
-            .map(|(_, hash)| hash);
+            .flat_map(FlowRun::iter_flows)
+            .map(|(hash, _)| hash);
         flows.chain(self.frames.iter().flat_map(IndexedFrame::iter_hashes))
     }
 

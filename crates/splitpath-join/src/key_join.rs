@@ -3,11 +3,13 @@
 use crate::accumulator::CellMatrix;
 use crate::boundary::FlowBoundary;
 use crate::flow::Flow;
+use crate::flow_id::{FlowId, FlowIdentifier};
 use crate::head::{FlowHead, compute_volume, find_deciding_pair, label_pair};
 use crate::head_volumes::{HeadVolumes, MeasuredHeads};
 use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
-use crate::live_flows::{RunBuilder, SHORT_LIFETIME_MS};
+use crate::live_flows::SHORT_LIFETIME_MS;
+use crate::run_builder::RunBuilder;
 use crate::summary::RecordSummary;
 use splitpath_record::JoinSettings;
 use splitpath_report::Counters;
@@ -21,6 +23,7 @@ pub(crate) struct KeyJoin<'a> {
     /// At least a join window after the end of the slice. All records that start before it are known.
     pub lookahead_end_ms: u64,
     pub measured_heads: &'a MeasuredHeads,
+    pub identifier: &'a FlowIdentifier,
     pub labeller: &'a mut Labeller,
     pub cells: &'a mut CellMatrix,
     /// For each tile of a band, the flows that outlive the slice: until the lookahead's end, for a short time, and for
@@ -52,7 +55,7 @@ impl KeyJoin<'_> {
         &mut self,
         key: FlowKey,
         fingerprint: Fingerprint,
-        flow: &mut Flow,
+        (id, flow): &mut (FlowId, Flow),
         records: &[RecordSummary],
         next_start_ms: Option<u64>,
     ) -> bool {
@@ -62,21 +65,22 @@ impl KeyJoin<'_> {
                 flow.boundary.add_record(record);
                 self.cells.add_record(record, flow.label, false);
             }
-            self.store_flow(key, fingerprint, flow, next_start_ms);
+            self.store_flow(key, fingerprint, Some(*id), flow, next_start_ms);
         }
         is_continued
     }
 
     /// Counts those of one key's `records` that start in the slice. `records` also has all of the key's records before
-    /// `lookahead_end_ms`. `flow` is the key's live flow.
+    /// `lookahead_end_ms`. `live_flow` is the key's id and live flow.
     #[inline(never)]
     pub fn join_records<'a, 'b: 'a>(
         &mut self,
         key: FlowKey,
         fingerprint: Fingerprint,
-        mut flow: Option<Flow<'a>>,
+        live_flow: Option<(FlowId, Flow<'a>)>,
         records: &mut [RecordSummary<'b>],
     ) {
+        let (id, mut flow) = live_flow.unzip();
         records.sort_unstable_by(|left, right| {
             left.start_ms
                 .cmp(&right.start_ms)
@@ -103,6 +107,7 @@ impl KeyJoin<'_> {
             self.store_flow(
                 key,
                 fingerprint,
+                id,
                 flow,
                 records.get(slice_count).map(|record| record.start_ms),
             );
@@ -110,15 +115,24 @@ impl KeyJoin<'_> {
     }
 
     /// Keeps `flow` unless it expires before the key's next record, which starts at `next_start_ms` or after the
-    /// lookahead.
+    /// lookahead. `id` is that of `key`, if it is known.
     #[inline(always)]
-    fn store_flow(&mut self, key: FlowKey, fingerprint: Fingerprint, flow: &Flow, next_start_ms: Option<u64>) {
+    fn store_flow(
+        &mut self,
+        key: FlowKey,
+        fingerprint: Fingerprint,
+        id: Option<FlowId>,
+        flow: &Flow,
+        next_start_ms: Option<u64>,
+    ) {
         let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
         if expiry_ms >= next_start_ms.unwrap_or(self.lookahead_end_ms) {
             // The next record moves the flow to a newer run, so this run need not outlive that record.
             let needed_until_ms = next_start_ms.unwrap_or(expiry_ms);
+            let id = id.unwrap_or_else(|| self.identifier.compute_id(key));
+            let identity = self.identifier.create_identity(key, fingerprint, id);
             self.select_run(self.tile_index, needed_until_ms)
-                .push_flow(fingerprint, key, flow, needed_until_ms);
+                .push_flow(identity, flow, needed_until_ms);
         }
     }
 

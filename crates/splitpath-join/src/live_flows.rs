@@ -2,9 +2,12 @@
 //!
 //! An idle flow costs no timer and no hash table slot. A slice reads only its 4-byte fingerprint.
 
-use crate::flow::Flow;
-use crate::key::{Fingerprint, FlowKey, KeyHash, PARTITIONS_PER_GROUP, get_index_in_group};
+use crate::flow::{Flow, FlowRow, StoredFlow};
+use crate::flow_columns::{ExtensionEnd, FlowColumns};
+use crate::flow_id::FlowId;
+use crate::key::{Fingerprint, KeyHash, PARTITIONS_PER_GROUP, get_index_in_group};
 use crate::key_set::KeySet;
+use crate::run_builder::RunBuilder;
 use crate::spill::Reservation;
 use splitpath_record::PartitionSet;
 use std::ops::Range;
@@ -17,27 +20,32 @@ pub(crate) const SHORT_LIFETIME_MS: u64 = 90_000;
 /// A run is rewritten when more than one in this many of its flows are removed.
 const COMPACTION_DIVISOR: usize = 3;
 
+/// The memory of a `FlowColumns`.
 pub(crate) struct EncodedFlows {
-    /// The start of each flow in `encoded`.
-    pub offsets: Vec<u32>,
-    pub encoded: Vec<u8>,
+    pub rows: Vec<FlowRow>,
+    pub extension_ends: Vec<ExtensionEnd>,
+    pub extensions: Vec<u8>,
     /// For the whole run. It is set after the join that has created the run.
     pub reservation: OnceLock<Reservation>,
 }
 
 impl EncodedFlows {
     #[inline(always)]
-    pub fn get_flow(&self, flow_index: usize) -> &[u8] {
-        self.get_flows(flow_index..flow_index + 1)
+    pub fn get_columns(&self) -> FlowColumns<'_> {
+        FlowColumns {
+            rows: &self.rows,
+            extension_ends: &self.extension_ends,
+            extensions: &self.extensions,
+        }
     }
+}
 
-    #[inline(always)]
-    fn get_flows(&self, flow_indexes: Range<usize>) -> &[u8] {
-        let end = self
-            .offsets
-            .get(flow_indexes.end)
-            .map_or(self.encoded.len(), |&end| end as usize);
-        &self.encoded[self.offsets[flow_indexes.start] as usize..end]
+/// Returns the hash of a key whose partition is in `group`.
+#[inline(always)]
+pub(crate) fn create_key_hash(group: u16, fingerprint: Fingerprint) -> KeyHash {
+    KeyHash {
+        partition: group * PARTITIONS_PER_GROUP + get_index_in_group(fingerprint) as u16,
+        fingerprint,
     }
 }
 
@@ -54,6 +62,29 @@ pub(crate) struct FlowRun {
 }
 
 impl FlowRun {
+    /// `lifetime_ms` has the run's slice and expiry. Returns `None` if there are no flows.
+    pub fn new(
+        group: u16,
+        lifetime_ms: Range<u64>,
+        fingerprints: Vec<Fingerprint>,
+        flows: EncodedFlows,
+    ) -> Option<Self> {
+        // Bytes vectorize on every processor.
+        let indexes = fingerprints
+            .iter()
+            .map(|&fingerprint| get_index_in_group(fingerprint) as u8);
+        let [first, last] =
+            [indexes.clone().min()?, indexes.max()?].map(|index| group * PARTITIONS_PER_GROUP + u16::from(index));
+        Some(Self {
+            partitions: first..last + 1,
+            slice_start_ms: lifetime_ms.start,
+            expiry_ms: lifetime_ms.end,
+            fingerprints,
+            flows: flows.into(),
+            removed_count: 0,
+        })
+    }
+
     pub fn get_group(&self) -> u16 {
         self.partitions.start / PARTITIONS_PER_GROUP
     }
@@ -63,31 +94,26 @@ impl FlowRun {
         self.removed_count += usize::from(std::mem::replace(&mut self.fingerprints[flow_index], REMOVED) != REMOVED);
     }
 
-    /// Returns the index and the key's hash of each flow that is not removed.
-    pub fn iter_hashes(&self) -> impl Iterator<Item = (usize, KeyHash)> {
-        let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
-        let fingerprints = self
-            .fingerprints
-            .iter()
-            .copied()
-            .enumerate()
-            .filter(|&(_, fingerprint)| fingerprint != REMOVED);
-        fingerprints.map(move |(index, fingerprint)| {
-            (
-                index,
-                KeyHash {
-                    partition: first_partition + get_index_in_group(fingerprint) as u16,
-                    fingerprint,
-                },
-            )
-        })
+    /// Returns each flow that is not removed and whose key `is_selected`, with that key's hash.
+    #[inline(always)]
+    pub fn iter_selected(
+        &self,
+        is_selected: impl Fn(KeyHash) -> bool,
+    ) -> impl Iterator<Item = (KeyHash, StoredFlow<'_>)> {
+        let (group, columns) = (self.get_group(), self.flows.get_columns());
+        let hashes = (self.fingerprints.iter()).map(move |&fingerprint| create_key_hash(group, fingerprint));
+        let selected = (hashes.enumerate()).filter(move |&(_, hash)| hash.fingerprint != REMOVED && is_selected(hash));
+        selected.map(move |(index, hash)| (hash, columns.get_flow(index)))
+    }
+
+    pub fn iter_flows(&self) -> impl Iterator<Item = (KeyHash, StoredFlow<'_>)> {
+        self.iter_selected(|_| true)
     }
 
     pub fn retain_flows(&mut self, is_kept: impl Fn(KeyHash) -> bool) {
-        let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
-        for (index, fingerprint) in (0..).zip(self.fingerprints.clone()) {
-            let partition = first_partition + get_index_in_group(fingerprint) as u16;
-            if fingerprint != REMOVED && !is_kept(KeyHash { partition, fingerprint }) {
+        for index in 0..self.fingerprints.len() {
+            let hash = create_key_hash(self.get_group(), self.fingerprints[index]);
+            if hash.fingerprint != REMOVED && !is_kept(hash) {
                 self.remove_flow(index);
             }
         }
@@ -105,16 +131,26 @@ impl FlowRun {
         self.partitions
             .clone()
             .find(|&partition| keys.partitions().contains(partition))?;
-        let selected = self.iter_hashes().filter(|&(_, hash)| keys.contains(hash));
-        let spans: Vec<_> = selected.map(|(index, _)| index..index + 1).collect();
-        (!spans.is_empty()).then(|| self.copy_flows(&spans))
+        self.select_flows(|hash| keys.contains(hash))
     }
 
-    pub fn decode_flows(&self) -> impl Iterator<Item = (FlowKey<'_>, Flow<'_>)> {
-        let flows = self
-            .iter_hashes()
-            .map(|(index, _)| Flow::decode(self.flows.get_flow(index), self.slice_start_ms));
-        flows.map(|flow| flow.expect("a run holds valid flows"))
+    /// Returns a copy of the flows whose key `is_selected`, unless there are none.
+    pub fn select_flows(&self, is_selected: impl Fn(KeyHash) -> bool) -> Option<Self> {
+        let mut builder = RunBuilder::new(self.slice_start_ms);
+        builder.reserve_flows(self.flow_count());
+        for (hash, flow) in self.iter_selected(is_selected) {
+            builder.copy_flow(hash.fingerprint, flow, self.expiry_ms);
+        }
+        builder.take_run(self.get_group())
+    }
+
+    pub fn decode_flows(&self) -> impl Iterator<Item = (KeyHash, &FlowId, Flow<'_>)> {
+        self.iter_flows().map(|(hash, stored)| {
+            let (flow, _) = stored
+                .decode_flow(self.slice_start_ms)
+                .expect("a run holds valid flows");
+            (hash, stored.get_id(), flow)
+        })
     }
 
     pub fn flow_count(&self) -> usize {
@@ -122,7 +158,7 @@ impl FlowRun {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.flows.encoded.len() + 8 * self.fingerprints.len()
+        self.flows.get_columns().size_bytes() + size_of_val(&self.fingerprints[..])
     }
 
     /// Returns whether a record that starts at `time_ms` or later can continue one of the flows.
@@ -134,122 +170,9 @@ impl FlowRun {
     pub fn compact_flows(&mut self, time_ms: u64) {
         if self.removed_count * COMPACTION_DIVISOR > self.fingerprints.len()
             && self.expiry_ms >= time_ms + SHORT_LIFETIME_MS
+            && let Some(compacted) = self.select_flows(|_| true)
         {
-            *self = self.copy_flows(&self.list_spans());
+            *self = compacted;
         }
-    }
-
-    /// Returns the indexes of each sequence of flows that are not removed.
-    fn list_spans(&self) -> Vec<Range<usize>> {
-        let mut start = 0;
-        let spans = self
-            .fingerprints
-            .split(|&fingerprint| fingerprint == REMOVED)
-            .map(|fingerprints| {
-                start += fingerprints.len() + 1;
-                start - 1 - fingerprints.len()..start - 1
-            });
-        spans.filter(|span| !span.is_empty()).collect()
-    }
-
-    fn copy_flows(&self, spans: &[Range<usize>]) -> Self {
-        let flow_count = spans.iter().map(Range::len).sum();
-        let [mut fingerprints, mut offsets] = [flow_count; 2].map(Vec::with_capacity);
-        let mut encoded = Vec::with_capacity(spans.iter().map(|span| self.flows.get_flows(span.clone()).len()).sum());
-        for span in spans {
-            let distance = self.flows.offsets[span.start] - encoded.len() as u32;
-            fingerprints.extend_from_slice(&self.fingerprints[span.clone()]);
-            offsets.extend(self.flows.offsets[span.clone()].iter().map(|offset| offset - distance));
-            encoded.extend_from_slice(self.flows.get_flows(span.clone()));
-        }
-        let flows = Arc::new(EncodedFlows {
-            offsets,
-            encoded,
-            reservation: OnceLock::new(),
-        });
-        Self {
-            partitions: self.partitions.clone(),
-            fingerprints,
-            flows,
-            removed_count: 0,
-            ..*self
-        }
-    }
-
-    /// Appends the encodings of the flows that are not removed to `output`.
-    pub fn write_flows(&self, output: &mut Vec<u8>) {
-        self.list_spans()
-            .into_iter()
-            .for_each(|span| output.extend_from_slice(self.flows.get_flows(span)));
-    }
-}
-
-/// Collects flows in memory that stays in the cache, and copies them into runs of exactly their size.
-#[derive(Default)]
-pub(crate) struct RunBuilder {
-    slice_start_ms: u64,
-    expiry_ms: u64,
-    /// The fingerprint and the offset of each flow.
-    flows: Vec<(Fingerprint, u32)>,
-    encoded: Vec<u8>,
-}
-
-impl RunBuilder {
-    pub fn new(slice_start_ms: u64) -> Self {
-        Self {
-            slice_start_ms,
-            ..Self::default()
-        }
-    }
-
-    /// Allocates the memory for about `flow_count` flows at once.
-    pub fn reserve_flows(&mut self, flow_count: usize) {
-        const TYPICAL_FLOW_BYTES: usize = 40;
-        self.flows.reserve(flow_count);
-        self.encoded.reserve(flow_count * TYPICAL_FLOW_BYTES);
-    }
-
-    pub fn flow_count(&self) -> usize {
-        self.flows.len()
-    }
-
-    #[inline(always)]
-    pub fn push_flow(&mut self, fingerprint: Fingerprint, key: FlowKey, flow: &Flow, expiry_ms: u64) {
-        flow.write_to(key, self.slice_start_ms, self.start_flow(fingerprint, expiry_ms));
-    }
-
-    /// Returns the vector to which the caller must append a flow.
-    #[inline(always)]
-    pub fn start_flow(&mut self, fingerprint: Fingerprint, expiry_ms: u64) -> &mut Vec<u8> {
-        self.expiry_ms = self.expiry_ms.max(expiry_ms);
-        self.flows.push((fingerprint, self.encoded.len() as u32));
-        &mut self.encoded
-    }
-
-    /// Returns the flows that were pushed since the last call, unless there are none. All belong to `group`.
-    #[inline(never)]
-    pub fn take_run(&mut self, group: u16) -> Option<FlowRun> {
-        let fingerprints = Vec::from_iter(self.flows.iter().map(|&(fingerprint, _)| fingerprint));
-        // Bytes vectorize on every processor.
-        let indexes = fingerprints
-            .iter()
-            .map(|&fingerprint| get_index_in_group(fingerprint) as u8);
-        let [first, last] =
-            [indexes.clone().min()?, indexes.max()?].map(|index| group * PARTITIONS_PER_GROUP + u16::from(index));
-        let run = FlowRun {
-            partitions: first..last + 1,
-            slice_start_ms: self.slice_start_ms,
-            expiry_ms: std::mem::take(&mut self.expiry_ms),
-            fingerprints,
-            flows: Arc::new(EncodedFlows {
-                offsets: Vec::from_iter(self.flows.iter().map(|&(_, offset)| offset)),
-                encoded: self.encoded.clone(),
-                reservation: OnceLock::new(),
-            }),
-            removed_count: 0,
-        };
-        self.flows.clear();
-        self.encoded.clear();
-        Some(run)
     }
 }

@@ -5,7 +5,8 @@
 
 use crate::accumulator::AdditionColumns;
 use crate::boundary::BoundaryLanes;
-use crate::flow::{PackedState, get_base_time_ms};
+use crate::flow::{FlowExtension, PackedBoundary, get_base_time_ms};
+use crate::flow_id::FlowId;
 use crate::grouping::iter_bits;
 use crate::head::{compute_volume, label_pair};
 use crate::key::{Fingerprint, FlowKey};
@@ -16,7 +17,7 @@ use crate::summary::NarrowRecord;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
 use splitpath_classify::MatchedFeatures;
-use splitpath_record::lanes::{LANE_COUNT, create_indexes, store_transposed};
+use splitpath_record::lanes::{LANE_COUNT, create_indexes};
 use std::hint::select_unpredictable;
 
 const BURST_LENGTH: usize = u64::BITS as usize;
@@ -44,7 +45,8 @@ impl<'a> RecordPair<'a> {
 /// What has been computed for each pair of a burst.
 struct BurstColumns {
     labels: [u32; BURST_LENGTH],
-    states: [PackedState; BURST_LENGTH],
+    /// The low and the high word of each `PackedBoundary`.
+    boundaries: [[u32; BURST_LENGTH]; 2],
     /// From the slice's base time.
     expiry_offsets_ms: [u32; BURST_LENGTH],
     additions: [AdditionColumns<BURST_LENGTH>; 2],
@@ -57,6 +59,7 @@ struct BurstMasks {
     irregular: u64,
     undecided: u64,
     live: u64,
+    has_name_digest: [u64; 2],
 }
 
 /// A faster `KeyJoin::join_records` for the pairs of one address family.
@@ -71,7 +74,7 @@ impl<const IS_IPV6: bool> Default for PairQueue<'_, IS_IPV6> {
             pairs: Vec::new(),
             columns: Box::new(BurstColumns {
                 labels: [0; _],
-                states: [PackedState::default(); _],
+                boundaries: [[0; _]; _],
                 expiry_offsets_ms: [0; _],
                 additions: [AdditionColumns::ZEROS; _],
             }),
@@ -111,7 +114,7 @@ impl BurstColumns {
         for additions in &self.additions {
             key_join.cells.prefetch_cells(additions, &self.labels[..pair_count]);
         }
-        self.store_flows::<IS_IPV6>(pairs, masks.live, key_join);
+        self.store_flows::<IS_IPV6>(pairs, &masks, key_join);
         for additions in &self.additions {
             key_join.cells.add_columns(additions, &self.labels[..pair_count]);
         }
@@ -203,13 +206,20 @@ impl BurstColumns {
             let expiries_ms = boundary.get_expiries_ms(simd, &settings);
             expiries_ms
                 .cast_unsigned()
-                .store_slice(&mut self.expiry_offsets_ms[lanes]);
-            let states = &mut self.states.as_chunks_mut().0[start / LANE_COUNT];
-            store_transposed(PackedState::pack_lanes(&boundary), states, |state| &mut state.0);
+                .store_slice(&mut self.expiry_offsets_ms[lanes.clone()]);
+            for (words, column) in PackedBoundary::pack_lanes(&boundary)
+                .into_iter()
+                .zip(&mut self.boundaries)
+            {
+                words.store_slice(&mut column[lanes.clone()]);
+            }
 
             masks.irregular |= (is_pair & !is_regular).to_bitmask() << start;
             masks.undecided |= (is_regular & is_undecided & !(is_bypassed | is_shed)).to_bitmask() << start;
             masks.live |= (is_regular & expiries_ms.simd_ge(lookahead_end_ms)).to_bitmask() << start;
+            for side in 0..2 {
+                masks.has_name_digest[side] |= boundary.has_name_digest[side].to_bitmask() << start;
+            }
         }
         masks
     }
@@ -237,21 +247,40 @@ impl BurstColumns {
     }
 
     #[inline(never)]
-    fn store_flows<const IS_IPV6: bool>(&self, pairs: &[RecordPair], mask: u64, key_join: &mut KeyJoin) {
+    fn store_flows<const IS_IPV6: bool>(&self, pairs: &[RecordPair], masks: &BurstMasks, key_join: &mut KeyJoin) {
         let base_ms = get_base_time_ms(key_join.slice_ms.start);
-        for index in iter_bits(mask) {
-            let pair = &pairs[index];
-            let expiry_ms = base_ms + u64::from(self.expiry_offsets_ms[index]);
-            let output = key_join
-                .select_run(pair.tile_index, expiry_ms)
-                .start_flow(pair.fingerprint, expiry_ms);
-            let name_digests = pair.halves.each_ref().map(|half| half.server_name.get_digest());
-            self.states[index].write_flow(
-                pair.get_key::<IS_IPV6>(),
-                Label(self.labels[index]),
-                name_digests,
-                output,
-            );
+        let identifier = key_join.identifier;
+        let named_mask = masks.live & (masks.has_name_digest[0] | masks.has_name_digest[1]);
+        // In this order, the branch on a flow's extension is predictable.
+        let ordered_masks = [masks.live & !named_mask, named_mask];
+        let digests = &mut [FlowId::default(); BURST_LENGTH];
+        if IS_IPV6 {
+            let mut keys = [pairs[0].key; BURST_LENGTH];
+            for (key, index) in keys.iter_mut().zip(ordered_masks.into_iter().flat_map(iter_bits)) {
+                *key = pairs[index].key;
+            }
+            identifier.compute_digests::<BURST_LENGTH>(&keys[..masks.live.count_ones() as usize], digests);
+        }
+        let mut digests = digests.iter();
+        for (mask, is_named) in ordered_masks.into_iter().zip([false, true]) {
+            for (index, &digest) in iter_bits(mask).zip(&mut digests) {
+                let pair = &pairs[index];
+                let key = pair.get_key::<IS_IPV6>();
+                let id = if IS_IPV6 { digest } else { identifier.compute_id(key) };
+                let get_name_digest = |side: usize| {
+                    pair.halves[side].server_name.get_digest() * (masks.has_name_digest[side] >> index & 1)
+                };
+                let extension = FlowExtension {
+                    label: Label(self.labels[index]),
+                    name_digests: if is_named { [0, 1].map(get_name_digest) } else { [0; 2] },
+                    kept_key: identifier.create_identity(key, pair.fingerprint, id).kept_key,
+                    pending_join: None,
+                };
+                let [low, high] = self.boundaries.each_ref().map(|column| u64::from(column[index]));
+                let row = PackedBoundary(high << u32::BITS | low).encode_row(&id, extension.label);
+                let expiry_ms = base_ms + u64::from(self.expiry_offsets_ms[index]);
+                (key_join.select_run(pair.tile_index, expiry_ms)).push_row(pair.fingerprint, row, extension, expiry_ms);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::accumulator::Accumulator;
 use crate::band_join::BandJoin;
+use crate::flow_id::FlowIdentifier;
 use crate::frame::IndexedFrame;
 use crate::grouping::FingerprintColumn;
 use crate::head_volumes::MeasuredHeads;
@@ -30,6 +31,7 @@ pub(crate) struct SliceJoin<'a> {
     pub frames: &'a [IndexedFrame],
     pub measured_heads: &'a MeasuredHeads,
     pub live_flows: &'a BTreeMap<u16, Vec<FlowRun>>,
+    pub identifier: &'a FlowIdentifier,
 }
 
 impl SliceJoin<'_> {
@@ -54,6 +56,7 @@ impl SliceJoin<'_> {
                 slice_ms: self.slice_ms.clone(),
                 lookahead_end_ms: self.slice_ms.end + self.settings.get_lookahead_ms(),
                 measured_heads: self.measured_heads,
+                identifier: self.identifier,
                 labeller,
                 cells,
                 new_runs: Vec::new(),

@@ -22,6 +22,7 @@ impl ClusterState {
     /// Returns the part in `scope`, without secrets, documents and the details of the nodes' work.
     pub fn into_client_view(mut self, scope: &StateScope) -> Self {
         self.settings.hash_seed = 0;
+        self.settings.digest_secret = None;
         self.history_checksum = 0;
         self.processing.remove_work_details();
         self.billing.documents = Arc::default();

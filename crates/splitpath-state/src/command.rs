@@ -46,6 +46,8 @@ pub enum Command {
     Proof(super::proof::ProofCommand),
     /// Replaces the document [`documents::COUNTERS_KEY`].
     WriteCounters(bytes::Bytes),
+    /// Has no effect if the cluster has a digest secret.
+    SetDigestSecret([u8; 16]),
 }
 
 impl Command {
@@ -57,7 +59,7 @@ impl Command {
             Self::Streams(streams::StreamsCommand::CommitDecoderCheckpoint { .. }) => 4,
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
             Self::Proof(_) => 5,
-            Self::WriteCounters(_) => 5,
+            Self::WriteCounters(_) | Self::SetDigestSecret(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,
@@ -190,6 +192,10 @@ impl ClusterState {
             Command::Proof(command) => self.apply_proof_command(command),
             Command::WriteCounters(content) => {
                 self.documents.insert(documents::COUNTERS_KEY.to_owned(), content);
+                Ok(())
+            }
+            Command::SetDigestSecret(secret) => {
+                self.settings.digest_secret.get_or_insert(secret);
                 Ok(())
             }
             Command::Archive(command) => self.archive.apply_command(command),

@@ -28,6 +28,7 @@ pub(super) fn initialize_cluster(state: &mut ClusterState, initialization: Initi
         cluster_id,
         hash_seed,
         join: config.join,
+        digest_secret: None,
     };
     state.membership = super::membership::MembershipState::from_nodes(nodes)?;
     for tap in &config.taps {

@@ -1,4 +1,4 @@
-//! The settings that are fixed when a cluster is created, and the command that creates it.
+//! The settings that are fixed for the life of a cluster, and the command that creates it.
 
 use super::membership::NodeDescriptor;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,10 @@ pub struct ClusterSettings {
     /// The key of the flow-key hash. A secret of the nodes: clients see 0.
     pub hash_seed: u64,
     pub join: JoinSettings,
+    /// The key of the digests under which live flows are stored. It is set once, from cluster version 5 on. A secret
+    /// of the nodes: clients see `None`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub digest_secret: Option<[u8; 16]>,
 }
 
 /// The operator's description of a new cluster.

@@ -6,6 +6,7 @@ mod clock;
 mod clock_offsets;
 mod corrections;
 mod derived_marks;
+mod digest_secret;
 mod hour_builder;
 mod interface_counters;
 mod inventories;
@@ -103,6 +104,8 @@ impl Coordinator {
 
     async fn advance_tracks(self: &Arc<Self>) {
         self.refresh_clock().await;
+        // Before the first step, so that the owners of a new cluster do not have to start again.
+        self.create_digest_secret().await;
         let tracks = self.services.run_for_live_track(|revision| {
             let coordinator = self.clone();
             async move {
@@ -111,7 +114,7 @@ impl Coordinator {
         });
         join5(
             tracks,
-            self.run_scheduler(),
+            join(self.run_scheduler(), self.create_digest_secret_after_upgrade()),
             join3(
                 self.drive_corrections(),
                 self.report_archived_losses(),

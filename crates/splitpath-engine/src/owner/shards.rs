@@ -45,6 +45,11 @@ impl Shards {
         );
     }
 
+    /// Drops the shards that were created before the cluster had a digest secret.
+    pub fn drop_keyed_shards(&mut self) {
+        self.0.retain(|shard| shard.joiner.has_digest_secret());
+    }
+
     /// Yields the time and the partitions of each shard.
     pub fn iter_positions(&self) -> impl Iterator<Item = (u64, &PartitionSet)> {
         self.0

@@ -4,10 +4,12 @@
 
 use super::memory::{JoinMemory, Reservation};
 use super::store::{Extent, SpillLifetime};
-use crate::flow::Flow;
-use crate::key::{Fingerprint, PARTITIONS_PER_GROUP, get_index_in_group};
+use crate::flow::FlowRow;
+use crate::flow_columns::FlowColumns;
+use crate::key::Fingerprint;
 use crate::label::{ClassKey, ClassTable};
-use crate::live_flows::{FlowRun, RunBuilder};
+use crate::live_flows::{FlowRun, create_key_hash};
+use crate::run_builder::RunBuilder;
 use crate::{JoinError, KeyHash};
 use splitpath_limits::get_limits;
 use splitpath_record::PartitionSet;
@@ -51,20 +53,26 @@ impl SpilledRun {
         let mut content = Vec::with_capacity(runs.iter().map(|run| run.memory_bytes()).sum());
         // All fingerprints come first, so that a slice reads them sequentially.
         let mut lengths = Vec::from_iter(runs.iter().map(|run| run.flow_count() * size_of::<Fingerprint>()));
-        for (_, hash) in runs.iter().flat_map(|run| run.iter_hashes()) {
+        for (hash, _) in runs.iter().flat_map(|run| run.iter_flows()) {
             content.extend_from_slice(&hash.fingerprint.to_le_bytes());
         }
+        let mut builder = RunBuilder::default();
         let mut write_pages = |run: &&FlowRun| {
-            let mut first_indexes = vec![0];
-            let mut page_start = content.len();
-            for (written_count, (index, _)) in run.iter_hashes().enumerate() {
-                if content.len() - page_start >= page_bytes {
-                    first_indexes.push(written_count);
-                    lengths.push(content.len() - std::mem::replace(&mut page_start, content.len()));
+            let mut first_indexes = Vec::new();
+            let mut flows = run.iter_flows().enumerate().peekable();
+            while let Some(&(first_index, _)) = flows.peek() {
+                first_indexes.push(first_index);
+                let page_start = content.len();
+                let mut size_bytes = 0;
+                // The builder keeps this order, since the flows with an extension already come last.
+                while let Some((_, (hash, flow))) = flows.next_if(|_| size_bytes < page_bytes.max(1)) {
+                    size_bytes += size_of::<FlowRow>() + flow.extension.len();
+                    builder.copy_flow(hash.fingerprint, flow, run.expiry_ms);
                 }
-                content.extend_from_slice(run.flows.get_flow(index));
+                let page = builder.take_run(run.get_group()).expect("a page has a flow");
+                page.flows.get_columns().write_to(&mut content);
+                lengths.push(content.len() - page_start);
             }
-            lengths.push(content.len() - page_start);
             first_indexes
         };
         let first_indexes = Vec::from_iter(runs.iter().map(&mut write_pages));
@@ -101,7 +109,8 @@ impl SpilledRun {
 
     /// Returns the size of the flows' encodings, including the removed ones.
     pub fn get_encoded_bytes(&self) -> usize {
-        self.content.pages.iter().map(|(_, page)| page.get_length()).sum()
+        let page_bytes: usize = self.content.pages.iter().map(|(_, page)| page.get_length()).sum();
+        page_bytes + self.content.fingerprints.get_length()
     }
 
     /// See [`FlowRun::is_live_at`].
@@ -121,14 +130,13 @@ impl SpilledRun {
         if partitions.is_empty() {
             return Ok(found);
         }
-        let first_partition = self.get_group() * PARTITIONS_PER_GROUP;
         let fingerprints = self.content.fingerprints.read_content()?;
         for (index, &encoded) in fingerprints.as_chunks().0.iter().enumerate() {
             let fingerprint = Fingerprint::from_le_bytes(encoded);
-            let partition = first_partition + get_index_in_group(fingerprint) as u16;
-            if is_selected(KeyHash { partition, fingerprint })
+            let hash = create_key_hash(self.get_group(), fingerprint);
+            if is_selected(hash)
                 && self.removed_bits[index / 64] >> (index % 64) & 1 == 0
-                && partitions.contains(partition)
+                && partitions.contains(hash.partition)
             {
                 found.push((index, fingerprint));
             }
@@ -154,22 +162,23 @@ impl SpilledRun {
         let mut builder = RunBuilder::new(self.slice_start_ms);
         builder.reserve_flows(flows.len());
         let mut last_translation = None;
-        while let Some(&(first_index, _)) = flows.first() {
-            let page_index = pages.partition_point(|&(index, _)| index <= first_index) - 1;
-            let end_index = pages.get(page_index + 1).map_or(usize::MAX, |&(index, _)| index);
-            let (mut next_index, ref page) = pages[page_index];
+        let mut translate_label = |label| {
+            last_translation.take_if(|(last_label, _)| *last_label != label);
+            Some(
+                last_translation
+                    .get_or_insert_with(|| (label, classes.import_label(label, class_names)))
+                    .1,
+            )
+        };
+        while let Some(&(index, _)) = flows.first() {
+            let (first_index, page) = &pages[pages.partition_point(|&(first_index, _)| first_index <= index) - 1];
             let page = page.read_content()?;
-            let mut input = &page[..];
-            let mut decoded = std::iter::from_fn(|| Flow::take_from(&mut input, self.slice_start_ms));
-            while let [(index, fingerprint), rest @ ..] = flows
-                && *index < end_index
-            {
-                let (key, mut flow) = decoded.nth(index - next_index).expect("a run holds valid flows");
-                (next_index, flows) = (index + 1, rest);
-                last_translation.take_if(|(label, _)| *label != flow.label);
-                let translate_label = || (flow.label, classes.import_label(flow.label, class_names));
-                flow.label = last_translation.get_or_insert_with(translate_label).1;
-                builder.push_flow(*fingerprint, key, &flow, self.expiry_ms);
+            let columns = FlowColumns::take_from(&mut &page[..]).expect("a page matches its checksum");
+            let flow_count = flows.partition_point(|&(index, _)| index < first_index + columns.rows.len());
+            for &(index, fingerprint) in flows.split_off(..flow_count).unwrap_or_default() {
+                let flow = columns.get_flow(index - first_index);
+                (builder.import_flow(fingerprint, flow, self.expiry_ms, &mut translate_label))
+                    .expect("a run holds valid flows");
             }
         }
         Ok(builder.take_run(self.get_group()))

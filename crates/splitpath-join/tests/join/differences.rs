@@ -1,7 +1,8 @@
 //! A correction that joins only the changed keys must equal a full replay, cell for cell.
 
 use crate::harness::{
-    END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapBlock, TestRecord, build_blocks, create_policy,
+    DIGEST_SECRET, END_MS, HASH_SEED, HOUR_BOUNDARY_MS, POLICY, START_MS, TapBlock, TestRecord, build_blocks,
+    create_policy,
 };
 use crate::memory_store::{MemorySettings, limit_joiner};
 use crate::strategies::{generate_records, generate_settings, parse_endpoint};
@@ -90,7 +91,9 @@ struct Case {
 impl Case {
     /// Returns the totals of full replays without and with the change, after comparing the latter with a correction.
     fn check_correction(&self) -> [Totals; 2] {
-        let create_joiner = |time_ms| Joiner::new(self.settings, HASH_SEED, PartitionSet::all(), time_ms);
+        let create_joiner = |time_ms| {
+            Joiner::new(self.settings, HASH_SEED, PartitionSet::all(), time_ms).with_digest_secret(DIGEST_SECRET)
+        };
         let memory = self.memory.map(|settings| settings.create_memory().0);
         let create_limited_joiner = |time_ms| limit_joiner(create_joiner(time_ms), memory.as_ref());
         let histories = [(&self.withdrawn, 0), (&self.late, 1)].map(|(records, index)| History {

@@ -1,11 +1,13 @@
 //! Damaged frames and checkpoints give an error or a result, never a panic.
 
-use crate::harness::{END_MS, POLICY, START_MS, build_blocks, create_joiner, process_records, scatter_blocks};
+use crate::harness::{
+    DIGEST_SECRET, END_MS, HASH_SEED, POLICY, START_MS, build_blocks, create_joiner, process_records, scatter_blocks,
+};
 use crate::strategies::generate_records;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
-use splitpath_join::{JoinError, compress_checkpoint};
+use splitpath_join::{JoinError, Joiner, compress_checkpoint, filter_checkpoint};
 use splitpath_record::PartitionSet;
 use splitpath_record::time::SLICE_MS;
 
@@ -44,16 +46,17 @@ proptest! {
     }
 
     #[test]
-    fn checkpoints_are_validated(mut records in generate_records(), edits in generate_edits(), cut in any::<Index>()) {
+    fn checkpoints_are_validated(mut records in generate_records(), edits in generate_edits(), cut in any::<Index>(), has_secret: bool) {
         let cut_ms = cut.get(&records).1.start_ms.next_multiple_of(SLICE_MS);
         let later_records: Vec<_> = records.extract_if(.., |(_, record)| record.start_ms >= cut_ms).collect();
         records.iter_mut().for_each(|(_, record)| record.end_ms = record.end_ms.min(cut_ms));
-        let mut writer = create_joiner(START_MS);
+        let mut writer = Joiner::new(Default::default(), HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(DIGEST_SECRET.filter(|_| has_secret));
         process_records(&mut writer, &records, &POLICY);
         for part in writer.start_checkpoint().map(Result::unwrap).flat_map(|(_, part)| [compress_checkpoint(&part), part]) {
             assert!(matches!(create_joiner(END_MS).restore(&part), Err(JoinError::TimeMismatch { .. })));
             prop_assert!(create_joiner(writer.time_ms()).restore(&part[..part.len() - 1]).is_err());
             for &edit in &edits {
+                drop(filter_checkpoint(&replace_byte(&part, edit).into(), HASH_SEED, &PartitionSet::all(), |_| true));
                 let mut joiner = create_joiner(writer.time_ms());
                 if joiner.restore(&replace_byte(&part, edit)).is_ok() {
                     process_records(&mut joiner, &later_records, &POLICY);

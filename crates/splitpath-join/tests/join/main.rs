@@ -9,5 +9,6 @@ mod memory_store;
 mod previews;
 mod properties;
 mod spilling;
+mod stored_flows;
 mod strategies;
 mod threads;

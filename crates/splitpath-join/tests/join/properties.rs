@@ -1,8 +1,8 @@
 //! The join equals the reference model under any chunking, ownership and checkpoints.
 
 use crate::harness::{
-    END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, create_joiner, fetch_input, join_records,
-    process_records,
+    DIGEST_SECRET, END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, create_joiner, fetch_input,
+    join_records, process_records,
 };
 use crate::memory_store::{MemorySettings, generate_memory_settings, limit_joiner};
 use crate::strategies::{generate_hot_key, generate_records, generate_settings};
@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{JoinMemory, Joiner, compress_checkpoint, filter_checkpoint};
+use splitpath_join::{DigestSecret, JoinMemory, Joiner, compress_checkpoint, filter_checkpoint};
 use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
@@ -22,6 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 #[derive(Clone, Copy, Debug)]
 enum OwnerEvent {
     Nothing,
+    /// The new owners have a digest secret if there are several, or if the previous ones had one.
     Restore {
         owner_count: u16,
     },
@@ -85,8 +86,10 @@ fn apply_event(event: OwnerEvent, owners: &mut Vec<Joiner>, settings: JoinSettin
                 .union(partitions))
             .is_all()
     );
+    let has_secret = owners[0].has_digest_secret() || matches!(event, OwnerEvent::Restore { owner_count: 2.. });
     let restore_owner = |partitions: PartitionSet| {
-        let mut owner = limit_joiner(Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms), memory);
+        let owner = Joiner::new(settings, HASH_SEED, partitions.clone(), time_ms);
+        let mut owner = limit_joiner(owner.with_digest_secret(DIGEST_SECRET.filter(|_| has_secret)), memory);
         parts
             .iter()
             .filter(|(covered, _)| !covered.is_disjoint(&partitions))
@@ -123,9 +126,10 @@ fn run_owners(
     batch_size: usize,
     steps: &[SliceStep],
     memory: Option<&JoinMemory>,
+    first_secret: Option<DigestSecret>,
 ) -> BTreeMap<u64, Totals> {
     let mut owners = vec![limit_joiner(
-        Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS),
+        Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(first_secret),
         memory,
     )];
     let mut slices = build_blocks(records, batch_size);
@@ -182,7 +186,7 @@ proptest! {
     ) {
         let steps: Vec<_> = steps.into_iter().map(|step| SliceStep { hot_key_entry_count: 2, ..step }).collect();
         for records in hot_keys {
-            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None).pop_last().unwrap();
+            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None, DIGEST_SECRET).pop_last().unwrap();
             prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
         }
     }
@@ -194,11 +198,12 @@ proptest! {
         batch_size in 1..40usize,
         steps in generate_steps(),
         memory_settings in generate_memory_settings(),
+        first_secret in prop_oneof![Just(None), Just(DIGEST_SECRET)],
     ) {
         set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
         let (memory, store) = memory_settings.create_memory();
-        let history = run_owners(&records, settings, batch_size, &steps, Some(&memory));
-        prop_assert_eq!(history, run_owners(&records, settings, batch_size, &steps, None));
+        let history = run_owners(&records, settings, batch_size, &steps, Some(&memory), first_secret);
+        prop_assert_eq!(history, run_owners(&records, settings, batch_size, &steps, None, DIGEST_SECRET));
         prop_assert_eq!((memory.pool.get_reserved_bytes(), store.stored_bytes.load(Relaxed)), (0, 0));
     }
 
@@ -208,9 +213,10 @@ proptest! {
         settings in generate_settings(),
         batch_size in 1..40usize,
         steps in generate_steps(),
+        first_secret in prop_oneof![Just(None), Just(DIGEST_SECRET)],
     ) {
-        let history = run_owners(&records, settings, batch_size, &steps, None);
-        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP], None);
+        let history = run_owners(&records, settings, batch_size, &steps, None, first_secret);
+        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP], None, DIGEST_SECRET);
         let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
         for (time_ms, totals) in history {
             prop_assert_eq!(&totals, &plain_history[&time_ms]);

@@ -51,7 +51,8 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
         rules: RuleSet::parse(RULES).unwrap().into(),
         is_shed: false,
     };
-    let mut joiner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
+    let mut joiner =
+        Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(Some([1; _]));
     let mut trace = TraceWriter::new(Vec::new()).unwrap();
     for slice_index in 0..4 {
         let mut builder = BatchBuilder::new(0);

@@ -22,7 +22,12 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     (
         "checkpoint",
         "join/src/checkpoint.rs#FORMAT_VERSION;",
-        &["join/src/checkpoint", "join/src/flow", "join/src/head"],
+        &[
+            "join/src/checkpoint",
+            "join/src/flow",
+            "join/src/head",
+            "join/src/run_section",
+        ],
     ),
     (
         "collector",

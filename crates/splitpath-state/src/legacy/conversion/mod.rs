@@ -25,6 +25,7 @@ impl From<ClusterStateV1> for ClusterState {
                 cluster_id: old.cluster_id,
                 hash_seed: old.hash_seed,
                 join: old.join,
+                digest_secret: None,
             },
             membership: old.membership.into(),
             processing: processing::convert_processing(old.processing, &old.join, &streams, archive.published_until_ms),
