@@ -298,7 +298,7 @@ fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSe
         for (&stream, &batch_count) in &processing.planned_batch_counts {
             let needed = processing
                 .live
-                .find_checkpoint(start_ms)
+                .find_restart_checkpoint(start_ms)
                 .1
                 .get_needed_sequences(stream)
                 .take_before(batch_count);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use splitpath_runtime::{MemoryBudget, Request, Router, WorkClass, define_rpc, get_limits};
-use splitpath_state::processing::{Part, Patch, Revision};
+use splitpath_state::processing::{Checkpoint, Part, Patch, Revision};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,6 +132,12 @@ impl FlowLoader<'_> {
         parts.filter(|part| !part.partitions.is_empty()).collect()
     }
 
+    /// Adds the live flows of `checkpoint`, without its patches, to `joiner`, which is at its time.
+    pub async fn restore_checkpoint(&self, joiner: Joiner, checkpoint: &Checkpoint) -> Result<Joiner> {
+        let parts = self.services.storage.list_live_flow_parts(checkpoint).await?;
+        self.restore_parts(joiner, &parts).await
+    }
+
     /// Adds the state in `parts` to `joiner`, which is at their time.
     pub async fn restore_parts(&self, mut joiner: Joiner, parts: &[Part]) -> Result<Joiner> {
         let time_ms = joiner.time_ms();
@@ -165,7 +171,7 @@ impl FlowLoader<'_> {
     }
 
     pub async fn apply_patches(&self, mut joiner: Joiner, patches: &[Arc<Patch>]) -> Result<Joiner> {
-        for patch in patches {
+        for patch in self.services.storage.expand_patches(patches).await? {
             for part in self.select_parts(&joiner, &patch.keys) {
                 let keys = self.services.load_keys(&[part.blob]).await?;
                 let remove_keys = move || joiner.remove_keys(&KeySet::from_iter(keys)).map(|()| joiner);

@@ -64,7 +64,7 @@ impl ClusterState {
         self.restores.raise_number(self.links.get_version() + 1)
     }
 
-    /// Returns every blob that this state refers to. A blob can occur more than once.
+    /// Returns every blob that nodes keep, except those that manifests list. A blob can occur more than once.
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         self.processing
             .list_blobs()

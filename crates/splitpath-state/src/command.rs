@@ -60,6 +60,7 @@ impl Command {
             Self::Streams(streams::StreamsCommand::ExtendRestoreMarks { .. }) => 4,
             Self::Proof(_) => 5,
             Self::WriteCounters(_) | Self::SetDigestSecret(_) => 5,
+            Self::Processing(processing::ProcessingCommand::Manifest(_)) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,

@@ -16,6 +16,7 @@ use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::Peer;
 use splitpath_record::time::{DAY_MS, HOUR_MS, SLICE_MS};
 use splitpath_record::{BlobRef, Digest, LinkSettings, NodeId, StreamId, TapId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const LINK_COUNT: TapId = 240;
@@ -47,6 +48,11 @@ struct Workload {
     links: LinkSettings,
     command_count: usize,
     command_bytes: usize,
+    retention_ms: u64,
+    /// Of one owner's live flows.
+    part_count: usize,
+    /// The positions in the manifests of the retained checkpoints.
+    positions: BTreeMap<u64, Arc<LogPosition>>,
 }
 
 impl Workload {
@@ -72,6 +78,9 @@ impl Workload {
             links: LinkSettings::default(),
             command_count: 0,
             command_bytes: 0,
+            retention_ms: RETENTION_MS,
+            part_count: 1,
+            positions: BTreeMap::new(),
         }
     }
 
@@ -177,10 +186,11 @@ impl Workload {
                     length: 1 << 20,
                     holders: vec![owner; 2],
                 };
-                let parts = vec![Part {
+                let part = Part {
                     partitions: partitions.clone(),
                     blob,
-                }];
+                };
+                let parts = vec![part; if kind == OutputKind::Totals { 1 } else { self.part_count }];
                 self.change_track(TrackChange::Commit {
                     owner,
                     output: OwnerOutput { time_ms: end_ms, kind },
@@ -205,10 +215,40 @@ impl Workload {
         let candidates = self.state.processing.list_floor_candidates();
         if let Some(floor_ms) = candidates
             .map(|(time_ms, _)| time_ms)
-            .filter(|time_ms| time_ms + RETENTION_MS <= end_ms)
+            .filter(|time_ms| time_ms + self.retention_ms <= end_ms)
             .max()
         {
-            self.change_track(TrackChange::AdvanceFloor { floor_ms });
+            let live = &self.state.processing.live;
+            if live.checkpoints[&floor_ms].is_evicted {
+                self.change_manifests(ManifestCommand::AdvanceFloor {
+                    revision: live.revision,
+                    floor_ms,
+                    position: self.positions[&floor_ms].clone(),
+                });
+            } else {
+                self.change_track(TrackChange::AdvanceFloor { floor_ms });
+            }
+        }
+    }
+
+    fn change_manifests(&mut self, command: ManifestCommand) {
+        self.apply_command(Command::Processing(ProcessingCommand::Manifest(command)));
+    }
+
+    /// Adds the planned manifests, and marks them as uploaded.
+    fn upload_manifests(&mut self) {
+        for plan in Vec::from_iter(self.state.plan_manifests()) {
+            let digest = Digest::from_content(&self.random.u64(..).to_le_bytes());
+            let blob = BlobRef {
+                digest,
+                length: 1 << 20,
+                holders: vec![u64::MAX; 2],
+            };
+            self.change_manifests(plan.create_command(&self.state, plan.content.create_reference(blob)));
+            self.change_manifests(ManifestCommand::MarkUploaded([digest].into()));
+            if let ManifestTarget::LiveFlows { time_ms } = plan.target {
+                self.positions.insert(time_ms, plan.content.position);
+            }
         }
     }
 
@@ -409,6 +449,31 @@ fn ten_years_of_commands_leave_the_state_small_and_the_cost_constant() {
             "{first} bytes in the first month, and {last} in the last"
         );
     }
+}
+
+/// An owner at full load stores its live flows in 49 parts.
+#[test]
+fn hourly_checkpoints_of_45_days_leave_the_state_small() {
+    let mut workload = Workload::new();
+    workload.apply_command(Command::RaiseClusterVersion(5));
+    (workload.retention_ms, workload.part_count) = (45 * DAY_MS, 49);
+    for tap in 0..LINK_COUNT {
+        workload.start_tap(tap, StreamKind::Live);
+    }
+    for _ in 0..47 * 24 {
+        workload.now_ms += HOUR_MS;
+        workload.process_input();
+        workload.upload_manifests();
+    }
+    let live = &workload.state.processing.live;
+    assert_eq!(live.checkpoints.len(), 45 * 24 + 1);
+    assert_eq!(live.get_floor().1.position.len(), usize::from(LINK_COUNT));
+    let state_bytes = workload.state.measure_size_bytes();
+    println!("the state has {state_bytes} bytes");
+    assert!(state_bytes < 2 << 20, "{state_bytes}");
+    workload.change_rules();
+    workload.withdraw_records(0);
+    workload.apply_command(workload.create_bill(0));
 }
 
 #[test]

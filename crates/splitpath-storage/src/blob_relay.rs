@@ -76,8 +76,10 @@ impl Storage {
         if result.is_ok() {
             missing_blobs.remove(&blob.digest);
         } else if self.control.is_leader() && missing_blobs.insert(blob.digest) {
-            let retained = BTreeSet::from_iter(self.control.get_state().list_blobs().map(|blob| blob.digest));
-            missing_blobs.retain(|digest| retained.contains(digest));
+            let state = self.control.get_state();
+            let retained = BTreeSet::from_iter(state.list_blobs().map(|blob| blob.digest));
+            let manifests = self.get_manifest_indexes(&state);
+            missing_blobs.retain(|&digest| retained.contains(&digest) || manifests.may_list_blob(digest));
         }
         result
     }

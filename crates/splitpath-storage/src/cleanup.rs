@@ -4,6 +4,7 @@
 //! lags therefore deletes too little, never too much.
 
 use crate::Storage;
+use crate::manifests::ManifestIndexes;
 use anyhow::Result;
 use splitpath_log::{BlockExpiry, Expiry};
 use splitpath_record::time::{HOUR_MS, align_down};
@@ -42,13 +43,14 @@ impl Storage {
             let compacts_all =
                 (self.config.compaction_interval).is_some_and(|interval| compacted_at.elapsed() >= interval);
             if cleaned_version != Some(state.version) || had_excess || compacts_all {
+                let manifests = self.wait_for_manifest_indexes(&state).await;
                 result = result
-                    .and(self.delete_unused_blobs(&state).await)
+                    .and(self.delete_unused_blobs(&state, &manifests).await)
                     .and(self.delete_expired_batches(&state, compacts_all).await);
                 if compacts_all {
                     compacted_at = Instant::now();
                 }
-                cleaned_version = result.is_ok().then_some(state.version);
+                cleaned_version = (result.is_ok() && !manifests.has_unread_manifest).then_some(state.version);
             }
             self.record_outcome("deleting expired data", &result);
             let has_excess = self.get_disk_usage().get_excess_bytes() > 0;
@@ -65,7 +67,7 @@ impl Storage {
         }
     }
 
-    async fn delete_unused_blobs(&self, state: &ClusterState) -> Result<()> {
+    async fn delete_unused_blobs(&self, state: &ClusterState, manifests: &ManifestIndexes) -> Result<()> {
         let mut unused: BTreeSet<_> = self
             .blob_store
             .list_blobs()
@@ -79,9 +81,14 @@ impl Storage {
             }
             !purposes.is_empty()
         });
-        for blob in state.list_blobs() {
-            unused.remove(&blob.digest);
+        for digest in state
+            .list_blobs()
+            .map(|blob| &blob.digest)
+            .chain(manifests.list_own_blobs())
+        {
+            unused.remove(digest);
         }
+        unused.retain(|&digest| !manifests.may_list_blob(digest));
         if unused.is_empty() {
             return Ok(());
         }

@@ -13,6 +13,7 @@ mod config;
 mod disk_probe;
 mod forwarded_input;
 mod ledger_service;
+mod manifests;
 pub mod protocol;
 mod repair;
 mod saved_prefixes;

@@ -25,6 +25,8 @@ impl Storage {
         blob_broadcast::register_handler(&storage, router);
         repair::register_handlers(&storage, router);
         tokio::spawn(storage.clone().run_cleanup());
+        tokio::spawn(storage.clone().run_manifest_indexing());
+        tokio::spawn(storage.clone().run_manifest_writer());
         tokio::spawn(storage.clone().run_repair());
         tokio::spawn(storage.clone().run_scrub());
         tokio::spawn(storage.clone().run_rescans());

@@ -79,10 +79,16 @@ impl ReplicationStatus {
 impl Storage {
     async fn collect_deficits(&self) -> Result<(Arc<ClusterState>, SavedData, NodeInventories, Vec<Deficit>)> {
         let state = self.control.fetch_state().await?;
-        let saved = SavedData::new(&state, &fetch_inventories(&self.environment, &state).await);
+        let manifests = self.wait_for_manifest_indexes(&state).await;
+        let saved = SavedData::new(&state, manifests, &fetch_inventories(&self.environment, &state).await);
         let inventories = fetch_inventories(&self.environment, &state).await;
         let state = self.control.fetch_state().await?;
-        let deficits = find_deficits(&state, &saved, &inventories);
+        let deficits = find_deficits(
+            &state,
+            &self.wait_for_manifest_indexes(&state).await,
+            &saved,
+            &inventories,
+        );
         Ok((state, saved, inventories, deficits))
     }
 
@@ -110,7 +116,11 @@ impl Storage {
     ) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
         let (state, saved, inventories, deficits) = self.collect_deficits().await?;
         let mut status = ReplicationStatus::new(&state, &inventories, &deficits);
-        let Some(lost) = self.find_lost_data(&state, &saved, &inventories, &deficits).await? else {
+        let manifests = self.get_manifest_indexes(&state);
+        let Some(lost) = self
+            .find_lost_data(&state, &manifests, &saved, &inventories, &deficits)
+            .await?
+        else {
             return Ok((status, None));
         };
         status.unreadable_nodes = list_unreadable_nodes(&state, &inventories, &lost);

@@ -74,6 +74,7 @@ pub struct SharedStorage {
     pub(crate) blob_purposes: Mutex<BTreeMap<Digest, BTreeSet<BlobPurpose>>>,
     /// The blobs that this node has just fetched, or is fetching, for itself and its children in the broadcast tree.
     pub(crate) broadcast_blobs: Mutex<BTreeMap<Digest, Arc<OnceCell<Bytes>>>>,
+    pub(crate) manifest_indexes: watch::Sender<crate::manifests::IndexTable>,
     /// The size of log and blobs at which the file system would be full.
     pub(crate) file_system_bytes: AtomicU64,
     /// See [`DiskUsage::checkpoint_bytes`].
@@ -118,6 +119,7 @@ impl Storage {
             control,
             blob_purposes: Mutex::default(),
             broadcast_blobs: Mutex::default(),
+            manifest_indexes: watch::Sender::default(),
             file_system_bytes: AtomicU64::default(),
             checkpoint_bytes: AtomicU64::default(),
             spill_bytes: AtomicU64::default(),

@@ -148,6 +148,7 @@ impl StageJoin {
         let revision = job.correction.revision;
         let plan = &job.stage.plan;
         let patches = Vec::from_iter(job.correction.get_last_patch().cloned());
+        let patches = job.services.storage.expand_patches(&patches).await?;
         let patched_keys = self.load_patched_keys(&patches).await?;
         let mut keys = patched_keys.clone().unwrap_or_default();
         let mut complete_filter = plan.shared_scan.as_ref().map(|scan| scan.filter.clone());
@@ -331,7 +332,7 @@ impl StageJoin {
                 role: JoinRole::Corrector,
                 filter,
             };
-            joiner = loader.restore_parts(joiner, &checkpoint.live_flows.parts).await?;
+            joiner = loader.restore_checkpoint(joiner, checkpoint).await?;
             joiner = loader.apply_patches(joiner, &checkpoint.patches).await?;
         }
         let mut reader = LogReader::start(&job, joiner.time_ms()..start_ms, ReadScope::Keys(filter.cloned()));

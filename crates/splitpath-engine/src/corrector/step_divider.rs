@@ -68,7 +68,11 @@ impl StageLog<'_> {
                 .filter(|blocks| blocks.stream == stream);
             return changed.flat_map(|blocks| blocks.sequences.ranges().to_vec()).collect();
         }
-        processing.live.find_checkpoint(start_ms).1.get_needed_sequences(stream)
+        processing
+            .live
+            .find_restart_checkpoint(start_ms)
+            .1
+            .get_needed_sequences(stream)
     }
 }
 

@@ -114,7 +114,7 @@ pub(super) async fn load_live_flows(
         role: JoinRole::Owner,
         filter: None,
     }
-    .restore_parts(joiner, &checkpoint.live_flows.parts)
+    .restore_checkpoint(joiner, checkpoint)
     .await;
     restored.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))
 }

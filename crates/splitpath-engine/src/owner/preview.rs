@@ -78,8 +78,8 @@ impl Previewer {
         let Some(preview) = self.preview.take() else {
             return Ok((None, joiner, input));
         };
-        let key_parts = step
-            .patches
+        let patches = services.storage.expand_patches(&step.patches).await?;
+        let key_parts = patches
             .iter()
             .flat_map(|patch| &patch.keys)
             .filter(|part| !part.partitions.is_disjoint(joiner.partitions()));

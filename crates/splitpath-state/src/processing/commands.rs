@@ -4,6 +4,7 @@ use super::cancellation::{self, CancellationStep};
 use super::correction_progress::{self, CorrectionChange};
 use super::correction_start::{self, CorrectionScope};
 use super::loss::{self, LostData};
+use super::manifest_changes::{self, ManifestCommand};
 use super::reported_losses::ReportedLoss;
 use super::rule_changes::{self, RuleChange};
 use super::track::Revision;
@@ -63,6 +64,7 @@ pub enum ProcessingCommand {
     },
     /// Reports those of the losses that the state does not list yet.
     ReportLosses(Vec<ReportedLoss>),
+    Manifest(ManifestCommand),
 }
 
 impl ProcessingCommand {
@@ -104,6 +106,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
                 processing.drop_corrections(|running| running.id == id);
             }
         }
+        ProcessingCommand::Manifest(command) => manifest_changes::apply_command(state, command)?,
         ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command)?,
         ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost)?,
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {

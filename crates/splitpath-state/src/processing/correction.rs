@@ -7,6 +7,7 @@
 use super::cancellation::Cancellation;
 use super::coverage::{PartitionCommits, Patch};
 use super::late_blocks::LateBlocks;
+use super::manifest::ManifestRef;
 use super::policies::PolicySchedule;
 use super::track::Revision;
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,9 @@ pub struct StageResult {
     pub totals: Vec<BlobRef>,
     /// `None` once neither a checkpoint nor the next stage needs it.
     pub patch: Option<Arc<Patch>>,
+    /// If set, it has the totals.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub totals_manifest: Option<ManifestRef>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,6 +175,12 @@ impl Correction {
             .any(|late| late.withheld_hour_ms.is_some_and(|hour_ms| hour_ms < closed_until_ms))
     }
 
+    pub(super) fn list_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        let patches = self.results.iter().flat_map(|result| &result.patch);
+        (patches.flat_map(|patch| &patch.manifest))
+            .chain(self.results.iter().flat_map(|result| &result.totals_manifest))
+    }
+
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         let patches = self.results.iter().filter_map(|result| result.patch.as_deref());
         let pending = self.get_stage().into_iter().flat_map(|stage| {
@@ -187,7 +197,9 @@ impl Correction {
         });
         self.results
             .iter()
-            .flat_map(|result| &result.totals)
+            .flat_map(|result| {
+                (result.totals.iter()).chain(result.totals_manifest.iter().map(|manifest| &manifest.blob))
+            })
             .chain(patches.flat_map(Patch::list_blobs))
             .chain(pending)
     }

@@ -212,6 +212,7 @@ pub(super) fn change_correction(
                     end_ms,
                     totals,
                     patch: Some(Arc::new(patch)),
+                    totals_manifest: None,
                 });
                 correction.phase = CorrectionPhase::Planning {
                     is_final: stage.plan.is_final,

@@ -1,5 +1,6 @@
 //! A result that owners store in parts, each partition exactly once.
 
+use super::manifest::ManifestRef;
 use crate::Conflict;
 use crate::membership::Assignment;
 use serde::{Deserialize, Serialize};
@@ -19,15 +20,27 @@ pub struct Patch {
     pub keys: Vec<Part>,
     /// Their new state, as parts of a checkpoint.
     pub flows: Vec<Part>,
+    /// If set, this has no parts, and stands for the patches of the manifest.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub manifest: Option<ManifestRef>,
 }
 
 impl Patch {
     pub fn is_empty(&self) -> bool {
-        self.keys.is_empty()
+        self.keys.is_empty() && self.manifest.is_none()
+    }
+
+    /// Returns the size of the key lists.
+    pub fn get_key_bytes(&self) -> u64 {
+        let lengths = self.keys.iter().map(|part| part.blob.length);
+        lengths
+            .chain(self.manifest.iter().map(|manifest| manifest.key_bytes))
+            .sum()
     }
 
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.keys.iter().chain(&self.flows).map(|part| &part.blob)
+        (self.keys.iter().chain(&self.flows).map(|part| &part.blob))
+            .chain(self.manifest.iter().map(|manifest| &manifest.blob))
     }
 }
 

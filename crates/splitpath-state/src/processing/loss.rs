@@ -21,6 +21,7 @@ use std::sync::Arc;
 pub struct LostData {
     /// The live revision when the loss was found. A later revision may have stored the same blob again.
     pub revision: Revision,
+    /// Includes every manifest that lists a lost blob.
     pub blobs: BTreeSet<Digest>,
     pub batches: BTreeMap<StreamId, SequenceSet>,
     /// For each unsealed stream whose last planned batches are lost, a prefix that includes them, with the source
@@ -125,7 +126,7 @@ impl LostData {
         };
         let list_floors = || list_floors(processing).filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
         let mut starts = live
-            .list_usable_checkpoints()
+            .list_restart_checkpoints()
             .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
         if !self.affects_late_records(processing)
             && self.stream_ends.is_empty()
@@ -146,7 +147,7 @@ fn list_floors(processing: &ProcessingState) -> impl DoubleEndedIterator<Item = 
     let limit_ms = processing.withdrawals.find_pending_from_ms().unwrap_or(u64::MAX);
     processing
         .live
-        .list_usable_checkpoints()
+        .list_restart_checkpoints()
         .filter(move |&(time_ms, _)| time_ms <= limit_ms)
 }
 
@@ -200,11 +201,10 @@ pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> 
     if lost.contains_any(state.processing.list_recovery_blobs()) {
         state.processing.restart_live_track(start_ms, &state.settings.join);
     }
-    state
-        .processing
-        .live
-        .checkpoints
-        .retain(|_, checkpoint| lost.is_intact(checkpoint));
+    // An evicted checkpoint needs no batch that the intact floor does not.
+    state.processing.live.checkpoints.retain(|_, checkpoint| {
+        lost.is_intact(checkpoint) || checkpoint.is_evicted && !lost.contains_any(checkpoint.list_blobs())
+    });
     Ok(())
 }
 
@@ -245,9 +245,15 @@ pub(super) fn release_lost_data(
             .patches
             .iter()
             .flat_map(|patch| patch.list_blobs())
+            .chain(checkpoint.manifest.iter().map(|manifest| &manifest.blob))
             .chain(&checkpoint.open_hours),
     ) {
-        (checkpoint.live_flows, checkpoint.patches) = Default::default();
+        (
+            checkpoint.live_flows,
+            checkpoint.patches,
+            checkpoint.manifest,
+            checkpoint.is_evicted,
+        ) = Default::default();
     }
     checkpoint
         .live_flows

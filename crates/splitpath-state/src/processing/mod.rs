@@ -15,6 +15,10 @@ mod late_blocks;
 mod late_queue;
 mod loss;
 mod loss_reporting;
+mod manifest;
+mod manifest_changes;
+#[cfg(test)]
+mod manifest_tests;
 mod plan;
 mod policies;
 mod publishing;
@@ -49,6 +53,8 @@ pub use late_blocks::LateBlocks;
 pub use loss::{LostData, RecoveryPlan};
 pub use loss_reporting::get_known_watermark_ms;
 pub(crate) use loss_reporting::{report_lost_records, report_unknown_batches};
+pub use manifest::{Manifest, ManifestRef};
+pub use manifest_changes::{ManifestCommand, ManifestPlan, ManifestTarget};
 pub use plan::{
     BlockSelection, InputCounters, LogPosition, Plan, PlanStep, Prefetch, PrefetchChange, StepBoundary, StreamPosition,
     StreamRead, subtract_counters,

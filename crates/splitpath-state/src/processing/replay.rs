@@ -21,7 +21,7 @@ fn get_replayable_from_ms(state: &ClusterState) -> u64 {
 /// Returns the checkpoint from which a replay can replace `correction`, if one can.
 pub fn find_replay_start_ms(state: &ClusterState, correction: &Correction) -> Option<u64> {
     let processing = &state.processing;
-    let (start_ms, _) = processing.live.find_checkpoint(correction.time_ms.start);
+    let (start_ms, _) = processing.live.find_restart_checkpoint(correction.time_ms.start);
     let replayable_from_ms = get_replayable_from_ms(state);
     // The first slices of the unpublished time are left to a smaller correction.
     let first_ms = match state.cluster_version {

@@ -12,7 +12,7 @@ use crate::{ClusterState, Conflict};
 use splitpath_record::{SequenceSet, StreamId};
 use std::sync::Arc;
 
-/// Bounds the Raft state and the disk space of checkpoints.
+/// Bounds the Raft state and the disk space of the checkpoints that are not evicted.
 const MAX_CHECKPOINT_COUNT: usize = 32;
 /// This many of the newest checkpoints are always kept, since most late records are recent.
 const RECENT_CHECKPOINT_COUNT: usize = 8;
@@ -26,9 +26,27 @@ impl Track {
         (time_ms, checkpoint)
     }
 
-    /// Drops old checkpoints so that the remaining ones are evenly spaced in wall time.
-    pub(super) fn thin_checkpoints(&mut self, cluster_version: splitpath_record::ClusterVersion) {
-        let usable: Vec<_> = self.list_usable_checkpoints().collect();
+    /// Frees the disk space of the checkpoint at `time_ms`: evicts it if it is uploaded, and otherwise drops it.
+    pub(super) fn release_checkpoint(&mut self, time_ms: u64) {
+        let is_floor = time_ms == self.get_floor().0;
+        match self.checkpoints.get_mut(&time_ms) {
+            Some(checkpoint) if checkpoint.is_uploaded() => {
+                let checkpoint = Arc::make_mut(checkpoint);
+                checkpoint.is_evicted = true;
+                if !is_floor {
+                    checkpoint.position = Arc::default();
+                }
+            }
+            _ => drop(self.checkpoints.remove(&time_ms)),
+        }
+    }
+
+    /// Releases old checkpoints so that those on the nodes' disks are evenly spaced in wall time.
+    pub(super) fn prune_checkpoints(&mut self, cluster_version: splitpath_record::ClusterVersion) {
+        let usable = Vec::from_iter(
+            self.list_usable_checkpoints()
+                .filter(|(_, checkpoint)| !checkpoint.is_evicted),
+        );
         if usable.len() > MAX_CHECKPOINT_COUNT {
             let windows = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3);
             let closest = windows.min_by_key(|window| {
@@ -40,7 +58,7 @@ impl Track {
                 }
             });
             let (time_ms, _) = closest.expect("there are more than three old checkpoints")[1];
-            self.checkpoints.remove(&time_ms);
+            self.release_checkpoint(time_ms);
         }
     }
 }
@@ -105,6 +123,7 @@ impl ProcessingState {
             .range(..self.live.get_recovery_checkpoint().0)
             .skip(1);
         times_ms
+            .filter(|(_, checkpoint)| !checkpoint.is_evicted)
             .map(|(&time_ms, _)| time_ms)
             .filter(|&time_ms| time_ms > pinned_from_ms && !is_needed(time_ms))
             .collect()
@@ -112,7 +131,7 @@ impl ProcessingState {
 
     pub(super) fn drop_spare_checkpoints(&mut self) {
         for time_ms in self.list_spare_checkpoints() {
-            self.live.checkpoints.remove(&time_ms);
+            self.live.release_checkpoint(time_ms);
         }
         self.drop_unused_patches();
     }

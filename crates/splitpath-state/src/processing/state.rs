@@ -37,6 +37,9 @@ pub struct ProcessingState {
     /// The last saved prefix within that count, while the current one can exceed it.
     #[serde(with = "splitpath_record::since_v4")]
     pub(crate) planned_prefixes: BTreeMap<StreamId, SavedPrefix>,
+    /// The number of manifests that were ever added.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub(crate) manifest_count: u64,
 }
 
 /// The counted records that arrived after their event time had left retention.

@@ -1,9 +1,13 @@
 //! Which batches and blobs processing still needs. Nodes keep two copies of those, and delete the rest.
 
+use super::coverage::Patch;
+use super::manifest::ManifestRef;
+use super::manifest_changes::MANIFEST_REVISION;
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, Track};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, SequenceSet, StreamId, TapId};
+use std::sync::Arc;
 
 /// The commit for which a blob is written: an output or a sum of `revision` at or before `time_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,16 +17,34 @@ pub struct BlobPurpose {
 }
 
 impl Checkpoint {
+    /// Returns the blobs that nodes keep, without those that its manifests list.
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        let listed_patches = self.patches.iter().filter(|patch| patch.manifest.is_none());
         self.live_flows
             .list_blobs()
-            .chain(self.patches.iter().flat_map(|patch| patch.list_blobs()))
+            .chain(listed_patches.flat_map(|patch| patch.list_blobs()))
+            .chain(self.list_local_manifests().map(|manifest| &manifest.blob))
             .chain(&self.open_hours)
+    }
+
+    pub fn list_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        (self.manifest.iter()).chain(self.patches.iter().flat_map(|patch| &patch.manifest))
+    }
+
+    fn list_local_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        self.list_manifests()
+            .filter(|manifest| !(self.is_evicted && manifest.is_uploaded))
+    }
+
+    /// Whether the object store has the live flows.
+    pub fn is_uploaded(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|manifest| manifest.is_uploaded)
     }
 
     /// Returns the size of one copy of the live flows.
     pub fn get_live_flow_bytes(&self) -> u64 {
-        self.live_flows.list_blobs().map(|blob| blob.length).sum()
+        let lengths = self.live_flows.list_blobs().map(|blob| blob.length);
+        (lengths.chain(self.manifest.iter().map(|manifest| manifest.live_flow_bytes))).sum()
     }
 
     /// Returns the batches of `stream`, saved or not, that a track reads if it continues from this checkpoint.
@@ -33,10 +55,15 @@ impl Checkpoint {
 }
 
 impl Track {
+    fn list_pending_patches(&self) -> impl Iterator<Item = &Arc<Patch>> {
+        self.steps.iter().flat_map(|step| &step.patches).chain(&self.patches)
+    }
+
     /// Returns the totals and sums that are not published yet, and the patches that no checkpoint includes.
     pub(super) fn list_result_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         let totals = self.spans.iter().flat_map(|span| span.totals.list_blobs());
-        let patches = self.steps.iter().flat_map(|step| &step.patches).chain(&self.patches);
+        let is_local = |patch: &&Arc<Patch>| patch.manifest.as_ref().is_none_or(|manifest| !manifest.is_uploaded);
+        let patches = self.list_pending_patches().filter(is_local);
         totals
             .chain(patches.flat_map(|patch| patch.list_blobs()))
             .chain(&self.open_hours)
@@ -48,6 +75,40 @@ impl ProcessingState {
     pub(crate) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         self.list_blobs_from(0)
             .chain(self.corrections.iter().flat_map(|correction| correction.list_blobs()))
+    }
+
+    /// Returns every manifest, also those that only the object store has. One can occur more than once.
+    pub fn list_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        (self
+            .live
+            .checkpoints
+            .values()
+            .flat_map(|checkpoint| checkpoint.list_manifests()))
+        .chain(self.list_working_manifests())
+    }
+
+    /// Returns the manifests whose blobs nodes keep. One can occur more than once.
+    pub fn list_local_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        (self
+            .live
+            .checkpoints
+            .values()
+            .flat_map(|checkpoint| checkpoint.list_local_manifests()))
+        .chain(self.list_working_manifests())
+    }
+
+    /// Returns the manifests of the running corrections, and of the patches that owners have yet to apply.
+    fn list_working_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
+        (self
+            .live
+            .list_pending_patches()
+            .flat_map(|patch| &patch.manifest)
+            .filter(|manifest| !manifest.is_uploaded))
+        .chain(
+            self.corrections
+                .iter()
+                .flat_map(|correction| correction.list_manifests()),
+        )
     }
 
     /// Returns the blobs that the next report or the recovery of an owner needs.
@@ -70,6 +131,9 @@ impl ProcessingState {
 
     /// Returns false once no later state can gain a reference to a blob that was written for `purpose`.
     pub fn may_commit_blob(&self, purpose: BlobPurpose) -> bool {
+        if purpose.revision == MANIFEST_REVISION {
+            return purpose.time_ms >= self.manifest_count;
+        }
         if let Some(correction) = self.find_correction(purpose.revision) {
             return purpose.time_ms > correction.get_joined_until_ms();
         }

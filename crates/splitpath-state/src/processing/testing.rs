@@ -181,6 +181,26 @@ impl StateFixture {
         .unwrap();
     }
 
+    /// Adds every planned manifest, and returns their contents by digest.
+    pub fn write_manifests(&mut self) -> BTreeMap<Digest, Manifest> {
+        let mut manifests = BTreeMap::new();
+        loop {
+            let Some(plan) = self.state.plan_manifests().next() else {
+                return manifests;
+            };
+            let content = plan.content.encode();
+            let digest = Digest::from_content(&content);
+            let blob = BlobRef {
+                digest,
+                length: content.len() as u64,
+                holders: Vec::from_iter(self.state.membership.members.keys().copied().take(2)),
+            };
+            let command = plan.create_command(&self.state, plan.content.create_reference(blob));
+            self.apply_processing(ProcessingCommand::Manifest(command)).unwrap();
+            manifests.insert(digest, plan.content);
+        }
+    }
+
     fn create_publication(&self, published_until_ms: u64) -> ArchiveCommand {
         let expected = self.state.archive.clone();
         ArchiveCommand {
@@ -300,7 +320,7 @@ impl StateFixture {
         let totals = vec![create_part(PartitionSet::all(), 0)];
         let patch = Patch {
             keys,
-            flows: Vec::new(),
+            ..Patch::default()
         };
         self.change_correction(
             id,

@@ -1,6 +1,7 @@
 //! The live work's progress through event time: its plan, commits and checkpoints.
 
 use super::coverage::{PartitionCommits, Patch};
+use super::manifest::ManifestRef;
 use super::plan::{InputCounters, LogPosition, PlanStep, Prefetch, StepBoundary};
 use crate::{Conflict, Rejection};
 use serde::{Deserialize, Serialize};
@@ -43,12 +44,18 @@ pub struct Checkpoint {
     pub wall_time_ms: u64,
     /// The stored size of the input of all earlier steps.
     pub planned_bytes: u64,
-    /// As the live track had them at this time.
+    /// As the live track had them at this time. Without parts once `manifest` has them.
     pub live_flows: PartitionCommits,
     /// What corrections have changed in them since, in order. The live track's own steps carry the same changes.
     pub patches: Vec<Arc<Patch>>,
     /// The sums of the hours that were open. Set when the span that ends here is summed.
     pub open_hours: StoredSums,
+    /// Has the live flows and the position. It is written once a later checkpoint is usable.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub manifest: Option<ManifestRef>,
+    /// Only the object store has its uploaded manifests and their blobs. `position` is empty, except at the floor.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub is_evicted: bool,
 }
 
 /// The sums of hours that are complete, and not yet published by their track.
@@ -114,7 +121,7 @@ impl Track {
 
     /// Returns a track that continues from the checkpoint for `from_ms`, with the unpublished hours before it.
     pub(super) fn restart_at(&self, revision: Revision, from_ms: u64, settings: &JoinSettings) -> Self {
-        let (start_ms, _) = self.find_checkpoint(from_ms);
+        let (start_ms, _) = self.find_restart_checkpoint(from_ms);
         let checkpoints = self
             .list_usable_checkpoints()
             .filter(|&(time_ms, _)| time_ms <= start_ms);
@@ -129,14 +136,30 @@ impl Track {
 
     /// Returns the newest usable checkpoint at or before `time_ms`, or else the oldest.
     pub fn find_checkpoint(&self, time_ms: u64) -> (u64, &Arc<Checkpoint>) {
-        self.list_usable_checkpoints()
-            .rfind(|&(checkpoint_ms, _)| checkpoint_ms <= time_ms)
+        self.list_usable_until(time_ms).next_back().unwrap_or(self.get_floor())
+    }
+
+    /// Like `find_checkpoint`, among the checkpoints whose position is in the control state.
+    pub fn find_restart_checkpoint(&self, time_ms: u64) -> (u64, &Arc<Checkpoint>) {
+        self.list_usable_until(time_ms)
+            .rfind(|(_, checkpoint)| !checkpoint.is_evicted)
             .unwrap_or(self.get_floor())
+    }
+
+    /// Returns the usable checkpoints whose position is in the control state, oldest first.
+    pub fn list_restart_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
+        let (floor_ms, _) = self.get_floor();
+        self.list_usable_checkpoints()
+            .filter(move |&(time_ms, checkpoint)| !checkpoint.is_evicted || time_ms == floor_ms)
     }
 
     /// Returns the checkpoints that are completely stored, oldest first.
     pub fn list_usable_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
-        let summed = self.checkpoints.range(..=self.summed_until_ms);
+        self.list_usable_until(u64::MAX)
+    }
+
+    fn list_usable_until(&self, time_ms: u64) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
+        let summed = self.checkpoints.range(..=self.summed_until_ms.min(time_ms));
         summed
             .filter(|(_, checkpoint)| checkpoint.live_flows.is_complete())
             .map(|(&time_ms, value)| (time_ms, value))
@@ -216,6 +239,7 @@ impl Track {
             } else {
                 Vec::new()
             },
+            ..Checkpoint::default()
         };
         self.checkpoints.insert(self.planned_until_ms, Arc::new(checkpoint));
     }
@@ -286,7 +310,7 @@ impl Track {
         self.steps.retain(|step| step.time_ms.start >= recovery_ms);
         self.checkpoints
             .retain(|&time_ms, checkpoint| time_ms > recovery_ms || checkpoint.live_flows.is_complete());
-        self.thin_checkpoints(cluster_version);
+        self.prune_checkpoints(cluster_version);
     }
 }
 

@@ -157,6 +157,18 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     live.append_step(step, &counters, plan.wall_time_ms, &state.membership.assignment)
 }
 
+/// Advances the floor to the checkpoint at `floor_ms`, which must have its position.
+pub(super) fn accept_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(), Conflict> {
+    // The coordinator may have chosen `floor_ms` before a reclassification was accepted.
+    if list_stale_policies(state)
+        .iter()
+        .any(|(time_ms, has_other_rules)| *has_other_rules && time_ms.start < floor_ms)
+    {
+        return Err(Conflict::Floor);
+    }
+    retention::advance_floor(state, floor_ms)
+}
+
 pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {
     state.processing.find_track(revision).ok_or(Conflict::Revision)?;
     match change {
@@ -182,14 +194,11 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
         }
         TrackChange::Publish { publication, .. } => publish_hours(state, publication)?,
         TrackChange::AdvanceFloor { floor_ms } => {
-            // The coordinator may have chosen `floor_ms` before a reclassification was accepted.
-            if list_stale_policies(state)
-                .iter()
-                .any(|(time_ms, has_other_rules)| *has_other_rules && time_ms.start < floor_ms)
-            {
-                return Err(Conflict::Floor.into());
-            }
-            retention::advance_floor(state, floor_ms)?;
+            let checkpoint = state.processing.live.checkpoints.get(&floor_ms);
+            checkpoint
+                .filter(|checkpoint| !checkpoint.is_evicted)
+                .ok_or(Conflict::Floor)?;
+            accept_floor(state, floor_ms)?;
         }
         TrackChange::DropSpareCheckpoints => state.processing.drop_spare_checkpoints(),
         TrackChange::Restart => state.processing.restart_live_track(u64::MAX, &state.settings.join),

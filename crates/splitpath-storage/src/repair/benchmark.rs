@@ -22,7 +22,12 @@ pub fn prepare_repair_round(state: &ClusterState, logs: BTreeMap<NodeId, Invento
     };
     let inventories: NodeInventories = logs.into_iter().map(create_inventory).collect();
     move || {
-        let deficits = find_deficits(state, &SavedData::new(state, &inventories), &inventories);
+        let deficits = find_deficits(
+            state,
+            &Default::default(),
+            &SavedData::new(state, Default::default(), &inventories),
+            &inventories,
+        );
         plan_transfers(deficits.iter(), &destinations, state).len()
     }
 }

@@ -2,6 +2,7 @@
 
 use super::blob_locations::list_additional_holders;
 use super::inventories::NodeInventories;
+use crate::manifests::ManifestIndexes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, Digest, NodeId, SequenceSet, StreamId};
 use splitpath_state::streams::{COPY_COUNT, StreamStatus};
@@ -16,10 +17,11 @@ pub(crate) struct SavedData {
     /// Held batches that a writer may have saved just before it stopped, without telling any node.
     tails: BTreeMap<StreamId, SequenceSet>,
     blobs: BTreeSet<(Digest, Vec<NodeId>)>,
+    manifests: ManifestIndexes,
 }
 
 impl SavedData {
-    pub fn new(state: &ClusterState, earlier_inventories: &NodeInventories) -> Self {
+    pub fn new(state: &ClusterState, manifests: ManifestIndexes, earlier_inventories: &NodeInventories) -> Self {
         let streams = &state.streams.streams;
         let mut batch_counts = BTreeMap::new();
         for (&stream_id, stream) in streams {
@@ -67,7 +69,13 @@ impl SavedData {
                 .list_blobs()
                 .map(|blob| (blob.digest, blob.holders.clone()))
                 .collect(),
+            manifests,
         }
+    }
+
+    fn has_blob(&self, blob: &BlobRef) -> bool {
+        self.blobs.contains(&(blob.digest, blob.holders.clone()))
+            || self.manifests.find_blobs(blob.digest).any(|saved| saved == *blob)
     }
 }
 
@@ -89,9 +97,14 @@ pub(crate) struct Deficit {
 
 /// Returns the deficits of `saved`, urgent ones first. `state` must not be older than that of any node in `inventories`,
 /// which may have deleted what has expired since.
-pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
+pub(crate) fn find_deficits(
+    state: &ClusterState,
+    manifests: &ManifestIndexes,
+    saved: &SavedData,
+    inventories: &NodeInventories,
+) -> Vec<Deficit> {
     let has_too_few_copies = create_deficit_check(&state.membership);
-    let mut deficits = find_blob_deficits(state, saved, inventories);
+    let mut deficits = find_blob_deficits(state, manifests, saved, inventories);
     let mut copies: BTreeMap<StreamId, Vec<(NodeId, &SequenceSet)>> = BTreeMap::new();
     for (&node, inventory) in inventories {
         inventory
@@ -144,32 +157,64 @@ pub(crate) fn find_deficits(state: &ClusterState, saved: &SavedData, inventories
     deficits
 }
 
-fn find_blob_deficits(state: &ClusterState, saved: &SavedData, inventories: &NodeInventories) -> Vec<Deficit> {
+/// Returns the blobs of `manifests` whose first holders alone may be too few. It is cheap for all others.
+fn list_suspect_blobs(
+    state: &ClusterState,
+    manifests: &ManifestIndexes,
+    inventories: &NodeInventories,
+) -> Vec<BlobRef> {
+    let members = &state.membership.members;
+    let has_two_zones = state.membership.has_two_zones();
+    let mut first_nodes_by_zone = BTreeMap::new();
+    let mut domains = BTreeMap::new();
+    for (&node, member) in members
+        .iter()
+        .filter(|(node, member)| member.is_active() && inventories.contains_key(node))
+    {
+        let zone_domain = *first_nodes_by_zone.entry(&member.profile.zone).or_insert(node);
+        domains.insert(node, if has_two_zones { zone_domain } else { node });
+    }
+    let mut blobs = manifests.list_exposed_blobs(|node| domains.get(&node).copied());
+    let missing_blobs = inventories.values().flat_map(|inventory| &inventory.missing_blobs);
+    blobs.extend(missing_blobs.flat_map(|&digest| manifests.find_blobs(digest)));
+    blobs
+}
+
+fn find_blob_deficits(
+    state: &ClusterState,
+    manifests: &ManifestIndexes,
+    saved: &SavedData,
+    inventories: &NodeInventories,
+) -> Vec<Deficit> {
     let additional_holders = list_additional_holders(inventories);
     let urgent: BTreeSet<_> = state.processing.list_recovery_blobs().map(|blob| blob.digest).collect();
     let has_too_few_copies = create_deficit_check(&state.membership);
+    let suspect_blobs = list_suspect_blobs(state, manifests, inventories);
     let mut visited = BTreeSet::new();
     let mut deficits = Vec::new();
-    for blob in state.list_blobs() {
-        if !saved.blobs.contains(&(blob.digest, blob.holders.clone())) || !visited.insert(blob.digest) {
-            continue;
-        }
-        let has_copy = |node: &&NodeId| {
+    for blob in state.list_blobs().chain(&suspect_blobs) {
+        let has_copy = |node: &NodeId| {
             inventories
                 .get(node)
                 .is_some_and(|inventory| !inventory.missing_blobs.contains(&blob.digest))
         };
-        let holders = blob
-            .holders
-            .iter()
-            .filter(has_copy)
-            .chain(additional_holders.get(&blob.digest).into_iter().flatten());
-        let holders = Vec::from_iter(holders.copied().collect::<BTreeSet<_>>());
+        let mut holders = Vec::from_iter(blob.holders.iter().copied().filter(has_copy));
+        holders.extend(additional_holders.get(&blob.digest).into_iter().flatten());
+        holders.sort_unstable();
+        holders.dedup();
+        if !has_too_few_copies(&holders) || !saved.has_blob(blob) || !visited.insert(blob.digest) {
+            continue;
+        }
+        // A node does not report a copy as additional if any manifest names it as a holder of the same content.
+        holders.extend((manifests.find_blobs(blob.digest).flat_map(|other| other.holders)).filter(has_copy));
+        holders.sort_unstable();
+        holders.dedup();
         if has_too_few_copies(&holders) {
+            let mut digests = manifests.find_manifests(blob.digest).chain([blob.digest]);
             deficits.push(Deficit {
                 data: StoredData::Blob(blob.clone()),
                 holders,
-                is_urgent: urgent.contains(&blob.digest),
+                is_urgent: digests.any(|digest| urgent.contains(&digest)),
             });
         }
     }

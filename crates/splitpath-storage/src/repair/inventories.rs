@@ -25,7 +25,7 @@ pub(crate) struct ReadInventory {
 
 define_rpc!(ReadInventory => NodeInventory, method = 230, lane = Control, access = Node);
 
-/// Blobs are listed only where the disk differs from the holders that the control state names.
+/// Blobs are listed only where the disk differs from the holders that the control state and its manifests name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeInventory {
     pub log: Inventory,
@@ -78,7 +78,8 @@ impl Storage {
         if leader.is_some_and(|leader| matches!(&request.peer, Peer::Node(name) if *name == leader.name)) {
             self.relay.lock().is_reached_by_leader = true;
         }
-        let is_readable = BTreeMap::from_iter(self.blob_store.list_blobs());
+        let manifests = self.wait_for_manifest_indexes(&state).await;
+        let mut is_readable = BTreeMap::from_iter(self.blob_store.list_blobs());
         let is_hung = self.is_disk_hung.load(Ordering::Relaxed);
         let mut inventory = NodeInventory {
             log: self.get_inventory(),
@@ -106,16 +107,19 @@ impl Storage {
                 inventory.silent_streams.insert(*stream_id);
             }
         }
+        is_readable.retain(|_, is_readable| *is_readable && !is_hung);
         for blob in state.list_blobs() {
-            match (
-                blob.holders.contains(&node),
-                !is_hung && is_readable.get(&blob.digest) == Some(&true),
-            ) {
+            match (blob.holders.contains(&node), is_readable.contains_key(&blob.digest)) {
                 (true, false) => inventory.missing_blobs.insert(blob.digest),
                 (false, true) => inventory.additional_blobs.insert(blob.digest),
                 _ => continue,
             };
         }
+        let own_blobs = BTreeSet::from_iter(manifests.list_own_blobs());
+        let missing_blobs = own_blobs.iter().filter(|digest| !is_readable.contains_key(digest));
+        inventory.missing_blobs.extend(missing_blobs.copied());
+        let unnamed_blobs = is_readable.into_keys().filter(|digest| !own_blobs.contains(digest));
+        (inventory.additional_blobs).extend(unnamed_blobs.filter(|&digest| manifests.may_list_blob(digest)));
         Ok(inventory)
     }
 }

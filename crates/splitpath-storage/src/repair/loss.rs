@@ -3,6 +3,7 @@
 use super::deficits::{Deficit, SavedData, StoredData};
 use super::inventories::NodeInventories;
 use super::lost_batches::find_saved_totals;
+use crate::manifests::ManifestIndexes;
 use crate::{Storage, fetch_saved_prefix};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,7 @@ pub(crate) fn list_unreadable_nodes(
 /// reachable. Without that checkpoint, hours of work could be repeated while those nodes only reboot.
 pub(super) fn find_replaceable_results(
     state: &ClusterState,
+    manifests: &ManifestIndexes,
     inventories: &NodeInventories,
     deficits: &[Deficit],
 ) -> Option<LostData> {
@@ -69,8 +71,10 @@ pub(super) fn find_replaceable_results(
             StoredData::Batches { .. } => return None,
             StoredData::Blob(blob) => {
                 let is_down = |&node: &_| !state.membership.is_up(node) && !inventories.contains_key(&node);
-                lost.blobs
-                    .extend((deficit.is_urgent && blob.holders.iter().all(is_down)).then_some(blob.digest));
+                if deficit.is_urgent && blob.holders.iter().all(is_down) {
+                    lost.blobs
+                        .extend(manifests.find_manifests(blob.digest).chain([blob.digest]));
+                }
             }
         }
     }
@@ -133,6 +137,7 @@ impl Storage {
     pub(crate) async fn find_lost_data(
         &self,
         state: &ClusterState,
+        manifests: &ManifestIndexes,
         saved: &SavedData,
         inventories: &NodeInventories,
         deficits: &[Deficit],
@@ -151,7 +156,9 @@ impl Storage {
         let mut lost = no_loss.clone();
         for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
             match &deficit.data {
-                StoredData::Blob(blob) => drop(lost.blobs.insert(blob.digest)),
+                StoredData::Blob(blob) => lost
+                    .blobs
+                    .extend(manifests.find_manifests(blob.digest).chain([blob.digest])),
                 StoredData::Batches { stream, sequences } => {
                     let known = lost.batches.entry(*stream).or_default();
                     *known = known.union(sequences);

@@ -98,14 +98,19 @@ impl Repair {
     /// Returns whether it changed anything.
     async fn run_round(&mut self, storage: &Storage) -> Result<bool> {
         let state = storage.control.get_state();
-        let saved = SavedData::new(&state, &self.inventories);
+        let saved = SavedData::new(
+            &state,
+            storage.wait_for_manifest_indexes(&state).await,
+            &self.inventories,
+        );
         let inventories = fetch_inventories(&storage.environment, &state).await;
         *storage.additional_holders.lock() = blob_locations::list_additional_holders(&inventories);
         let state = storage.control.fetch_state().await?;
         let previous_inventories = std::mem::replace(&mut self.inventories, inventories);
         self.slow_nodes
             .record_round(&state.membership, previous_inventories, &self.inventories);
-        let mut deficits = find_deficits(&state, &saved, &self.inventories);
+        let manifests = storage.wait_for_manifest_indexes(&state).await;
+        let mut deficits = find_deficits(&state, &manifests, &saved, &self.inventories);
         let lacks_data = deficits
             .iter()
             .any(|deficit| deficit.is_urgent && deficit.holders.is_empty());
@@ -113,7 +118,7 @@ impl Repair {
         let mut status = ReplicationStatus::new(&state, &self.inventories, &deficits);
         let has_every_inventory = status.unreachable_nodes.is_empty();
         let lost = storage
-            .find_lost_data(&state, &saved, &self.inventories, &deficits)
+            .find_lost_data(&state, &manifests, &saved, &self.inventories, &deficits)
             .await;
         if let Ok(Some(lost)) = &lost
             && let Ok(Some(loss)) = storage.describe_loss(&state, &self.inventories, lost.clone()).await
@@ -122,7 +127,7 @@ impl Repair {
         }
         *storage.replication_status.lock() = Some(status);
         let lost = lost?.filter(|lost| loss::list_unreadable_nodes(&state, &self.inventories, lost).is_empty());
-        let lost = lost.or_else(|| loss::find_replaceable_results(&state, &self.inventories, &deficits));
+        let lost = lost.or_else(|| loss::find_replaceable_results(&state, &manifests, &self.inventories, &deficits));
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self

@@ -122,6 +122,16 @@ pub fn create_prefix(batch_count: u64) -> SavedPrefix {
         .unwrap_or_default()
 }
 
+/// Returns once `is_done` holds.
+pub async fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let poll_condition = async {
+        while !is_done() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_condition).await.unwrap();
+}
+
 impl StorageNode {
     pub async fn change_streams(&self, command: StreamsCommand) {
         self.control.propose(Command::Streams(command)).await.unwrap();

@@ -2,4 +2,5 @@
 
 mod blobs;
 mod cluster;
+mod manifests;
 mod streams;

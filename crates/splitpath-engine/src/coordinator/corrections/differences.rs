@@ -82,7 +82,13 @@ impl<'a> DifferenceReader<'a> {
             .results
             .iter()
             .filter(|result| from_ms < result.end_ms && result.end_ms <= until_ms);
-        let blobs: Vec<_> = results.flat_map(|result| result.totals.clone()).collect();
+        let mut blobs = Vec::new();
+        for result in results {
+            match &result.totals_manifest {
+                Some(manifest) => blobs.extend(self.services.storage.read_manifest(manifest).await?.totals),
+                None => blobs.extend_from_slice(&result.totals),
+            }
+        }
         if !blobs.is_empty() {
             let totals = sum_totals(self.services, blobs).await?;
             let mut added = std::mem::take(&mut self.differences.added);

@@ -134,10 +134,9 @@ impl Coordinator {
                 anyhow::Ok(Vec::from_iter(pages.into_iter().map(|((), list)| list)))
             },
         );
-        let patched_parts = correction
-            .get_last_patch()
-            .map(|patch| patch.keys.clone())
-            .unwrap_or_default();
+        let patches = Vec::from_iter(correction.get_last_patch().cloned());
+        let patches = services.storage.expand_patches(&patches).await?;
+        let patched_parts = Vec::from_iter(patches.iter().flat_map(|patch| patch.keys.clone()));
         let patched_lists = stream::iter(patched_parts)
             .map(|part| async move { Ok(vec![services.storage.get_blob(&part.blob).await?]) });
         let mut results = changed_lists

@@ -40,8 +40,7 @@ fn get_max_filtered_key_count(state: &ClusterState, config: &EngineConfig) -> u6
 
 /// Returns the number of keys that differ at the end of the last complete stage.
 pub(super) fn count_patched_keys(correction: &Correction) -> u64 {
-    let parts = correction.get_last_patch().into_iter().flat_map(|patch| &patch.keys);
-    parts.map(|part| part.blob.length / ENCODED_KEY_BYTES as u64).sum()
+    correction.get_last_patch().map_or(0, |patch| patch.get_key_bytes()) / ENCODED_KEY_BYTES as u64
 }
 
 /// Whether a replay of the live track can replace `correction`, and costs less. `late` is the sum of its blocks.

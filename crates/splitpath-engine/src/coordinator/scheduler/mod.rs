@@ -7,11 +7,12 @@ mod tests;
 
 use super::Coordinator;
 use crate::services::Retry;
+use anyhow::Result;
 use decisions::{Conditions, Scheduler};
 use quorum_period::QuorumPeriod;
 use splitpath_record::time::format_time;
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{ProcessingCommand, TrackChange};
+use splitpath_state::processing::{ManifestCommand, ProcessingCommand, TrackChange};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -29,7 +30,6 @@ impl Coordinator {
             let state = states.borrow_and_update().clone();
             let conditions = self.observe_conditions(&state, &mut quorum_period);
             let command = scheduler.choose_command(&state, &conditions);
-            drop(state);
             if let Some(command) = command {
                 match &command {
                     ProcessingCommand::Track {
@@ -46,15 +46,11 @@ impl Coordinator {
                     ProcessingCommand::StartCorrection(scope) => tracing::info!(?scope, "starting a correction"),
                     _ => {}
                 }
-                retry
-                    .check_result(
-                        self.services
-                            .propose_command(command)
-                            .await
-                            .and_then(|outcome| Ok(outcome?)),
-                    )
-                    .await;
+                let result = self.propose_decision(&state, command).await;
+                drop(state);
+                retry.check_result(result).await;
             } else {
+                drop(state);
                 retry.check_result(Ok(())).await;
             }
             let delay = self.services.environment.host.align_delay(TICK_INTERVAL);
@@ -62,6 +58,24 @@ impl Coordinator {
                 return;
             }
         }
+    }
+
+    /// Proposes `command`, which was chosen for `state`. A new floor that is evicted gets its position back.
+    async fn propose_decision(&self, state: &ClusterState, mut command: ProcessingCommand) -> Result<()> {
+        if let ProcessingCommand::Track {
+            revision,
+            change: TrackChange::AdvanceFloor { floor_ms },
+        } = command
+            && let checkpoint = &state.processing.live.checkpoints[&floor_ms]
+            && let Some(manifest) = checkpoint.manifest.as_ref().filter(|_| checkpoint.is_evicted)
+        {
+            command = ProcessingCommand::Manifest(ManifestCommand::AdvanceFloor {
+                revision,
+                floor_ms,
+                position: self.services.storage.read_manifest(manifest).await?.position,
+            });
+        }
+        Ok(self.services.propose_command(command).await??)
     }
 
     fn observe_conditions(&self, state: &ClusterState, quorum_period: &mut QuorumPeriod) -> Conditions {

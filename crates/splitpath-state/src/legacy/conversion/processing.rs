@@ -49,6 +49,7 @@ pub(super) fn convert_processing(
         queued_at_ms: 0..=0,
     };
     let mut state = ProcessingState {
+        manifest_count: 0,
         planned_prefixes: Default::default(),
         counted_until_ms: old.live.planned_until_ms,
         live: old.live.into(),
@@ -227,6 +228,8 @@ impl From<CheckpointV1> for Checkpoint {
             wall_time_ms,
             planned_bytes,
             live_flows,
+            manifest: None,
+            is_evicted: false,
             patches: Vec::new(),
             open_hours,
         }
