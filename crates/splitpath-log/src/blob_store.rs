@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -21,6 +22,8 @@ pub struct BlobStore {
     directory: Arc<PathBuf>,
     min_direct_io_bytes: u64,
     files: Arc<Mutex<BTreeMap<Digest, BlobFile>>>,
+    /// The sum of the lengths of `files`. Every append checks it.
+    disk_bytes: Arc<AtomicU64>,
     /// Held during a rename or a removal, so that a removal never takes a newer write of the same blob.
     name_lock: Arc<Mutex<()>>,
 }
@@ -41,6 +44,7 @@ impl BlobStore {
             directory: directory.into(),
             min_direct_io_bytes,
             files: Arc::default(),
+            disk_bytes: Arc::default(),
             name_lock: Arc::default(),
         };
         let result = store.run_blocking(Self::load_directory).await;
@@ -61,7 +65,7 @@ impl BlobStore {
                     read_error: length.as_ref().err().map(io::Error::kind),
                     length: length.unwrap_or(0),
                 };
-                self.files.lock().insert(digest, file);
+                self.set_file(digest, Some(file));
             } else if name.ends_with(TEMPORARY_SUFFIX) {
                 disk.remove_file(&path)?;
             }
@@ -91,13 +95,8 @@ impl BlobStore {
                 })
                 .inspect_err(|_| drop(disk.remove_file(&temporary_path)))?;
             disk.sync_directory(&store.directory)?;
-            store.files.lock().insert(
-                digest,
-                BlobFile {
-                    length,
-                    read_error: None,
-                },
-            );
+            let read_error = None;
+            store.set_file(digest, Some(BlobFile { length, read_error }));
             Ok(())
         });
         result
@@ -123,7 +122,8 @@ impl BlobStore {
         let result = result.await;
         self.files.lock().entry(digest).and_modify(|file| {
             file.read_error = result.as_ref().err().map(io::Error::kind);
-            file.length = result.as_ref().map_or(file.length, |content| content.len() as u64);
+            let length = result.as_ref().map_or(file.length, |content| content.len() as u64);
+            self.replace_length(std::mem::replace(&mut file.length, length), length);
         });
         result.with_context(|| format!("cannot read {}", self.get_path(digest).display()))
     }
@@ -166,7 +166,19 @@ impl BlobStore {
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.files.lock().values().map(|file| file.length).sum()
+        self.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    fn set_file(&self, digest: Digest, file: Option<BlobFile>) {
+        let mut files = self.files.lock();
+        let old_length = files.remove(&digest).map_or(0, |old| old.length);
+        self.replace_length(old_length, file.as_ref().map_or(0, |file| file.length));
+        files.extend(file.map(|file| (digest, file)));
+    }
+
+    fn replace_length(&self, old_length: u64, length: u64) {
+        self.disk_bytes
+            .fetch_add(length.wrapping_sub(old_length), Ordering::Relaxed);
     }
 
     /// Removes each of `digests` for which `is_unused` holds. A write that starts after that check is not affected.
@@ -180,7 +192,7 @@ impl BlobStore {
                 let _names = store.name_lock.lock();
                 if is_unused(digest) {
                     remove_file_if_present(&*store.environment.disk, &store.get_path(digest))?;
-                    store.files.lock().remove(&digest);
+                    store.set_file(digest, None);
                 }
             }
             store.environment.disk.sync_directory(&store.directory)

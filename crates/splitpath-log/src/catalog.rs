@@ -6,10 +6,15 @@ use crate::frame::{FrameBounds, LogEntry};
 use crate::index::{SegmentIndex, SegmentSummary, StreamSummary};
 use crate::inventory::StreamInventory;
 use crate::segment::SegmentId;
+use crate::sequence_index::SequenceIndex;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{SavedPrefix, SequenceSet, StreamId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use tokio::sync::watch;
+
+/// The number of segments that an expiry changes while it holds the locks of the log.
+pub(crate) const SEGMENTS_PER_LOCK: usize = 512;
 
 pub(crate) enum Segment {
     /// The active segment, or one whose index file could not be written.
@@ -55,29 +60,22 @@ impl Segment {
             .collect()
     }
 
-    /// Removes the batches in `removed`, and returns whether the segment had any.
-    fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) -> bool {
-        let mut is_changed = false;
-        let mut shrink_summary = |stream: &StreamId, summary: &mut StreamSummary| {
-            if let Some(sequences) = removed
-                .get(stream)
-                .filter(|sequences| !summary.held.is_disjoint(sequences))
-            {
-                summary.held = summary.held.difference(sequences);
-                is_changed = true;
-            }
-        };
+    pub fn has_batches(&self) -> bool {
+        self.list_streams().any(|(_, summary)| !summary.held.is_empty())
+    }
+
+    pub fn find_stream(&self, stream: StreamId) -> Option<&StreamSummary> {
+        let mut streams = self.list_streams();
+        streams.find_map(|(other, summary)| (*other == stream).then_some(summary))
+    }
+
+    fn find_stream_mut(&mut self, stream: StreamId) -> Option<&mut StreamSummary> {
         match self {
-            Self::IndexInMemory(index) => index
-                .summary
-                .streams
-                .iter_mut()
-                .for_each(|entry| shrink_summary(entry.0, entry.1)),
-            Self::IndexOnDisk { streams, .. } => streams
-                .iter_mut()
-                .for_each(|(stream, summary)| shrink_summary(stream, summary)),
+            Self::IndexInMemory(index) => index.summary.streams.get_mut(&stream),
+            Self::IndexOnDisk { streams, .. } => {
+                (streams.iter_mut()).find_map(|(other, summary)| (*other == stream).then_some(summary))
+            }
         }
-        is_changed
     }
 
     pub fn list_streams(&self) -> impl Iterator<Item = (&StreamId, &StreamSummary)> {
@@ -104,7 +102,13 @@ pub(crate) struct StreamState {
 
 #[derive(Default)]
 pub(crate) struct SegmentCatalog {
-    pub segments: BTreeMap<SegmentId, Segment>,
+    segments: BTreeMap<SegmentId, Segment>,
+    /// The held batches of `segments`.
+    pub sequence_index: SequenceIndex,
+    /// The size of the files of `segments`.
+    pub disk_bytes: u64,
+    /// Those of `segments` that hold no batch.
+    pub empty_segments: BTreeSet<SegmentId>,
     pub streams: BTreeMap<StreamId, StreamState>,
     /// The segments with expired batches that have not been considered for deletion yet.
     pub shrunk_segments: BTreeSet<SegmentId>,
@@ -122,6 +126,16 @@ pub(crate) struct SegmentCatalog {
 }
 
 impl SegmentCatalog {
+    pub fn get_segments(&self) -> &BTreeMap<SegmentId, Segment> {
+        &self.segments
+    }
+
+    /// Returns those of `sequences` that segment `id` holds.
+    pub fn find_held(&self, id: SegmentId, stream: StreamId, sequences: &SequenceSet) -> SequenceSet {
+        let summary = self.segments[&id].find_stream(stream);
+        summary.map_or_else(SequenceSet::default, |summary| summary.held.intersection(sequences))
+    }
+
     pub fn describe_streams(&self) -> BTreeMap<StreamId, StreamInventory> {
         let describe_stream = |state: &StreamState| StreamInventory {
             held: state.held.clone(),
@@ -138,16 +152,34 @@ impl SegmentCatalog {
     }
 
     /// See [`Log::limit_block_count`](crate::Log::limit_block_count).
-    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
-        let summaries = self
-            .segments
-            .values()
-            .flat_map(Segment::list_streams)
-            .filter(|(other, _)| **other == stream);
+    pub fn limit_block_count(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        time_ms: &Range<u64>,
+        max_block_count: u64,
+    ) -> SequenceSet {
         let mut block_counts = BTreeMap::<u64, u64>::new();
-        for (_, summary) in summaries {
-            if let Some(first_sequence) = summary.held.intersection(sequences).iter().next() {
-                *block_counts.entry(first_sequence).or_default() += summary.block_count;
+        let mut counted_segments = BTreeSet::new();
+        let (mut previous_start, mut counted_block_count) = (0, 0);
+        for (start, id) in self.sequence_index.list_entries(stream, sequences) {
+            // The segments with the first batches before `start` are all counted.
+            if std::mem::replace(&mut previous_start, start) != start
+                && counted_block_count > max_block_count
+                && block_counts.len() > 1
+                && block_counts
+                    .last_key_value()
+                    .is_some_and(|(&sequence, _)| sequence < start)
+            {
+                break;
+            }
+            if counted_segments.insert(id)
+                && let Some(first_sequence) = self.find_held(id, stream, sequences).iter().next()
+                && let Some(summary) = self.segments[&id].find_stream(stream)
+            {
+                let block_count = summary.estimate_row_count(time_ms);
+                *block_counts.entry(first_sequence).or_default() += block_count;
+                counted_block_count += block_count;
             }
         }
         let mut total_count = 0;
@@ -183,25 +215,98 @@ impl SegmentCatalog {
         state.stored_prefix = state.stored_prefix.max(Some((prefix.batch_count, id)));
     }
 
-    /// Removes the batches in `removed`, and the streams that it covers completely.
-    pub fn remove_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) {
-        let segments = self.segments.iter_mut();
-        self.shrunk_segments
-            .extend(segments.filter_map(|(id, segment)| segment.remove_batches(removed).then_some(*id)));
-        self.recompute_streams();
+    /// Removes the batches of `removed` from about [`SEGMENTS_PER_LOCK`] segments. Once none is held, it also removes
+    /// the streams that `removed` covers completely, and returns true.
+    pub fn remove_next_batches(&mut self, removed: &BTreeMap<StreamId, SequenceSet>) -> bool {
+        let mut segment_count = 0;
+        for (&stream, sequences) in removed {
+            let held = self
+                .streams
+                .get(&stream)
+                .map(|state| state.held.intersection(sequences));
+            if let Some(held) = held.filter(|held| !held.is_empty()) {
+                let sequences = self
+                    .sequence_index
+                    .limit_segment_count(stream, &held, SEGMENTS_PER_LOCK);
+                segment_count += self.remove_batches(stream, &sequences);
+                if segment_count >= SEGMENTS_PER_LOCK || sequences != held {
+                    return false;
+                }
+            }
+        }
         self.damaged_batches
             .retain(|(stream, sequence), _| removed.get(stream).is_none_or(|removed| !removed.contains(*sequence)));
         self.streams
             .retain(|stream, _| removed.get(stream).is_none_or(|sequences| sequences.len() < u64::MAX));
+        self.changes.send_replace(());
+        true
+    }
+
+    /// Removes the held `sequences` from all segments, and returns the number of visited segments.
+    fn remove_batches(&mut self, stream: StreamId, sequences: &SequenceSet) -> usize {
+        let ids = self.sequence_index.find_segments(stream, sequences);
+        for &id in &ids {
+            let segment = self
+                .segments
+                .get_mut(&id)
+                .expect("the index has only existing segments");
+            let summary = segment.find_stream_mut(stream);
+            if let Some(summary) = summary.filter(|summary| !summary.held.is_disjoint(sequences)) {
+                self.sequence_index.remove_batches(stream, &summary.held, id);
+                summary.held = summary.held.difference(sequences);
+                self.sequence_index.insert_batches(stream, &summary.held, id);
+                self.shrunk_segments.insert(id);
+                self.empty_segments.extend((!segment.has_batches()).then_some(id));
+            }
+        }
+        self.record_lost_batches(stream, sequences);
+        ids.len()
+    }
+
+    /// Records that no segment holds `sequences` any more.
+    fn record_lost_batches(&mut self, stream: StreamId, sequences: &SequenceSet) {
+        if let Some(state) = self.streams.get_mut(&stream).filter(|_| !sequences.is_empty()) {
+            state.held = state.held.difference(sequences);
+            state.lost_until = state.lost_until.max(sequences.get_bounds().end);
+        }
+    }
+
+    /// Adds, replaces or, with `None`, removes segment `id`. The caller signals any change of the held batches.
+    pub fn set_segment(&mut self, id: SegmentId, segment: Option<Segment>) {
+        let previous = self.segments.remove(&id);
+        self.disk_bytes -= previous.as_ref().map_or(0, Segment::get_disk_bytes);
+        self.empty_segments.remove(&id);
+        let previously_held = previous.as_ref().map(Segment::list_held).unwrap_or_default();
+        for (stream, held) in &previously_held {
+            self.sequence_index.remove_batches(*stream, held, id);
+        }
+        if let Some(segment) = segment {
+            for (stream, held) in segment.list_held() {
+                self.sequence_index.insert_batches(stream, &held, id);
+                let state = self.streams.entry(stream).or_default();
+                held.ranges()
+                    .iter()
+                    .for_each(|range| state.held.insert_range(range.clone()));
+            }
+            self.disk_bytes += segment.get_disk_bytes();
+            self.empty_segments.extend((!segment.has_batches()).then_some(id));
+            self.segments.insert(id, segment);
+        }
+        for (stream, mut lost) in previously_held {
+            for other_id in self.sequence_index.find_segments(stream, &lost) {
+                lost = lost.difference(&self.find_held(other_id, stream, &lost));
+            }
+            self.record_lost_batches(stream, &lost);
+        }
     }
 
     /// Removes a segment whose batches are all expired or moved.
     pub fn remove_segment(&mut self, id: SegmentId) {
-        self.segments.remove(&id);
+        self.set_segment(id, None);
         self.shrunk_segments.remove(&id);
         self.partly_expired_segments.remove(&id);
         self.unreadable_segments.remove(&id);
-        self.recompute_streams();
+        self.changes.send_replace(());
     }
 
     /// Indexes a synced frame of the active segment.
@@ -213,10 +318,17 @@ impl SegmentCatalog {
         let Segment::IndexInMemory(index) = segment else {
             unreachable!("a sealed segment is never appended to")
         };
+        self.disk_bytes += bounds.end - index.summary.length;
         id.with_schema(|| index.add_frame(entry, bounds));
         match entry {
-            LogEntry::SavedPrefix { stream, prefix } => self.add_stored_prefix(id, *stream, prefix),
+            LogEntry::SavedPrefix { stream, prefix } => {
+                self.empty_segments.extend((!segment.has_batches()).then_some(id));
+                self.add_stored_prefix(id, *stream, prefix);
+            }
             &LogEntry::Batch { stream, sequence, .. } => {
+                self.empty_segments.remove(&id);
+                self.sequence_index
+                    .insert_batches(stream, &(sequence..sequence + 1).into(), id);
                 let state = self.streams.entry(stream).or_default();
                 if sequence != state.held.get_bounds().end || sequence < state.saved_prefix.batch_count {
                     self.changes.send_replace(());
@@ -224,34 +336,5 @@ impl SegmentCatalog {
                 state.held.insert_range(sequence..sequence + 1);
             }
         }
-    }
-
-    /// Recomputes the held batches from the segments.
-    pub fn recompute_streams(&mut self) {
-        let mut previously_held = BTreeMap::new();
-        for (stream, state) in &mut self.streams {
-            previously_held.insert(*stream, std::mem::take(&mut state.held));
-        }
-        for (stream, summary) in self
-            .segments
-            .values()
-            .flat_map(Segment::list_streams)
-            .filter(|entry| !entry.1.held.is_empty())
-        {
-            let state = self.streams.entry(*stream).or_default();
-            summary
-                .held
-                .ranges()
-                .iter()
-                .for_each(|range| state.held.insert_range(range.clone()));
-        }
-        for (stream, state) in &mut self.streams {
-            let lost = previously_held
-                .get(stream)
-                .map(|held| held.difference(&state.held))
-                .unwrap_or_default();
-            state.lost_until = state.lost_until.max(lost.get_bounds().end);
-        }
-        self.changes.send_replace(());
     }
 }

@@ -1,10 +1,12 @@
 //! Deletes expired batches: whole segments where possible, else after moving the batches that remain.
 
+use crate::catalog::SEGMENTS_PER_LOCK;
 use crate::index::IndexSection;
 use crate::log::Shared;
 use crate::requests::Expiry;
 use crate::segment::SegmentId;
 use anyhow::{Context, Result};
+use parking_lot::{MutexGuard, RwLockWriteGuard};
 use splitpath_record::{SequenceSet, StreamId};
 use splitpath_runtime::Disk;
 use std::collections::BTreeSet;
@@ -19,25 +21,26 @@ const MIN_RESCAN_COUNT: u32 = 16;
 impl Shared {
     pub(crate) fn expire_batches(&self, expiry: &Expiry) -> Result<()> {
         let catalog = &self.reader.catalog;
-        let empty_segments: Vec<_> = {
-            let _writer = self.writer.lock();
+        let empty_segments: Vec<_> = loop {
+            let writer = self.writer.lock();
             let mut catalog = catalog.write();
-            catalog.remove_batches(&expiry.sequences);
-            // An unreadable segment may hold more than is known. It stays until the rest of it has expired.
-            let is_known = |id: &SegmentId| {
-                let is_permanent = catalog.rescan_counts.get(id) >= Some(&MIN_RESCAN_COUNT);
-                !catalog.unreadable_segments.contains(id) || (is_permanent && catalog.shrunk_segments.contains(id))
-            };
-            let segments = catalog
-                .segments
-                .iter()
-                .filter(|(_, segment)| segment.list_held().is_empty());
-            segments.map(|(id, _)| *id).filter(is_known).collect()
+            if catalog.remove_next_batches(&expiry.sequences) {
+                // An unreadable segment may hold more than is known. It stays until the rest of it has expired.
+                let is_known = |id: &SegmentId| {
+                    let is_permanent = catalog.rescan_counts.get(id) >= Some(&MIN_RESCAN_COUNT);
+                    !catalog.unreadable_segments.contains(id) || (is_permanent && catalog.shrunk_segments.contains(id))
+                };
+                break catalog.empty_segments.iter().copied().filter(is_known).collect();
+            }
+            RwLockWriteGuard::unlock_fair(catalog);
+            MutexGuard::unlock_fair(writer);
         };
         // Empty segments go first, because moving batches needs free space.
         // On a full disk, one that needs a write must not keep the others.
-        let results = Vec::from_iter(empty_segments.into_iter().map(|id| self.compact_segment(id, expiry)));
-        results.into_iter().collect::<Result<()>>()?;
+        let groups = empty_segments.chunks(SEGMENTS_PER_LOCK);
+        Vec::from_iter(groups.map(|ids| self.compact_segments(ids, expiry)))
+            .into_iter()
+            .collect::<Result<()>>()?;
         if expiry.compacts_all || expiry.blocks != catalog.read().expired_blocks {
             self.find_expired_blocks(expiry)?;
         }
@@ -52,7 +55,7 @@ impl Shared {
         };
         for id in shrunk_segments {
             if expiry.compacts_all || self.is_mostly_expired(id, expiry)? {
-                self.compact_segment(id, expiry)?;
+                self.compact_segments(&[id], expiry)?;
             } else {
                 catalog.write().partly_expired_segments.insert(id);
             }
@@ -64,7 +67,13 @@ impl Shared {
     /// Adds the segments whose held batches have expired blocks to the shrunk ones.
     fn find_expired_blocks(&self, expiry: &Expiry) -> Result<()> {
         let catalog = &self.reader.catalog;
-        let segments = Vec::from_iter(catalog.read().segments.keys().copied());
+        let mut segments = BTreeSet::new();
+        for (&stream, expired) in &expiry.blocks {
+            let sequences = expired
+                .sequences
+                .union(&expired.withdrawn.iter().map(|(end, _)| 0..*end).collect());
+            segments.append(&mut catalog.read().sequence_index.find_segments(stream, &sequences));
+        }
         for id in segments {
             let is_readable = !catalog.read().unreadable_segments.contains(&id);
             if is_readable && self.count_expired_block_bytes(id, expiry)? > 0 {
@@ -77,7 +86,7 @@ impl Shared {
 
     fn count_expired_block_bytes(&self, id: SegmentId, expiry: &Expiry) -> Result<u64> {
         let mut candidates = Vec::new();
-        for (&stream, summary) in self.reader.catalog.read().segments[&id].list_streams() {
+        for (&stream, summary) in self.reader.catalog.read().get_segments()[&id].list_streams() {
             let Some(expired) = expiry.blocks.get(&stream) else {
                 continue;
             };
@@ -111,7 +120,7 @@ impl Shared {
 
     /// Moving the rest of such a segment writes no more bytes than it frees.
     fn is_mostly_expired(&self, id: SegmentId, expiry: &Expiry) -> Result<bool> {
-        let length = self.reader.catalog.read().segments[&id].get_length();
+        let length = self.reader.catalog.read().get_segments()[&id].get_length();
         let mut held_bytes = 0;
         for (stream, held) in self.list_held(id) {
             held_bytes += self.reader.count_frame_bytes(stream, &held)?;
@@ -120,12 +129,34 @@ impl Shared {
     }
 
     fn list_held(&self, id: SegmentId) -> Vec<(StreamId, SequenceSet)> {
-        self.reader.catalog.read().segments[&id].list_held()
+        self.reader.catalog.read().get_segments()[&id].list_held()
     }
 
-    /// Appends the held batches of segment `id` and the prefixes of unsealed streams again, then deletes it.
-    fn compact_segment(&self, id: SegmentId, expiry: &Expiry) -> Result<()> {
-        self.writer.lock().close_segment(id);
+    /// Appends the held batches of the segments `ids` and the prefixes of unsealed streams again, then deletes those
+    /// segments. One that fails does not keep the others, and its error is returned.
+    fn compact_segments(&self, ids: &[SegmentId], expiry: &Expiry) -> Result<()> {
+        let mut writer = self.writer.lock();
+        ids.iter().for_each(|&id| writer.close_segment(id));
+        drop(writer);
+        let mut result = Ok(());
+        let mut ids = ids.to_vec();
+        let mut check_result = |outcome: Result<()>| {
+            let is_ok = outcome.is_ok();
+            result = std::mem::replace(&mut result, Ok(())).and(outcome);
+            is_ok
+        };
+        ids.retain(|&id| check_result(self.move_batches(id, expiry)));
+        let mut writer = self.writer.lock();
+        ids.retain(|&id| check_result(writer.rewrite_prefixes(id, &expiry.unsealed_streams)));
+        drop(writer);
+        ids.retain(|&id| check_result(self.remove_files(id)));
+        let _writer = self.writer.lock();
+        let mut catalog = self.reader.catalog.write();
+        ids.into_iter().for_each(|id| catalog.remove_segment(id));
+        result
+    }
+
+    fn move_batches(&self, id: SegmentId, expiry: &Expiry) -> Result<()> {
         for (stream, mut unmoved) in self.list_held(id) {
             while !unmoved.is_empty() {
                 let mut batches = self.reader.read_batches(stream, &unmoved, MOVE_BYTES)?;
@@ -138,15 +169,15 @@ impl Shared {
                 self.writer.lock().rewrite_batches(stream, batches)?;
             }
         }
-        self.writer.lock().rewrite_prefixes(id, &expiry.unsealed_streams)?;
+        Ok(())
+    }
 
+    fn remove_files(&self, id: SegmentId) -> Result<()> {
         let directory = &self.reader.directory;
         for path in [directory.get_index_path(id), directory.get_segment_path(id)] {
             remove_file_if_present(&*directory.disk, &path)
                 .with_context(|| format!("cannot remove {}", path.display()))?;
         }
-        let _writer = self.writer.lock();
-        self.reader.catalog.write().remove_segment(id);
         Ok(())
     }
 }

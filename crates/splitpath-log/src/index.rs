@@ -12,7 +12,7 @@ use splitpath_record::{
 };
 use splitpath_runtime::{Disk, File, OpenMode};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,6 +20,9 @@ use std::sync::Arc;
 const MAX_ROW_BYTES: usize = 4 << 20;
 /// Every query decodes the whole section table. Sparse input has a section for almost every record.
 const MAX_SECTION_COUNT: usize = 1 << 14;
+
+/// What a query pays for a segment that it need not read, in rows.
+const SKIPPED_SEGMENT_ROW_COUNT: u64 = 4;
 
 /// Each row of a section is a sequence number and a value of the type named here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +59,18 @@ pub(crate) struct StreamSummary {
 }
 
 impl StreamSummary {
+    /// Returns about how many block and quality rows a query of `time_ms` reads.
+    pub fn estimate_row_count(&self, time_ms: &Range<u64>) -> u64 {
+        let sections = IndexSection::Slice(time_ms.start)..=IndexSection::Slice(time_ms.end.saturating_sub(1));
+        let block_count = if self.may_have_rows(&sections) {
+            self.block_count
+        } else {
+            0
+        };
+        let quality_count = if self.has_quality_rows { self.held.len() } else { 0 };
+        block_count.max(2 * quality_count).max(SKIPPED_SEGMENT_ROW_COUNT)
+    }
+
     /// Returns false if the segment certainly has no row in `sections`, which are all of one kind.
     pub fn may_have_rows(&self, sections: &RangeInclusive<IndexSection>) -> bool {
         match *sections.start() {

@@ -21,6 +21,7 @@ mod reader;
 mod recovery;
 mod requests;
 mod segment;
+mod sequence_index;
 mod writer;
 
 pub use blob_store::BlobStore;

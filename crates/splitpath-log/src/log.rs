@@ -169,12 +169,19 @@ impl Log {
     }
 
     /// Returns the first of the held `sequences`: those in one segment, or in several with `max_block_count` blocks.
-    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
+    /// Segments without a block in `time_ms` count little, so that a query of one hour passes the later days quickly.
+    pub fn limit_block_count(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        time_ms: &Range<u64>,
+        max_block_count: u64,
+    ) -> SequenceSet {
         self.shared
             .reader
             .catalog
             .read()
-            .limit_block_count(stream, sequences, max_block_count)
+            .limit_block_count(stream, sequences, time_ms, max_block_count)
     }
 
     /// Returns whether a batch beyond the saved prefix of `stream` has been lost since the log was opened.
@@ -235,14 +242,7 @@ impl Log {
 
     /// Returns the total size of the segments and their indexes.
     pub fn get_disk_bytes(&self) -> u64 {
-        self.shared
-            .reader
-            .catalog
-            .read()
-            .segments
-            .values()
-            .map(Segment::get_disk_bytes)
-            .sum()
+        self.shared.reader.catalog.read().disk_bytes
     }
 
     /// Removes the batches of `expiry`, and frees each segment that is at least half expired. Calls must not overlap.
@@ -384,7 +384,7 @@ impl Shared {
             let result = operation();
             match result.as_ref().map_err(|error| (error, error.downcast_ref())) {
                 Err((error, Some(&UnreadableSegment(id)))) if !rebuilt_segments.contains(&id) => {
-                    if self.reader.catalog.read().segments.contains_key(&id) {
+                    if self.reader.catalog.read().get_segments().contains_key(&id) {
                         tracing::warn!("{error:#}");
                         self.damage_count.fetch_add(1, Ordering::Relaxed);
                         self.rebuild_index(id);
@@ -400,16 +400,14 @@ impl Shared {
     fn rebuild_index(&self, id: SegmentId) {
         let BatchReader { directory, catalog } = &self.reader;
         self.writer.lock().close_segment(id);
-        let Some(length) = catalog.read().segments.get(&id).map(Segment::get_length) else {
+        let Some(length) = catalog.read().get_segments().get(&id).map(Segment::get_length) else {
             return;
         };
         let scan = rescan_segment(directory, id, length);
         let _writer = self.writer.lock();
-        if catalog.read().segments.contains_key(&id) {
+        if catalog.read().get_segments().contains_key(&id) {
             let stored = scan.store_index(directory, id);
-            let mut catalog = catalog.write();
-            catalog.add_scan(id, scan, stored);
-            catalog.recompute_streams();
+            catalog.write().add_scan(id, scan, stored);
         }
     }
 
@@ -417,9 +415,9 @@ impl Shared {
     fn probe_segment(&self) -> Result<()> {
         let id = {
             let catalog = self.reader.catalog.read();
-            let mut segments = catalog.segments.iter();
-            let found = segments
-                .rfind(|(id, segment)| !catalog.unreadable_segments.contains(id) && !segment.list_held().is_empty());
+            let mut segments = catalog.get_segments().iter();
+            let found =
+                segments.rfind(|(id, segment)| !catalog.unreadable_segments.contains(id) && segment.has_batches());
             let Some((&id, _)) = found else { return Ok(()) };
             id
         };

@@ -1,6 +1,6 @@
 //! Blocking index queries and checksummed reads. No file stays open between calls.
 
-use crate::catalog::{Segment, SegmentCatalog};
+use crate::catalog::{SEGMENTS_PER_LOCK, Segment, SegmentCatalog};
 use crate::frame::{LogEntry, decode_frame};
 use crate::index::{BlockRow, FrameRow, IndexFile, IndexSection, QualityRow, decode_rows};
 use crate::legacy::get_entry_decoder;
@@ -105,31 +105,34 @@ impl BatchReader {
     ) -> Result<Vec<IndexRow<T>>> {
         let keys = (stream, *sections.start())..=(stream, *sections.end());
         let mut sources = Vec::new();
-        // A batch can be in several segments. Only the newest one supplies its rows.
-        let mut unassigned = sequences.clone();
-        for (id, segment) in self.catalog.read().segments.iter().rev() {
-            if unassigned.is_empty() {
-                break;
+        let mut remaining = sequences.clone();
+        // The lock is released between the parts, so that a long query delays no append.
+        while !remaining.is_empty() {
+            let catalog = self.catalog.read();
+            let part = (catalog.sequence_index).limit_segment_count(stream, &remaining, SEGMENTS_PER_LOCK);
+            let mut unassigned = remaining.take_before(part.get_bounds().end);
+            // A batch can be in several segments. Only the newest one supplies its rows.
+            for id in catalog.sequence_index.find_segments(stream, &part).into_iter().rev() {
+                let assigned = catalog.find_held(id, stream, &unassigned);
+                if assigned.is_empty() {
+                    continue;
+                }
+                unassigned = unassigned.difference(&assigned);
+                let segment = &catalog.get_segments()[&id];
+                match segment {
+                    _ if !(segment.find_stream(stream)).is_some_and(|summary| summary.may_have_rows(&sections)) => {}
+                    Segment::IndexInMemory(index) => {
+                        sources.push((id, assigned, Some(index.copy_sections(keys.clone()))))
+                    }
+                    Segment::IndexOnDisk { .. } => sources.push((id, assigned, None)),
+                }
             }
-            let Some((_, summary)) = segment.list_streams().find(|(other, _)| **other == stream) else {
-                continue;
-            };
-            let assigned = summary.held.intersection(&unassigned);
-            if assigned.is_empty() {
-                continue;
-            }
-            unassigned = unassigned.difference(&assigned);
-            match segment {
-                _ if !summary.may_have_rows(&sections) => {}
-                Segment::IndexInMemory(index) => sources.push((*id, assigned, Some(index.copy_sections(keys.clone())))),
-                Segment::IndexOnDisk { .. } => sources.push((*id, assigned, None)),
-            }
+            ensure!(
+                unassigned.is_empty(),
+                "this node lacks batches {:?} of stream {stream}",
+                unassigned.ranges()[0]
+            );
         }
-        ensure!(
-            unassigned.is_empty(),
-            "this node lacks batches {:?} of stream {stream}",
-            unassigned.ranges()[0]
-        );
 
         let mut rows = Vec::new();
         for (segment, assigned, copied_rows) in sources.into_iter().rev() {

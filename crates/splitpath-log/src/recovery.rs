@@ -23,7 +23,6 @@ pub(crate) fn load_catalog(directory: &SegmentDirectory) -> Result<SegmentCatalo
         }
     }
     directory.remove_unused_indexes()?;
-    catalog.recompute_streams();
     Ok(catalog)
 }
 
@@ -36,7 +35,7 @@ fn load_segment(directory: &SegmentDirectory, id: SegmentId, catalog: &mut Segme
             for (stream, prefix) in &summary.saved_prefixes {
                 catalog.add_stored_prefix(id, *stream, prefix);
             }
-            catalog.segments.insert(id, Segment::from_summary(&summary, length));
+            catalog.set_segment(id, Some(Segment::from_summary(&summary, length)));
         }
         _ => {
             // After a process crash, the page cache can hold frames that never reached the disk.
@@ -64,10 +63,9 @@ impl SegmentCatalog {
         self.unreadable_segments.remove(&id);
         self.unreadable_segments.extend(scan.has_read_errors.then_some(id));
         self.damaged_batches.extend(scan.damaged_batches);
-        self.segments.insert(
-            id,
-            stored.unwrap_or_else(|| Segment::IndexInMemory(Box::new(scan.index))),
-        );
+        let segment = stored.unwrap_or_else(|| Segment::IndexInMemory(Box::new(scan.index)));
+        self.set_segment(id, Some(segment));
+        self.changes.send_replace(());
     }
 }
 

@@ -28,6 +28,12 @@ pub(crate) struct SegmentId {
 }
 
 impl SegmentId {
+    pub const MIN: Self = Self {
+        number: 0,
+        marker: 0,
+        format_version: 0,
+    };
+
     /// Runs `convert`, which encodes or decodes the frames or index rows of this segment.
     pub fn with_schema<T>(self, convert: impl FnOnce() -> T) -> T {
         with_schema_version(if self.format_version < FORMAT_VERSION { 4 } else { 5 }, convert)

@@ -65,7 +65,12 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(directory: Arc<SegmentDirectory>, catalog: Arc<RwLock<SegmentCatalog>>, host: Arc<dyn Host>) -> Self {
-        let next_number = catalog.read().segments.keys().next_back().map_or(0, |id| id.number + 1);
+        let next_number = catalog
+            .read()
+            .get_segments()
+            .keys()
+            .next_back()
+            .map_or(0, |id| id.number + 1);
         Self {
             directory,
             catalog,
@@ -175,7 +180,7 @@ impl Writer {
             .zip(frame_bounds)
             .for_each(|(frame, bounds)| catalog.add_frame(active.id, &frame.entry, bounds));
         let is_index_full = matches!(
-            &catalog.segments[&active.id], Segment::IndexInMemory(index) if index.is_full()
+            &catalog.get_segments()[&active.id], Segment::IndexInMemory(index) if index.is_full()
         );
         drop(catalog);
         if is_index_full || end >= self.directory.options.segment_bytes {
@@ -248,12 +253,12 @@ impl Writer {
     /// Moves the index of segment `id` to disk.
     fn seal_segment(&self, id: SegmentId) {
         // The copy keeps the catalog unlocked during the write.
-        let index = match self.catalog.read().segments.get(&id) {
+        let index = match self.catalog.read().get_segments().get(&id) {
             Some(Segment::IndexInMemory(index)) => index.clone(),
             _ => return,
         };
         if let Some(segment) = write_index(&self.directory, id, &index) {
-            self.catalog.write().segments.insert(id, segment);
+            self.catalog.write().set_segment(id, Some(segment));
         }
     }
 

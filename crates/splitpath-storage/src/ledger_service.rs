@@ -186,7 +186,9 @@ impl Storage {
                 "batch {} of stream {stream} is on no node that responds",
                 missing.get_bounds().start
             );
-            let listed = self.log.limit_block_count(stream, &held, MAX_LISTED_BLOCK_COUNT);
+            let listed = self
+                .log
+                .limit_block_count(stream, &held, &(0..u64::MAX), MAX_LISTED_BLOCK_COUNT);
             page.end_sequence = listed.get_bounds().end;
             blocks = self.list_blocks(stream, &listed, slices_ms.get_bounds()).await?;
         }

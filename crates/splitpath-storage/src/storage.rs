@@ -250,8 +250,14 @@ impl Storage {
     }
 
     /// See [`Log::limit_block_count`].
-    pub fn limit_block_count(&self, stream: StreamId, sequences: &SequenceSet, max_block_count: u64) -> SequenceSet {
-        self.log.limit_block_count(stream, sequences, max_block_count)
+    pub fn limit_block_count(
+        &self,
+        stream: StreamId,
+        sequences: &SequenceSet,
+        time_ms: &Range<u64>,
+        max_block_count: u64,
+    ) -> SequenceSet {
+        self.log.limit_block_count(stream, sequences, time_ms, max_block_count)
     }
 
     /// See [`Log::list_blocks`]. Omits the expired blocks that a forced quorum has put after the floor. They have a mark.

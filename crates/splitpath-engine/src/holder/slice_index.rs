@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-const MAX_PAGE_BATCH_COUNT: u64 = 1 << 14;
 /// Bounds the memory of a page. One batch of sparse input has thousands of blocks.
 const MAX_PAGE_BLOCK_COUNT: u64 = 1 << 15;
 /// A page ends before the first batch after this many slices, and leaves out the time after them.
@@ -135,11 +134,10 @@ impl Holder {
         let mut held = storage.limit_block_count(
             stream,
             &self.find_held_prefix(stream, &sequences)?,
+            &time_ms,
             MAX_PAGE_BLOCK_COUNT,
         );
-        let bounds = held.get_bounds();
-        let mut end_sequence = bounds.end.min(bounds.start.saturating_add(MAX_PAGE_BATCH_COUNT));
-        let mut held = held.take_before(end_sequence);
+        let mut end_sequence = held.get_bounds().end;
         let mut batches = BTreeMap::<u64, (Vec<BlockInfo>, Vec<DatedQuality>)>::new();
         for block in storage.list_blocks(stream, &held, time_ms.clone()).await? {
             batches.entry(block.sequence).or_default().0.push(block.info);

@@ -104,3 +104,22 @@ async fn future_blocks_do_not_keep_the_other_blocks_of_their_batches() {
     assert!(log.read_blocks(&expired).await.is_err());
     assert_eq!(get_held(&log, stream), sequences);
 }
+
+#[tokio::test]
+async fn expiry_of_many_segments_keeps_the_size_and_the_held_batches_exact() {
+    const BATCH_COUNT: u64 = 8000;
+    let (disk, log) = create_filled_log(BATCH_COUNT).await;
+    assert!(list_files(&disk, "segment").len() > 700);
+    for expired in [SequenceSet::from_iter([3..100, 300..7000]), (0..7500).into()] {
+        log.expire_batches(create_expiry(expired.clone())).await.unwrap();
+        assert_eq!(
+            get_held(&log, STREAMS[1]),
+            SequenceSet::from(0..BATCH_COUNT).difference(&expired)
+        );
+        let file_bytes: u64 = disk.list_files().iter().map(|(_, length)| length).sum();
+        // A direct write pads the end of its file.
+        let padding_bytes = 4096 * list_files(&disk, "segment").len() as u64;
+        assert!((log.get_disk_bytes()..=log.get_disk_bytes() + padding_bytes).contains(&file_bytes));
+        check_content(&log, 0..u64::MAX).await;
+    }
+}

@@ -61,11 +61,22 @@ async fn limited_pages_have_few_blocks_and_cover_every_batch() {
     let mut start = 0;
     while start < 200 {
         let sequences = (start..200).into();
-        assert!(log.limit_block_count(STREAMS[0], &sequences, 0).contains(start));
-        let page = log.limit_block_count(STREAMS[0], &sequences, MAX_BLOCK_COUNT);
+        assert!(
+            log.limit_block_count(STREAMS[0], &sequences, &(0..u64::MAX), 0)
+                .contains(start)
+        );
+        let page = log.limit_block_count(STREAMS[0], &sequences, &(0..u64::MAX), MAX_BLOCK_COUNT);
         assert!(log.list_blocks(STREAMS[0], &page, 0..u64::MAX).await.unwrap().len() as u64 <= MAX_BLOCK_COUNT);
         start += page.len();
     }
+}
+
+#[tokio::test]
+async fn page_of_a_short_time_passes_the_segments_of_later_time() {
+    let (_, log) = create_filled_log(1000).await;
+    let sequences = (0..1000).into();
+    assert!(log.limit_block_count(STREAMS[0], &sequences, &(0..u64::MAX), 600).len() < 500);
+    assert!(log.limit_block_count(STREAMS[0], &sequences, &(0..SLICE_MS), 2100) == sequences);
 }
 
 #[tokio::test]
