@@ -46,7 +46,8 @@ define_rpc!(ListCopies => Vec<(NodeId, SequenceSet)>, method = 1701, lane = Cont
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReadDelay;
 
-define_rpc!(GetReadDelay => u64, method = 331, lane = Control, access = Node);
+// In the lane of the reads, so that a slow holder gets no second connection from every owner.
+define_rpc!(GetReadDelay => u64, method = 331, lane = Bulk, access = Node);
 
 /// A holder's answer for a non-empty prefix of the requested batches. The caller requests the rest again.
 #[derive(Serialize, Deserialize)]

@@ -6,19 +6,26 @@
 use super::resignation::resign_to;
 use crate::protocol::{Identify, ReadWallClock};
 use crate::service::ControlService;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::{Request, Router, define_rpc};
 use splitpath_state::Member;
 use splitpath_state::streams::COPY_COUNT;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// For one call. A request that makes its callee call other nodes adds the same again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A ping times out after this multiple of the latency of the slowest one that has succeeded, plus [`CALL_TIMEOUT`].
+const PING_LATENCY_FACTOR: u32 = 8;
+const MAX_PING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Succeeds if the callee can call this address too.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +49,7 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
 }
 
 /// The callers whose last probe in the control lane has failed.
-type FailedAddresses = Arc<parking_lot::Mutex<std::collections::BTreeSet<String>>>;
+type FailedAddresses = Arc<parking_lot::Mutex<BTreeSet<String>>>;
 
 /// A firewall can spare the connection of the polls, and block the one that forwarding needs. That lane is slow under
 /// load, so its probe runs in the background, and decides the next response.
@@ -103,44 +110,65 @@ async fn select_candidates(
         .collect()
 }
 
+/// Returns the results of those `pings` that succeed in time. The timeout grows with the latency of the others: in an
+/// overloaded cluster all responses are late, and in a partition they are either prompt or absent.
+async fn collect_responses(mut pings: FuturesUnordered<impl Future<Output = Option<NodeId>>>) -> BTreeSet<NodeId> {
+    let started_at = Instant::now();
+    let mut deadline = started_at + CALL_TIMEOUT;
+    let mut responding = BTreeSet::new();
+    while let Ok(Some(response)) = timeout_at(deadline, pings.next()).await {
+        if let Some(node) = response {
+            responding.insert(node);
+            deadline = started_at + CALL_TIMEOUT + started_at.elapsed() * PING_LATENCY_FACTOR;
+        }
+    }
+    responding
+}
+
 /// Returns the voters that reach more of the members with data than this node does.
 async fn list_successors(service: &ControlService) -> Vec<NodeId> {
     let state = service.get_applied_state();
     let membership = &state.membership;
     let members = Vec::from_iter(membership.select_nodes(|member| !member.profile.is_vote_only));
-    // Most members of a large cluster keep no connection to the leader, so it only tests its own to them.
-    let select_suspect = |&node: &NodeId| {
-        let member = &membership.members[&node];
-        let address = (member.is_up() && !membership.dedicated_voters.is_empty()).then(|| member.address.clone());
-        async move {
-            match address {
-                Some(address)
-                    if service
-                        .environment
-                        .call(&address, &ReadWallClock, CALL_TIMEOUT)
-                        .await
-                        .is_ok() =>
-                {
-                    None
-                }
-                _ => Some(node),
-            }
-        }
-    };
-    let suspects = join_all(members.iter().map(select_suspect));
     let mut candidates = service.list_other_up_voters();
     candidates.retain(|node| {
         membership.members.get(node).is_some_and(Member::is_active) && !service.stalled_voters.lock().contains(node)
     });
+    // Most members of a large cluster keep no connection to the leader, so it only tests its own to them.
+    let is_large = !membership.dedicated_voters.is_empty();
+    let pinged = (members.iter()).filter_map(|node| {
+        Some((
+            *node,
+            membership
+                .members
+                .get(node)
+                .filter(|member| is_large && member.is_up())?
+                .address
+                .clone(),
+        ))
+    });
+    let pinged = Vec::from_iter(pinged);
     drop(state);
-    let suspects = Vec::from_iter(suspects.await.into_iter().flatten());
+    let ping_member = async |(node, address): (NodeId, String)| {
+        let response = service
+            .environment
+            .call(&address, &ReadWallClock, MAX_PING_TIMEOUT)
+            .await;
+        response.is_ok().then_some(node)
+    };
+    let responding = collect_responses(pinged.into_iter().map(ping_member).collect()).await;
+    let suspects = Vec::from_iter(members.iter().copied().filter(|node| !responding.contains(node)));
     let unreachable = list_unreachable(service, &suspects).await;
     let count = unreachable.len();
     if count < COPY_COUNT {
         return Vec::new();
     }
     // This spares them the probes of all members if those nodes are merely stopped.
-    let candidates = select_candidates(service, &candidates, unreachable, count).await;
+    let candidates = select_candidates(service, &candidates, unreachable.clone(), count).await;
+    // The candidates would otherwise get the credit for every member that was only slow for a moment.
+    if candidates.is_empty() || list_unreachable(service, &unreachable).await.len() < count {
+        return Vec::new();
+    }
     if service.lacks_urgent_data.load(Ordering::Relaxed) {
         return candidates;
     }
@@ -158,5 +186,30 @@ pub async fn resign_if_partitioned(service: &ControlService) {
             tracing::warn!("another voter reaches more members than this node, which transfers the leadership");
             resign_to(service, confirmed).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::sleep;
+
+    /// Returns how many pings with these latencies count as answered, and after what time.
+    async fn count_responses(latencies_ms: &[u64]) -> (usize, Duration) {
+        let started_at = Instant::now();
+        let ping_node = async |(node, &latency_ms)| {
+            sleep(Duration::from_millis(latency_ms)).await;
+            Some(node)
+        };
+        let responding = collect_responses((0..).zip(latencies_ms).map(ping_node).collect()).await;
+        (responding.len(), started_at.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overloaded_members_count_as_reachable_and_a_partition_is_found_within_the_call_timeout() {
+        assert_eq!(count_responses(&[10, 400, 3000, 9000, 20_000]).await.0, 5);
+        let (response_count, duration) = count_responses(&[1, 2, 30_000, 30_000]).await;
+        assert_eq!(response_count, 2);
+        assert!(duration < CALL_TIMEOUT * 11 / 10, "{duration:?}");
     }
 }
