@@ -3,6 +3,7 @@
 use crate::TapConfig;
 use crate::placement::{HEDGE_COUNT, Placement, collect_nodes, collect_zones};
 use crate::retry::retry_operation;
+use crate::rotation::Rotation;
 use crate::sender::{FencedError, Sender};
 use crate::window::Destination;
 use anyhow::Result;
@@ -25,7 +26,6 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(20);
 /// A stream that has saved this much moves its second copies to another node once in each period of wall time.
 const MIN_ROTATION_BYTES: u64 = 256 << 20;
-const ROTATION_PERIOD_MS: u64 = 300_000;
 
 /// The eligible set in the control state. It always includes the pairs of nodes with which the window can save.
 struct CommittedSet<'a> {
@@ -150,6 +150,7 @@ pub(crate) async fn maintain_eligible_set(
     };
     let mut avoided_until = BTreeMap::new();
     let mut only_zone = None;
+    let mut rotation = Rotation::default();
     let mut refreshed_at = Instant::now();
     let mut needs_refresh = true;
     let mut membership = MembershipState::default();
@@ -179,13 +180,17 @@ pub(crate) async fn maintain_eligible_set(
         // Once the cluster has seen the zone fail, it also knows first when the zone is back.
         only_zone.take_if(|(_, deadline)| *deadline <= now || !membership.has_two_zones());
         let is_busy = sender.window.lock().saved_bytes() >= MIN_ROTATION_BYTES;
-        let period_index = client.environment().host.get_wall_time_ms() / ROTATION_PERIOD_MS;
+        let period_index = if is_busy {
+            rotation.fetch_period_index(client).await
+        } else {
+            0
+        };
         let placement = Placement {
             tap: sender.stream.tap,
             home_node: config.home_node.as_deref(),
             avoided_nodes: avoided_until.keys().copied().collect(),
             only_zone: only_zone.as_ref().map(|(zone, _)| zone.as_str()),
-            rotation: if is_busy { period_index as usize } else { 0 },
+            rotation: period_index,
         };
         let destinations = placement.choose_destinations(&membership);
         needs_refresh = is_degraded(&membership, &destinations);

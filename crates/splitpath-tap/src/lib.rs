@@ -24,6 +24,7 @@ mod registry;
 mod reservation;
 mod resumption;
 mod retry;
+mod rotation;
 mod run;
 mod saved_pieces;
 mod seal;

@@ -26,6 +26,12 @@ impl Track {
         (time_ms, checkpoint)
     }
 
+    /// Returns about when the oldest log on the nodes' disks was saved. A leader of 0.4.0 does not tell its clients.
+    pub fn find_local_floor_wall_time_ms(&self) -> Option<u64> {
+        let checkpoint = self.checkpoints.values().find(|checkpoint| !checkpoint.is_evicted)?;
+        Some(checkpoint.wall_time_ms).filter(|&time_ms| time_ms > 0)
+    }
+
     /// Frees the disk space of the checkpoint at `time_ms`: evicts it if it is uploaded, and otherwise drops it.
     pub(super) fn release_checkpoint(&mut self, time_ms: u64) {
         let is_floor = time_ms == self.get_floor().0;

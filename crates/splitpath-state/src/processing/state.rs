@@ -4,7 +4,7 @@ use super::correction::Correction;
 use super::late_blocks::LateBlocks;
 use super::reported_losses::{ReleasedLosses, ReportedLosses};
 use super::rules::RulesState;
-use super::track::{Revision, StoredSums, Track};
+use super::track::{Checkpoint, Revision, StoredSums, Track};
 use super::withdrawal::Withdrawals;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{JoinSettings, SavedPrefix, SequenceSet, StreamId};
@@ -123,10 +123,13 @@ impl ProcessingState {
         self.live.steps.clear();
         self.live.prefetch = None;
         self.live.spans.clear();
-        self.live
-            .checkpoints
-            .values_mut()
-            .for_each(|checkpoint| *checkpoint = Arc::default());
+        self.live.checkpoints.values_mut().for_each(|checkpoint| {
+            *checkpoint = Arc::new(Checkpoint {
+                wall_time_ms: checkpoint.wall_time_ms,
+                is_evicted: checkpoint.is_evicted,
+                ..Checkpoint::default()
+            });
+        });
     }
 
     /// Makes the live track repeat its work from the newest usable checkpoint at or before `from_ms`.
