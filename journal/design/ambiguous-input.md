@@ -96,8 +96,6 @@ cases that assert "exact or marked", which pass trivially once everything is mar
 
 - Without element 61, two samplers are not found if over 7 in 8 bytes are in flows too small for both to sample twice. Their records then have the distribution of one sampler on twice
   the traffic, so no rule can tell them apart, and a refusal would hit every sampled exporter. Only interface counters show it. Unsampled copies with other times or counters are not found either.
-- Before `finish-upgrade` no assumption is saved. An assumed rate then becomes a permanent mark. An assumed timeout does not, because that would mark every
-  interval of an exporter with totals. So a rerouted total, which 0.4.0 marked, has no mark in that time.
 - With repeated starts and no timeout, a late file that is withdrawn and sent twice can keep a cold mark on exact bytes.
 - Two short flows with one key and start look like a repeated start. Before any longer delta has a known start, that marks the first deltas of a session as cold.
 - A profile has one sampling interval, so it cannot settle one of several samplers.

@@ -72,7 +72,7 @@ A live tap polls every 3 s. A link whose profile changes leaves its link group, 
 The design turned each session's last saved message into an empty range. That would be harmful: the files' state can be months older than the live input, and the gap from there to the first new range would mark
 published hours. A late file for a time before the upgrade has the same effect with or without it. Instead the function ignores ends before a link's first ranges, and the earlier marks cover the upgrade itself.
 
-A node may return to 0.4.0 until `nodes finish-upgrade`. A tap sends no evidence before that, and a log writes segments of version 2 until a batch has some.
+A node may return to 0.4.0 until `nodes finish-upgrade`. A tap [keeps its evidence](evidence-before-upgrade.md) before that, and a log writes segments of version 2 until a batch has some.
 
 ## Template ids of a standby (N443)
 

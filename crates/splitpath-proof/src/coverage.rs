@@ -75,7 +75,8 @@ fn names_stream(retirement: &Retirement, stream: ExportStream) -> bool {
 }
 
 impl<'a> Evaluation<'a> {
-    pub fn new(proof: &'a LinkProof, conditions: Conditions<'a>) -> Self {
+    pub fn new(proof: &'a LinkProof, mut conditions: Conditions<'a>) -> Self {
+        conditions.ranges_from_ms = conditions.ranges_from_ms.min(proof.ranges_from_ms.unwrap_or(u64::MAX));
         let orders_declared = !conditions.disabled_rules.contains(&Rule::DeclaredOrder);
         let matching = Matching::new(&proof.runs, conditions.exporters, orders_declared);
         let mut max_ages_ms = BTreeMap::new();

@@ -25,6 +25,8 @@ pub struct LinkProof {
     pub(crate) unnumbered_ms: SequenceSet,
     /// The greatest watermark that `--until` has set.
     pub(crate) closed_until_ms: u64,
+    /// From [`Closure::Upgrade`]. It lowers `Conditions::ranges_from_ms`.
+    pub(crate) ranges_from_ms: Option<u64>,
 }
 
 /// The place of a batch among the other changes of its link.
@@ -234,6 +236,7 @@ impl LinkProof {
         };
         match closure {
             Closure::Stop => replace_endings(Ending::Live, Ending::Open),
+            Closure::Upgrade { ranges_from_ms } => _ = self.ranges_from_ms.get_or_insert(ranges_from_ms),
             Closure::Until => {
                 replace_endings(Ending::Open, Ending::Closed);
                 self.closed_until_ms = self.closed_until_ms.max(watermark_ms);

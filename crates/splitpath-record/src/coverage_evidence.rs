@@ -59,6 +59,8 @@ pub enum Closure {
     },
     /// A live tap has stopped in order, so this and its earlier batches have all that it has received.
     Stop,
+    /// The input without ranges has ended at this time, although the cluster version has risen later.
+    Upgrade { ranges_from_ms: u64 },
 }
 
 /// The ranges, assumptions and closures of some input of one link.

@@ -235,6 +235,23 @@ impl DatedQuality {
     }
 }
 
+/// Appends the marks and retractions to `changes` after which the whole intervals `new_ms` are marked instead of `old_ms`.
+pub fn append_mark_changes(old_ms: &SequenceSet, new_ms: &SequenceSet, changes: &mut Vec<DatedQuality>) {
+    let mark = SourceQuality::new_mark();
+    for (changed_ms, quality) in [
+        (new_ms.difference(old_ms), mark),
+        (old_ms.difference(new_ms), mark.to_retraction()),
+    ] {
+        // A row leaves out the middle of a very long range, so its retraction could differ from its marks.
+        for time_ms in changed_ms.ranges() {
+            changes.extend(time_ms.clone().step_by(DAY_MS as usize).map(|start_ms| DatedQuality {
+                time_ms: start_ms..time_ms.end.min(start_ms + DAY_MS),
+                quality,
+            }));
+        }
+    }
+}
+
 /// The quality counters of the batch under construction.
 #[derive(Default)]
 pub(crate) struct BatchQuality {

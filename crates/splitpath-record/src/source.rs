@@ -1,7 +1,7 @@
 //! The interface between a tap's sender and its input.
 
 use crate::source_progress::SourceProgress;
-use crate::{BatchBuilder, DatedQuality, LedgerStore, LinkExporters, TapDiagnostics};
+use crate::{BatchBuilder, DatedQuality, LedgerStore, LinkExporters, MessageRange, TapDiagnostics};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -47,6 +47,11 @@ pub trait Source: Send {
     /// Continues after the last saved batch, which had `position` and `watermark_ms`. Called before the first read,
     /// and again if unsaved batches are discarded. `position` is empty and `watermark_ms` is 0 for a new tap.
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()>;
+
+    /// Returns the last message of each open stream, if the position of `resume_from` has a format of 0.4.0 or earlier.
+    fn take_last_messages(&mut self) -> Vec<MessageRange> {
+        Vec::new()
+    }
 
     /// Returns whether `restore_checkpoint` must be called between `resume_from` and the first read.
     fn needs_checkpoint(&self) -> bool {

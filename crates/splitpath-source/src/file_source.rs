@@ -109,10 +109,6 @@ impl Source for FileSource {
         self.sender.attach_ledger(store);
     }
 
-    fn set_cluster_version(&mut self, cluster_version: u8) {
-        self.sender.set_cluster_version(cluster_version);
-    }
-
     fn set_exporters(&mut self, exporters: Arc<splitpath_record::LinkExporters>) -> Result<()> {
         self.sender.set_exporters(exporters)
     }

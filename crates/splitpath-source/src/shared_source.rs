@@ -269,6 +269,10 @@ impl Source for SharedPositionSource {
         }
     }
 
+    fn take_last_messages(&mut self) -> Vec<splitpath_record::MessageRange> {
+        self.source.take_last_messages()
+    }
+
     fn needs_checkpoint(&self) -> bool {
         self.source.needs_checkpoint()
     }

@@ -66,8 +66,8 @@ pub(crate) struct ExtraDelay {
     delayed_watermark_ms: u64,
 }
 
-/// Returns the source's part of a saved position, and the content of its trailer.
-pub(crate) fn split_position(position: &Bytes) -> (Bytes, Option<&[u8; TRAILER_CONTENT_BYTES]>) {
+/// Returns a saved position without the delay's trailer, and the content of its trailer.
+pub(crate) fn split_delay(position: &Bytes) -> (Bytes, Option<&[u8; TRAILER_CONTENT_BYTES]>) {
     match position.strip_suffix(TRAILER_MAGIC).and_then(<[u8]>::split_last_chunk) {
         Some((source_position, content)) => (position.slice_ref(source_position), Some(content)),
         None => (position.clone(), None),
@@ -83,7 +83,7 @@ impl ExtraDelay {
         };
         Self {
             max_delay_ms,
-            delays_ms: split_position(position)
+            delays_ms: split_delay(position)
                 .1
                 .map(|content| decode_delays(content))
                 .unwrap_or_default(),
@@ -225,7 +225,7 @@ mod tests {
         assert_eq!(tap.delay.get_delay_ms(), 120_000);
 
         let position = tap.delay.extend_position(&"source".into());
-        assert_eq!(split_position(&position).0, "source");
+        assert_eq!(split_delay(&position).0, "source");
         tap.delay = ExtraDelay::resume_from(&position, MAX_DELAY_MS);
         assert_eq!(tap.send_batches(10_000, &records[..2]), 0);
         tap.send_batches(3600, &[ON_TIME]);

@@ -2,7 +2,7 @@
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::cancellation::{self, CancellationGate};
-use crate::extra_delay::split_position;
+use crate::reader::get_source_position;
 use crate::reservation::{self, ReservationHolder};
 use crate::retry::retry_operation;
 use crate::saved_pieces::{LivePrefix, check_saved_batches, read_saved_pieces, wait_for_live_prefix};
@@ -265,7 +265,7 @@ async fn read_available_blob(
     Err(error.into())
 }
 
-fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus {
+pub(crate) fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus {
     let ledger = &state.streams.taps[&tap].ledger;
     let streams = state.streams.list_streams(tap);
     LedgerStatus {
@@ -341,7 +341,7 @@ impl LedgerStore for ClusterLedgerStore {
             })
             .await?;
             live_prefix.lock().clone_from(&found);
-            Ok(found.map(|(stream, prefix)| (stream.epoch, split_position(&prefix.source_position).0)))
+            Ok(found.map(|(stream, prefix)| (stream.epoch, get_source_position(&prefix.source_position))))
         })
     }
 
@@ -388,7 +388,7 @@ impl LedgerStore for ClusterLedgerStore {
                     state.streams.taps[&stream.tap].get_resume_point()
                 }
             };
-            Ok((version, Some(split_position(&prefix.source_position).0)))
+            Ok((version, Some(get_source_position(&prefix.source_position))))
         })
     }
 

@@ -18,6 +18,7 @@ mod lateness;
 mod ledger;
 mod loss_report;
 mod observer;
+mod pending_evidence;
 mod placement;
 mod reader;
 mod registry;

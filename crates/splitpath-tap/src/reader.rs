@@ -3,11 +3,12 @@
 use crate::TapConfig;
 use crate::cancellation::CancellationGate;
 use crate::checkpoint::CheckpointStore;
-use crate::extra_delay::{ExtraDelay, split_position};
+use crate::extra_delay::{ExtraDelay, split_delay};
 use crate::forwarded_input::take_forwarded_input;
 use crate::future_records::FutureRecordFilter;
 use crate::lateness::find_risen_lateness;
-use crate::ledger::RequestSlot;
+use crate::ledger::{RequestSlot, describe_ledger};
+use crate::pending_evidence::{PendingEvidence, split_evidence};
 use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
 use anyhow::Result;
@@ -17,8 +18,8 @@ use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{
-    AlarmKind, Assumption, Batch, BatchBuilder, Closure, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
-    TapDiagnostics,
+    AlarmKind, Batch, BatchBuilder, Closure, RunStart, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
+    TapDiagnostics, TapId,
 };
 use splitpath_runtime::{Environment, Host, NEWEST_CLUSTER_VERSION, Worker};
 use splitpath_storage::protocol::SavedPrefix;
@@ -39,6 +40,11 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the silence after which a standby takes over.
 const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Returns the source's part of a saved `position`.
+pub(crate) fn get_source_position(position: &Bytes) -> Bytes {
+    split_evidence(&split_delay(position).0).0
+}
+
 struct SourceState {
     source: Box<dyn Source>,
     requests: RequestSlot,
@@ -50,6 +56,11 @@ struct SourceState {
     /// By how much the cluster's clock has lowered the last watermark of a live source.
     clock_delay_ms: u64,
     cluster_version: u8,
+    /// Empty from the first batch at cluster version 5 on.
+    pending_evidence: PendingEvidence,
+    withdrawal_count: usize,
+    /// The files are sent beside a live tap, whose messages this run does not see.
+    is_supplement: bool,
 }
 
 /// When the batch under construction is complete.
@@ -66,7 +77,8 @@ struct BatchLimits {
 }
 
 impl SourceState {
-    fn set_cluster_version(&mut self, cluster_version: u8) {
+    fn set_cluster_version(&mut self, cluster_version: u8, withdrawal_count: usize) {
+        self.withdrawal_count = withdrawal_count;
         self.source.set_cluster_version(cluster_version);
         self.cluster_version = cluster_version;
     }
@@ -140,18 +152,18 @@ impl SourceState {
             closures.for_each(|closure| self.builder.add_closure(closure));
         }
         let delay_ms = if is_final { 0 } else { self.extra_delay.get_delay_ms() };
+        let saved_watermark_ms = watermark_ms.saturating_sub(delay_ms);
+        self.pending_evidence.set_withdrawal_count(self.withdrawal_count);
         if self.cluster_version < 5 {
-            // A node of 0.4.0 would store its copy of the batch without the evidence, so a doubtful rate becomes a mark.
-            for stated in self.builder.take_evidence().assumptions {
-                if matches!(stated.value, Assumption::SamplingInterval(_)) {
-                    self.builder
-                        .add_quality(stated.record_time_ms, SourceQuality::new_mark());
-                }
-            }
+            let silent_before_ms = if self.is_supplement { 0 } else { saved_watermark_ms };
+            self.pending_evidence.mark_unproven(&mut self.builder, silent_before_ms);
+        } else {
+            self.pending_evidence.save_evidence(&mut self.builder);
         }
+        let position = self.pending_evidence.extend_position(&progress.position);
         let mut batch = self.builder.finish(&SourceProgress {
-            watermark_ms: watermark_ms.saturating_sub(delay_ms),
-            position: self.extra_delay.extend_position(&progress.position),
+            watermark_ms: saved_watermark_ms,
+            position: self.extra_delay.extend_position(&position),
             ..*progress
         });
         if self.cluster_version < 5 {
@@ -202,6 +214,9 @@ impl SourceReader {
                 future_records: FutureRecordFilter::default(),
                 clock_delay_ms: 0,
                 cluster_version: 0,
+                pending_evidence: PendingEvidence::default(),
+                withdrawal_count: 0,
+                is_supplement: false,
             }
             .into(),
         );
@@ -223,21 +238,25 @@ impl SourceReader {
     pub fn follow_cluster_version<'a>(
         &self,
         client: &'a ControlClient,
+        tap: TapId,
+        run_start: &RunStart,
         mut cluster_version: u8,
     ) -> impl Future<Output = ()> + use<'a> {
         let worker = self.worker.clone();
         let input = self.input.clone();
-        input.lock().set_cluster_version(cluster_version);
+        input.lock().is_supplement = run_start.is_supplement;
+        (input.lock()).set_cluster_version(cluster_version, run_start.status.ledger.count_withdrawals());
         async move {
             while cluster_version < NEWEST_CLUSTER_VERSION {
                 tokio::time::sleep(VERSION_POLL_INTERVAL).await;
-                cluster_version = client
-                    .fetch_state()
-                    .await
-                    .map_or(cluster_version, |state| state.cluster_version);
+                let Ok(state) = client.fetch_state().await else {
+                    continue;
+                };
+                cluster_version = state.cluster_version;
+                let withdrawal_count = describe_ledger(&state, tap).ledger.count_withdrawals();
                 let input = input.clone();
                 worker
-                    .run_blocking(move || input.lock().set_cluster_version(cluster_version))
+                    .run_blocking(move || input.lock().set_cluster_version(cluster_version, withdrawal_count))
                     .await;
             }
         }
@@ -344,9 +363,16 @@ impl SourceReader {
         let follows_clock = config.is_live || config.event_time_schedule.is_some();
         let max_delay_ms = if follows_clock { config.max_extra_delay_ms } else { 0 };
         self.input.lock().extra_delay = ExtraDelay::resume_from(&position, max_delay_ms);
-        let position = split_position(&position).0;
-        self.access_input(move |input| input.source.resume_from(&position, watermark_ms))
-            .await?;
+        self.access_input(move |input| {
+            input
+                .source
+                .resume_from(&get_source_position(&position), watermark_ms)?;
+            let last_messages = input.source.take_last_messages();
+            input.pending_evidence =
+                PendingEvidence::resume_from(&split_delay(&position).0, watermark_ms, last_messages)?;
+            anyhow::Ok(())
+        })
+        .await?;
         if config.is_live && self.access_input(|input| input.source.needs_checkpoint()).await {
             let checkpoint = checkpoints.read_checkpoint().await;
             self.access_input(move |input| input.source.restore_checkpoint(&checkpoint))
@@ -495,7 +521,7 @@ impl SourceReader {
         Ok(self
             .saved_prefix
             .has_changed()?
-            .then(|| split_position(&self.saved_prefix.borrow_and_update().source_position).0))
+            .then(|| get_source_position(&self.saved_prefix.borrow_and_update().source_position)))
     }
 
     /// Tells the source how far it is saved, if that has changed.

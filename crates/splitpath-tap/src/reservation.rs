@@ -3,8 +3,8 @@
 //! The supplement compares its files with all live batches up to the one that acknowledges the reservation. A later live
 //! batch with a record of those times requests the release of the ledger's lock, and is compared after that release.
 
-use crate::extra_delay::split_position;
 use crate::ledger::wait_for_holder;
+use crate::reader::get_source_position;
 use crate::retry::retry_operation;
 use crate::saved_pieces::{LivePrefix, wait_for_backlog, wait_for_live_prefix};
 use crate::sender::FencedError;
@@ -82,7 +82,11 @@ impl ReservationHolder {
         ensure!(is_reserved.await?, FencedError(stream));
         let wait_for_acknowledgement = retry_operation(ACTIVITY, None, || async {
             while let Some((live, prefix)) = wait_for_live_prefix(client, stream.tap).await? {
-                if !(reservation.precedes_ledger)(live.epoch, &split_position(&prefix.source_position).0, version + 1) {
+                if !(reservation.precedes_ledger)(
+                    live.epoch,
+                    &get_source_position(&prefix.source_position),
+                    version + 1,
+                ) {
                     return Ok(Some((live, prefix)));
                 }
             }

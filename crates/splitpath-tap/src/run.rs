@@ -114,7 +114,7 @@ pub async fn run_tap(
     source.attach_ledger(Arc::new(ClusterLedgerStore {
         client: client.clone(),
         stream,
-        run_start,
+        run_start: run_start.clone(),
         preferred_nodes: destinations.iter().map(|destination| destination.node).collect(),
         saved_prefix: prefix_receiver.clone(),
         requests: requests.clone(),
@@ -133,7 +133,7 @@ pub async fn run_tap(
         prefix_receiver,
         clock_receiver,
     );
-    let follow_version = reader.follow_cluster_version(&client, cluster_version);
+    let follow_version = reader.follow_cluster_version(&client, stream.tap, &run_start, cluster_version);
     let follow_exporters = reader.follow_exporters(&client, &config);
     let follow_retention = reader.follow_retention(&client, &config);
     let follow_forwarded_input = reader.follow_forwarded_input(&client, stream);

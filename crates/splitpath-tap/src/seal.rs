@@ -1,7 +1,7 @@
 //! Seals a stream whose writer has gone: fences it, finds its end, and gives every batch two copies.
 
 use crate::activity::{WriterStatus, wait_for_writer};
-use crate::extra_delay::split_position;
+use crate::reader::get_source_position;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -167,7 +167,7 @@ fn is_end_proven(
             .list_copy_pairs()
             .all(|pair| has_authoritative_node(&pair, tails))
             || resend_check
-                .is_some_and(|can_resend| can_resend(spool, &split_position(&saved_prefix.source_position).0))
+                .is_some_and(|can_resend| can_resend(spool, &get_source_position(&saved_prefix.source_position)))
     })
 }
 

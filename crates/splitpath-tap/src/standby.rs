@@ -2,9 +2,9 @@
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::diagnostics::DiagnosticsReporter;
-use crate::extra_delay::split_position;
 use crate::forwarded_input::forward_input;
 use crate::loss_report::save_losses;
+use crate::reader::get_source_position;
 use crate::retry::retry_operation;
 use crate::run::{CLOCK_REFRESH_INTERVAL, find_tap};
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
@@ -119,7 +119,7 @@ async fn follow_active_tap(
                 if unsaved_losses.is_empty() {
                     let follow_position = move || {
                         source
-                            .follow_position(&split_position(&saved_prefix.source_position).0)
+                            .follow_position(&get_source_position(&saved_prefix.source_position))
                             .map(|losses| (source, losses))
                     };
                     (source, unsaved_losses) = environment.run_blocking(WorkClass::Io, follow_position).await?;

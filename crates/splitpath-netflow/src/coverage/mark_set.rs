@@ -2,12 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{DatedQuality, SequenceSet, SourceQuality};
+use splitpath_record::{DatedQuality, SequenceSet, append_mark_changes};
 
 /// Bounds the size of a live position, which holds these sets.
 const MAX_RANGE_COUNT: usize = 16;
-/// A day. A `DatedQuality` leaves out the middle of a very long range, so its retraction could differ from its marks.
-const MAX_RANGE_LENGTH: usize = 288;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct MarkSet {
@@ -25,21 +23,18 @@ impl MarkSet {
     /// Appends the marks and retractions to `changes` after which exactly `intervals` are marked.
     pub fn replace_intervals(&mut self, mut intervals: SequenceSet, changes: &mut Vec<DatedQuality>) {
         intervals.take_before(self.first_interval);
-        let mark = SourceQuality::new_mark();
-        append_changes(&intervals.difference(&self.intervals), mark, changes);
-        append_changes(&self.intervals.difference(&intervals), mark.to_retraction(), changes);
+        append_changes(&self.intervals, &intervals, changes);
         self.first_interval = self.first_interval.max(remove_old_ranges(&mut intervals));
         self.intervals = intervals;
     }
 }
 
-pub(super) fn append_changes(intervals: &SequenceSet, quality: SourceQuality, changes: &mut Vec<DatedQuality>) {
-    for range in intervals.ranges() {
-        changes.extend(range.clone().step_by(MAX_RANGE_LENGTH).map(|start| DatedQuality {
-            time_ms: start * INTERVAL_MS..range.end.min(start + MAX_RANGE_LENGTH as u64) * INTERVAL_MS,
-            quality,
-        }));
-    }
+/// Like `append_mark_changes`, for the numbers of intervals.
+pub(super) fn append_changes(marked: &SequenceSet, intervals: &SequenceSet, changes: &mut Vec<DatedQuality>) {
+    let [marked_ms, intervals_ms] = [marked, intervals].map(|set| {
+        SequenceSet::from_iter((set.ranges().iter()).map(|range| range.start * INTERVAL_MS..range.end * INTERVAL_MS))
+    });
+    append_mark_changes(&marked_ms, &intervals_ms, changes);
 }
 
 /// Keeps the last `MAX_RANGE_COUNT` ranges of `intervals`. Returns the end of the removed ones, or 0.

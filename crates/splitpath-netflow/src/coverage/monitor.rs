@@ -5,7 +5,7 @@
 
 use super::findings::{AnnouncedName, CoverageFindings, DomainTraffic, merge_last_intervals};
 use super::inherited_faults::{FaultCause, InheritedFaults};
-use super::mark_set::{MarkSet, append_changes, remove_old_ranges};
+use super::mark_set::{MarkSet, remove_old_ranges};
 use super::missing_directions::MissingDirections;
 use super::options::CoverageOptions;
 use super::record_spans::RecordSpans;
@@ -13,7 +13,7 @@ use super::withdrawn_silences::WithdrawnSilences;
 use crate::{Collector, ExportDomain};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{AlarmKind, DatedQuality, SequenceSet, SourceQuality};
+use splitpath_record::{AlarmKind, DatedQuality, ExportStream, SequenceSet, SourceQuality};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Range;
@@ -94,6 +94,20 @@ impl CoverageMonitor {
         self.domains.is_empty()
     }
 
+    fn iter_stream_domains(&self, stream: ExportStream) -> impl Iterator<Item = &DomainCoverage> {
+        let has_stream = move |key: &ExportDomain| (key.exporter, key.id) == (stream.exporter, stream.domain);
+        (self.domains.iter()).filter_map(move |(key, domain)| has_stream(key).then_some(domain))
+    }
+
+    pub(crate) fn marks_silence(&self, stream: ExportStream) -> bool {
+        (self.iter_stream_domains(stream))
+            .any(|domain| domain.silent_since.is_some() && !domain.silence_marks.intervals.is_empty())
+    }
+
+    pub(crate) fn has_link_traffic(&self, stream: ExportStream) -> bool {
+        (self.iter_stream_domains(stream)).any(|domain| domain.find_peak_bytes(0..u64::MAX) > 0)
+    }
+
     /// Returns the new marks and retractions. `is_mapped` says whether an interface index belongs to the link.
     pub(crate) fn apply_findings(
         &mut self,
@@ -118,7 +132,7 @@ impl CoverageMonitor {
             names.map(|name| name.interval).max()
         });
         // `exporters retire` could not lift a mark of this tap, so it adds none where the proof has one.
-        let adds_silences = !options.has_proof || findings.0.values().any(|domain| domain.has_rows);
+        let adds_silences = findings.0.values().any(|domain| domain.has_rows);
         for key in keys {
             let (mut intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
             if !adds_silences {
@@ -528,8 +542,10 @@ impl DomainCoverage {
             let is_material = exceeds_limit(traffic.unknown_bytes);
             if std::mem::replace(is_marked, is_material) != is_material {
                 let mark = SourceQuality::new_mark();
-                let quality = if is_material { mark } else { mark.to_retraction() };
-                append_changes(&(interval..interval + 1).into(), quality, changes);
+                changes.push(DatedQuality {
+                    time_ms: interval * INTERVAL_MS..(interval + 1) * INTERVAL_MS,
+                    quality: if is_material { mark } else { mark.to_retraction() },
+                });
             }
         }
     }

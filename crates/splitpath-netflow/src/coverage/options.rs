@@ -14,9 +14,9 @@ pub struct CoverageOptions {
     /// The --interface mapping of INDEX is right although the exporter now calls that interface NAME
     #[arg(long = "confirm-interface", value_name = "INDEX=NAME")]
     pub confirmed_interfaces: Vec<NamedInterface>,
-    /// The coordinator marks the silences of IPFIX and NetFlow exporters, which it does from cluster version 5 on.
+    /// The position can have `IrregularEnd::Unrepeated`, which 0.4.0 cannot decode.
     #[arg(skip)]
-    pub has_proof: bool,
+    pub lists_unrepeated_ends: bool,
 }
 
 impl CoverageOptions {

@@ -5,7 +5,7 @@ use super::options::CoverageOptions;
 use crate::ExportDomain;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
-use splitpath_record::{DatedQuality, SequenceSet, SourceQuality};
+use splitpath_record::{DatedQuality, SequenceSet};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,13 +56,7 @@ impl WithdrawnSilences {
             .flat_map(|domain| domain.intervals.ranges())
             .cloned()
             .collect();
-        let mark = SourceQuality::new_mark();
-        append_changes(&intervals.difference(&self.marked_intervals), mark, changes);
-        append_changes(
-            &self.marked_intervals.difference(&intervals),
-            mark.to_retraction(),
-            changes,
-        );
+        append_changes(&self.marked_intervals, &intervals, changes);
         self.marked_intervals = intervals;
     }
 

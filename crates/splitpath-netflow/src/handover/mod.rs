@@ -8,6 +8,7 @@ mod checkpoint;
 mod final_options;
 mod forwarding;
 mod input_transitions;
+mod last_messages;
 mod message_status;
 mod overlap;
 mod pending_data;

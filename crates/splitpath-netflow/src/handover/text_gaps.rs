@@ -64,8 +64,8 @@ impl TextGaps {
     }
 
     /// Before the first record of a run, makes the previous run's end a gap until its last record is repeated. Without
-    /// `has_proof`, that applies only if `exporters` declares continuous input for that time.
-    pub fn require_repetition(&mut self, exporters: &LinkExporters, has_proof: bool) {
+    /// `lists_unrepeated_ends`, that applies only if `exporters` declares continuous input for that time.
+    pub fn require_repetition(&mut self, exporters: &LinkExporters, lists_unrepeated_ends: bool) {
         let end_ms = self.times.latest_end_ms;
         if self.is_current_run || end_ms == 0 {
             return;
@@ -78,7 +78,7 @@ impl TextGaps {
         if profiles.any(|profile| profile.is_continuous == Some(true)) {
             self.open_ends.retain(|(.., digest)| *digest != self.last_digest);
             self.open_end(IrregularEnd::Truncated);
-        } else if has_proof && !self.open_ends.iter().any(|(.., digest)| *digest == self.last_digest) {
+        } else if lists_unrepeated_ends && !self.open_ends.iter().any(|(.., digest)| *digest == self.last_digest) {
             self.open_end(IrregularEnd::Unrepeated);
         }
     }

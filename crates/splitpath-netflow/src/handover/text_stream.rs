@@ -33,9 +33,9 @@ pub struct TextChunk {
 }
 
 impl TextChunk {
-    pub fn new(progress: &ExportProgress, exporters: &LinkExporters, has_proof: bool) -> Self {
+    pub fn new(progress: &ExportProgress, exporters: &LinkExporters, lists_unrepeated_ends: bool) -> Self {
         let mut gaps = progress.text_gaps.clone();
-        gaps.require_repetition(exporters, has_proof);
+        gaps.require_repetition(exporters, lists_unrepeated_ends);
         let session = progress.sessions.get(&TEXT_STREAM_KEY);
         let unproven = session.filter(|session| session.unproven_until_ms.is_some());
         Self {

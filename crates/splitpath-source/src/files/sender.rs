@@ -216,12 +216,6 @@ impl FileSender {
         self.store = Some(store);
     }
 
-    pub fn set_cluster_version(&mut self, cluster_version: u8) {
-        for options in [&mut self.options.decode, &mut self.read_options.decode] {
-            options.link.coverage.has_proof = cluster_version >= 5;
-        }
-    }
-
     /// Applies `exporters` from the next round on, because the scan, the comparison and the reading of a file must agree.
     pub fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {
         self.options.decode.set_exporters(exporters)

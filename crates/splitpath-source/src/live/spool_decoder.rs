@@ -223,7 +223,7 @@ impl SpoolDecoder {
             defects,
             source: &"spool",
         };
-        let has_proof = options.decode.link.coverage.has_proof;
+        let lists_unrepeated_ends = options.decode.link.coverage.lists_unrepeated_ends;
         let mut watermark_ms = 0;
         match entry {
             None => {
@@ -279,7 +279,7 @@ impl SpoolDecoder {
             Some(SpoolEntry::Records) => decode_trace(
                 payload,
                 &[],
-                TextChunk::new(progress, &collector.settings.options.exporters, has_proof),
+                TextChunk::new(progress, &collector.settings.options.exporters, lists_unrepeated_ends),
                 output,
                 progress,
                 *drained_ms,
@@ -287,7 +287,7 @@ impl SpoolDecoder {
             Some(SpoolEntry::ObservedRecords(observations)) => decode_trace(
                 payload,
                 &observations,
-                TextChunk::new(progress, &collector.settings.options.exporters, has_proof),
+                TextChunk::new(progress, &collector.settings.options.exporters, lists_unrepeated_ends),
                 output,
                 progress,
                 *drained_ms,

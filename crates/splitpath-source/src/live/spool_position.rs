@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, FinalOptions, Handover};
-use splitpath_record::{LinkExporters, Record, with_schema_version};
+use splitpath_record::{LinkExporters, MessageRange, Record, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,6 +102,15 @@ pub(super) struct SpoolPosition {
 pub fn convert_position_to_version_2(encoded: &[u8]) -> Bytes {
     let position = SpoolPosition::decode(encoded).expect("the position is valid");
     with_schema_version(2, || encode_position(VERSION_2_TAG, &position))
+}
+
+/// See `Source::take_last_messages`.
+pub(super) fn list_last_messages(encoded: &[u8], watermark_ms: u64) -> Result<Vec<MessageRange>> {
+    if encoded.starts_with(POSITION_TAG) {
+        return Ok(Vec::new());
+    }
+    let position = SpoolPosition::decode(encoded)?;
+    Ok((position.progress).list_last_messages(&position.coverage_monitor, watermark_ms))
 }
 
 impl SpoolPosition {

@@ -11,7 +11,7 @@ use super::spool_decoder::SpoolDecoder;
 use super::spool_diagnostics::{add_quiet_times, describe_refusals, list_missing_exporters};
 use super::spool_directory::{QUARANTINE_PREFIX, SpoolDirectory, SpoolSegmentId, is_disk_full};
 use super::spool_entry::SpoolEntry;
-use super::spool_position::{SpoolOffset, SpoolPosition};
+use super::spool_position::{SpoolOffset, SpoolPosition, list_last_messages};
 use super::spool_writer::SpoolWriter;
 use super::standby_cursor::StandbyState;
 use super::{LiveOptions, udp_receiver};
@@ -21,8 +21,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
-    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, PipeSpool,
-    ResendCheck, SequenceSet, Source, SourceProgress, TapDiagnostics,
+    AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, MessageRange,
+    PipeSpool, ResendCheck, SequenceSet, Source, SourceProgress, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
@@ -75,6 +75,7 @@ pub struct SpoolSource {
     standby: StandbyState,
     barrier: Option<InputBarrier>,
     cluster_version: u8,
+    last_messages: Vec<MessageRange>,
     /// That of the link's stream.
     epoch: u32,
     has_pipe: bool,
@@ -152,6 +153,7 @@ impl SpoolSource {
             barrier: None,
             standby: StandbyState::default(),
             cluster_version: NEWEST_CLUSTER_VERSION,
+            last_messages: Vec::new(),
             epoch: 0,
             has_pipe: false,
         }
@@ -372,14 +374,9 @@ impl Source for SpoolSource {
 
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.cluster_version = cluster_version;
-        for options in [
-            Some(&mut self.options),
-            self.cursor.as_mut().map(|cursor| &mut cursor.options),
-        ]
-        .into_iter()
-        .flatten()
-        {
-            options.decode.link.coverage.has_proof = cluster_version >= 5;
+        let cursor_options = self.cursor.as_mut().map(|cursor| &mut cursor.options);
+        for options in cursor_options.into_iter().chain([&mut self.options]) {
+            options.decode.link.coverage.lists_unrepeated_ends = cluster_version >= 5;
         }
     }
 
@@ -418,7 +415,12 @@ impl Source for SpoolSource {
 
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.resumed_segment = self.find_last_saved_segment(&self.decode_position(position)?);
+        self.last_messages = list_last_messages(position, watermark_ms)?;
         self.restart_cursor(position, watermark_ms)
+    }
+
+    fn take_last_messages(&mut self) -> Vec<MessageRange> {
+        std::mem::take(&mut self.last_messages)
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
