@@ -10,6 +10,7 @@ use anyhow::Result;
 use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use splitpath_control::Control;
+use splitpath_objects::EncryptedStore;
 use splitpath_report::range::QueryError;
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use splitpath_state::PublicationId;
@@ -30,6 +31,7 @@ const WRITE_ALARM_DELAY: std::time::Duration = std::time::Duration::from_secs(10
 pub struct Archive {
     pub(crate) environment: Environment,
     pub(crate) control: Control,
+    pub(crate) object_store: Option<EncryptedStore>,
     pub(crate) store: Arc<PublicationStore>,
     pub(crate) catalog: Arc<RwLock<VersionCatalog>>,
     pub(crate) documents: Arc<RwLock<DocumentCatalog>>,
@@ -58,6 +60,7 @@ impl Archive {
         environment: Environment,
         directory: PathBuf,
         control: Control,
+        object_store: Option<EncryptedStore>,
         memory_budget: MemoryBudget,
     ) -> Result<Self> {
         let disk = environment.disk.clone();
@@ -69,6 +72,7 @@ impl Archive {
         Ok(Self {
             environment,
             control,
+            object_store,
             store,
             query_budget: QueryBudget::new(memory_budget),
             read_class: WorkClass::Io,

@@ -6,6 +6,7 @@ use crate::{ArchiveQuery, DiffQuery, HourQuery, VerifyArchive, VersionListQuery}
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::Control;
+use splitpath_objects::EncryptedStore;
 use splitpath_report::range::{QueryError, ReconciliationQuery, TrafficQuery};
 use splitpath_runtime::{
     Access, Authorize, Environment, MemoryBudget, Peer, Request, Router, Rpc, RpcError, get_limits,
@@ -19,10 +20,11 @@ impl Archive {
         environment: Environment,
         directory: PathBuf,
         control: Control,
+        object_store: Option<EncryptedStore>,
         memory_budget: MemoryBudget,
         router: &Router,
     ) -> Result<Self> {
-        let archive = Self::open(environment, directory, control, memory_budget).await?;
+        let archive = Self::open(environment, directory, control, object_store, memory_budget).await?;
         register_handlers(&archive, router);
         tokio::spawn(archive.clone().run_document_writer());
         if archive.control.profile().is_vote_only {

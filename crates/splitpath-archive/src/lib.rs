@@ -32,6 +32,7 @@ mod query_budget;
 mod range;
 mod repair;
 mod store;
+mod stored_copies;
 mod temporary_copies;
 mod transfer;
 
@@ -48,4 +49,6 @@ pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
 pub use query::{ArchiveQuery, StalledReadError};
 pub use query_budget::{QueryBudget, QuerySize};
+pub use store::format_file_name as format_publication_name;
+pub use stored_copies::read_stored_publication;
 pub use transfer::copy_publications;

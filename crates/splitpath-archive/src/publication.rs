@@ -90,6 +90,12 @@ impl Manifest {
         })
     }
 
+    /// Decodes the manifest at the start of `content`.
+    pub fn from_file(id: PublicationId, content: &[u8]) -> Result<Self> {
+        let encoded = content.get(PREFIX_LENGTH..PREFIX_LENGTH + parse_manifest_length(content)?);
+        Self::decode(id, encoded.context("the file ends inside its manifest")?)
+    }
+
     pub fn get_file_length(&self) -> u64 {
         self.body_offset
             + self.headers.iter().map(VersionHeader::get_body_length).sum::<u64>()
@@ -171,8 +177,7 @@ pub fn parse_manifest_length(content: &[u8]) -> Result<usize> {
 
 /// Checks that `content` is exactly the file of `id`.
 pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
-    let encoded_manifest = content.get(PREFIX_LENGTH..PREFIX_LENGTH + parse_manifest_length(content)?);
-    let manifest = Manifest::decode(id, encoded_manifest.context("the file ends inside its manifest")?)?;
+    let manifest = Manifest::from_file(id, content)?;
     let expected_length = manifest.get_file_length();
     ensure!(
         content.len() as u64 == expected_length,

@@ -115,7 +115,12 @@ impl PublicationStore {
 
     /// Checks every byte of the file of `id`.
     pub fn verify_file(&self, id: PublicationId) -> Result<()> {
-        verify_publication(id, &self.track_read(|| self.disk.read_file(&self.get_path(id)))?)
+        self.read_verified_file(id).map(drop)
+    }
+
+    pub fn read_verified_file(&self, id: PublicationId) -> Result<Vec<u8>> {
+        let content = self.track_read(|| self.disk.read_file(&self.get_path(id)))?;
+        verify_publication(id, &content).map(|()| content)
     }
 
     /// Whether each publication of `chain` has a file, which may be damaged.

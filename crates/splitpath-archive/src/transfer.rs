@@ -1,4 +1,4 @@
-//! Downloads of publications from other nodes.
+//! Downloads of publications from other nodes, or else from the object store.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -28,7 +28,10 @@ const PARENT_TIMEOUT: Duration = Duration::from_secs(60);
 impl Archive {
     /// Downloads the manifest of `id` from the first peer that has an intact one.
     pub(crate) async fn download_manifest(&self, id: PublicationId) -> Result<Manifest> {
-        self.try_holders(id, |_, manifest| async { Ok(manifest) }).await
+        match self.try_holders(id, |_, manifest| async { Ok(manifest) }).await {
+            Err(error) => Manifest::from_file(id, &self.download_stored_copy(id, error).await?),
+            manifest => manifest,
+        }
     }
 
     /// Downloads one document from the first peer that has it intact.
@@ -38,7 +41,7 @@ impl Archive {
             offset,
             header,
         } = location;
-        self.try_holders(*publication, |address, _| async move {
+        let download = self.try_holders(*publication, |address, _| async move {
             let content = request_range(
                 &self.environment,
                 &address,
@@ -47,16 +50,25 @@ impl Archive {
             )
             .await?;
             header.verify_content(&content).map(|()| content)
-        })
-        .await
+        });
+        match download.await {
+            Err(error) => {
+                let content = self.download_stored_copy(*publication, error).await?;
+                Ok(content[*offset as usize..][..header.length].to_vec())
+            }
+            content => content,
+        }
     }
 
     /// Downloads and pins the content of `id` from the first peer that has an intact file.
     pub(crate) async fn fetch_publication(&self, id: PublicationId) -> Result<Arc<Vec<u8>>> {
-        self.try_holders(id, |address, manifest| async move {
+        let download = self.try_holders(id, |address, manifest| async move {
             self.fetch_content(&address, id, &manifest).await
-        })
-        .await
+        });
+        match download.await {
+            Err(error) => (self.pin_content(id, self.download_stored_copy(id, error).await?.into())).await,
+            content => content,
+        }
     }
 
     /// Downloads `id` from this node's parent in the broadcast tree, if it is the newest publication and not stored yet.

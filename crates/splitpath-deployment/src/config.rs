@@ -1,5 +1,6 @@
 //! Configuration files. A relative path in a file is relative to that file's directory.
 
+use crate::object_store::ObjectStoreSection;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
@@ -58,6 +59,7 @@ pub struct NodeFile {
     pub compute_threads: Option<std::num::NonZeroUsize>,
     /// Present on the founding nodes, and used only to create the cluster.
     pub bootstrap: Option<BootstrapSection>,
+    pub object_store: Option<ObjectStoreSection>,
     #[serde(default, serialize_with = "serialize_changed_settings")]
     pub storage: StorageConfig,
     #[serde(default, serialize_with = "serialize_changed_settings")]

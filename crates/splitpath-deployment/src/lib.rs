@@ -5,6 +5,7 @@ pub mod arguments;
 pub mod client;
 pub mod config;
 pub mod local;
+pub mod object_store;
 pub mod progress;
 pub mod security;
 pub mod signals;

@@ -40,24 +40,33 @@ pub async fn copy_backup_files(
     .await
 }
 
-/// Writes the `files` of a backup to the unused data `directory`. Its node then restores the cluster when it starts.
-/// `read_confirmed_time_ms` reads a clock that the operator has confirmed.
-pub fn write_backup_files(
-    disk: &dyn Disk,
-    directory: &Path,
-    files: impl Iterator<Item = Result<(PathBuf, Vec<u8>)>>,
-    read_confirmed_time_ms: impl FnOnce() -> u64,
-) -> Result<()> {
-    let identity_path = Path::new(CONTROL_DIRECTORY).join(IDENTITY_FILE_NAME);
-    ensure!(
-        disk.read_file(&directory.join(&identity_path))
-            .is_err_and(|error| error.kind() == ErrorKind::NotFound),
-        "{} already holds the data of a node; move it away first",
-        directory.display()
-    );
-    let mut identity = None;
-    for file in files {
-        let (path, content) = file?;
+/// Writes the files of a backup to an unused data directory. Its node then restores the cluster when it starts.
+pub struct BackupUnpacker<'a> {
+    disk: &'a dyn Disk,
+    directory: &'a Path,
+    identity: Option<Vec<u8>>,
+}
+
+fn get_identity_path() -> PathBuf {
+    Path::new(CONTROL_DIRECTORY).join(IDENTITY_FILE_NAME)
+}
+
+impl<'a> BackupUnpacker<'a> {
+    pub fn new(disk: &'a dyn Disk, directory: &'a Path) -> Result<Self> {
+        ensure!(
+            disk.read_file(&directory.join(get_identity_path()))
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound),
+            "{} already holds the data of a node; move it away first",
+            directory.display()
+        );
+        Ok(Self {
+            disk,
+            directory,
+            identity: None,
+        })
+    }
+
+    pub fn write_file(&mut self, path: &Path, content: &[u8]) -> Result<()> {
         let path: PathBuf = path
             .components()
             .filter(|component| *component != Component::CurDir)
@@ -71,20 +80,25 @@ pub fn write_backup_files(
             "{} does not belong in a backup",
             path.display()
         );
-        if path == identity_path {
-            identity = Some(content);
-            continue;
+        if path == get_identity_path() {
+            self.identity = Some(content.to_vec());
+            return Ok(());
         }
-        let path = directory.join(path);
-        disk.create_directory(path.parent().unwrap_or(directory))
-            .and_then(|()| disk.replace_file(&path, &content))
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let path = self.directory.join(path);
+        (self.disk.create_directory(path.parent().unwrap_or(self.directory)))
+            .and_then(|()| self.disk.replace_file(&path, content))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
-    // A node ignores a Raft file without its identity, so an interrupted restore can be repeated.
-    let identity = identity.with_context(|| format!("it lacks the file {}", identity_path.display()))?;
-    let confirmed_time_ms = read_confirmed_time_ms();
-    RestoreMode::ForceQuorum { confirmed_time_ms }.write_marker(disk, &directory.join(CONTROL_DIRECTORY))?;
-    Ok(disk.replace_file(&directory.join(identity_path), &identity)?)
+
+    /// `confirmed_time_ms` is from a clock that the operator has confirmed.
+    pub fn finish_restore(self, confirmed_time_ms: u64) -> Result<()> {
+        // A node ignores a Raft file without its identity, so an interrupted restore can be repeated.
+        let identity_path = get_identity_path();
+        let identity = (self.identity).with_context(|| format!("it lacks the file {}", identity_path.display()))?;
+        let mode = RestoreMode::ForceQuorum { confirmed_time_ms };
+        mode.write_marker(self.disk, &self.directory.join(CONTROL_DIRECTORY))?;
+        Ok(self.disk.replace_file(&self.directory.join(identity_path), &identity)?)
+    }
 }
 
 /// Recognises a backup that was unpacked by hand: it has a control directory, and no storage directory.

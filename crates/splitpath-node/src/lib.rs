@@ -7,6 +7,7 @@ pub mod backup;
 pub mod cancellation;
 pub mod certificates;
 pub mod drain;
+pub mod object_store;
 pub mod status;
 pub mod withdrawal;
 mod zone_traffic;
@@ -14,10 +15,12 @@ pub mod zones;
 
 use anyhow::{Context, Result};
 use backup::{CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY, detect_unpacked_backup};
+use object_store::{StoreServices, announce_retention};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
 use splitpath_control::{Control, ControlConfig};
 use splitpath_engine::{Engine, EngineConfig};
+use splitpath_objects::{EncryptedStore, ObjectStoreConfig};
 use splitpath_runtime::{Environment, Request, Router, WorkClass, define_rpc};
 use splitpath_state::BootstrapConfig;
 use splitpath_state::membership::NodeProfile;
@@ -41,6 +44,8 @@ pub struct NodeConfig {
     pub profile: NodeProfile,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
+    /// The settings for [`Environment::object_store`].
+    pub object_store: Option<ObjectStoreConfig>,
 }
 
 /// Succeeds once all services of the node run and it is a member that has caught up.
@@ -70,6 +75,7 @@ impl Node {
             profile,
             storage,
             engine,
+            object_store,
         } = config;
         let zone_traffic = Arc::new(ZoneTrafficMeter::new(environment.network));
         environment.network = zone_traffic.clone();
@@ -90,6 +96,8 @@ impl Node {
             creation_marker: Some(directory.join(splitpath_control::CREATION_MARKER_NAME)),
             profile,
         };
+        let object_store = (environment.object_store.clone().zip(object_store))
+            .map(|(backend, config)| EncryptedStore::new(backend, environment.host.clone(), config));
         let control = Control::start(environment.clone(), control_config, router).await?;
         let storage = Storage::start(
             environment.clone(),
@@ -101,6 +109,7 @@ impl Node {
                 ..storage
             },
             control.clone(),
+            object_store.clone(),
             router,
         )
         .await?;
@@ -108,6 +117,7 @@ impl Node {
             environment.clone(),
             directory.join(REPORTS_DIRECTORY),
             control.clone(),
+            object_store.clone(),
             engine.get_memory_budget(&*environment.host),
             router,
         )
@@ -122,6 +132,18 @@ impl Node {
             router,
         )?;
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
+        let retention_ms = object_store.as_ref().map(|store| store.config.retention_ms);
+        tokio::spawn(announce_retention(control.clone(), retention_ms));
+        if let Some(store) = object_store {
+            let services = StoreServices {
+                store,
+                control: control.clone(),
+                client: client.clone(),
+                storage: storage.clone(),
+                archive: archive.clone(),
+            };
+            tokio::spawn(services.run_tasks());
+        }
         tokio::spawn(seal_streams_while_leader(control.clone(), client));
         let node = Self {
             control: control.clone(),

@@ -55,6 +55,7 @@ async fn start_node(
         environment.clone(),
         directory.join("archive"),
         control.clone(),
+        None,
         splitpath_runtime::MemoryBudget { total_bytes: 24 << 30 },
         router,
     )

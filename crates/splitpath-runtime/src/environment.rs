@@ -1,6 +1,6 @@
 //! The handle through which one process reaches the world.
 
-use crate::{Disk, Message, Network, Rpc, RpcError};
+use crate::{Disk, Message, Network, ObjectStore, Rpc, RpcError};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,14 +81,7 @@ pub trait Host: Send + Sync {
     }
 }
 
-#[derive(Clone)]
-pub struct Environment {
-    pub disk: Arc<dyn Disk>,
-    pub network: Arc<dyn Network>,
-    pub host: Arc<dyn Host>,
-}
-
-impl Environment {
+impl dyn Host {
     /// Schedules `work` on a blocking thread now. It runs even if the returned future is dropped.
     pub fn run_blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
         &self,
@@ -96,9 +89,27 @@ impl Environment {
         work: W,
     ) -> impl Future<Output = T> + use<T, W> {
         let (sender, receiver) = oneshot::channel();
-        self.host
-            .spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
+        self.spawn_blocking(class, Box::new(move || drop(sender.send(work()))));
         async move { receiver.await.expect("blocking work panicked") }
+    }
+}
+
+#[derive(Clone)]
+pub struct Environment {
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub host: Arc<dyn Host>,
+    pub object_store: Option<Arc<dyn ObjectStore>>,
+}
+
+impl Environment {
+    /// Like `run_blocking` of the host.
+    pub fn run_blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+        &self,
+        class: WorkClass,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W> {
+        self.host.run_blocking(class, work)
     }
 
     /// Calls the node at `address`, without a body in either direction.

@@ -7,6 +7,7 @@ mod environment;
 mod lane;
 pub mod memory;
 mod memory_budget;
+mod object_store;
 pub mod os;
 mod retry;
 mod router;
@@ -18,6 +19,7 @@ pub use disk::{DIRECT_IO_ALIGNMENT, Disk, File, OpenMode, allocate_aligned, is_d
 pub use environment::{Environment, Host, WorkClass, WorkSender};
 pub use lane::{Lane, LaneRuntimes};
 pub use memory_budget::MemoryBudget;
+pub use object_store::{ObjectInfo, ObjectStore};
 pub use retry::{Backoff, PermanentError, RetryPolicy, is_permanent};
 pub use router::{AuditSink, Request, Router};
 pub use rpc::{Access, Authorize, Message, Network, RequestEncoder, Rpc, RpcError};

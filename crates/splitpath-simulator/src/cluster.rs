@@ -445,6 +445,7 @@ impl SimulatedCluster {
                 world: self.world.clone(),
                 machine,
             }),
+            object_store: None,
         }
     }
 
@@ -477,6 +478,7 @@ impl SimulatedCluster {
             profile: self.scenario.get_profile(machine),
             storage: storage.clone(),
             engine: engine.clone(),
+            object_store: None,
         };
         if machine == 0 && self.world.lock().voters.is_empty() {
             // The operator has seen no cluster yet.

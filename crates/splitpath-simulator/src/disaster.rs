@@ -9,7 +9,7 @@ use crate::scenario::MIN_NODE_COUNT;
 use crate::world::Backup;
 use fastrand::Rng;
 use splitpath_history::Event;
-use splitpath_node::backup::write_backup_files;
+use splitpath_node::backup::BackupUnpacker;
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -112,10 +112,11 @@ fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     let current_time_ms = world.correct_node_clocks(cluster.nodes.len());
     // These machines are founders that store data.
     let disk = &cluster.nodes[random.usize(..MIN_NODE_COUNT)].disk;
-    write_backup_files(disk, Path::new(DATA_DIRECTORY), files.into_iter().map(Ok), || {
-        current_time_ms
-    })
-    .expect("the disk is empty");
+    let mut unpacker = BackupUnpacker::new(disk, Path::new(DATA_DIRECTORY)).expect("the disk is empty");
+    (files.iter())
+        .try_for_each(|(path, content)| unpacker.write_file(path, content))
+        .and_then(|()| unpacker.finish_restore(current_time_ms))
+        .expect("the backup is complete");
     // Only the versions that were published before the backup must remain.
     world
         .history

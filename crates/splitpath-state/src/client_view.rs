@@ -27,6 +27,7 @@ impl ClusterState {
         self.processing.remove_work_details();
         self.billing.documents = Arc::default();
         self.proof = Default::default();
+        self.object_store = Default::default();
         self.requests.remove_responses();
         self.documents.pending = Arc::default();
         self.links.history = Arc::new(self.links.history.back().cloned().into_iter().collect());

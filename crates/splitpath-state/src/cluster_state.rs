@@ -35,6 +35,8 @@ pub struct ClusterState {
     pub requests: requests::RequestLog,
     #[serde(with = "splitpath_record::since_v5")]
     pub proof: super::proof::ProofState,
+    #[serde(with = "splitpath_record::since_v5")]
+    pub object_store: super::object_store::ObjectStoreState,
 }
 
 impl ClusterState {
@@ -66,15 +68,13 @@ impl ClusterState {
 
     /// Returns every blob that nodes keep, except those that manifests list. A blob can occur more than once.
     pub fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
-        self.processing
-            .list_blobs()
-            .chain(self.streams.taps.values().flat_map(|tap| {
-                tap.ledger
-                    .value
-                    .content
-                    .list_blobs()
-                    .chain(&tap.decoder_checkpoint.blobs)
-            }))
+        self.processing.list_blobs().chain(self.list_tap_blobs())
+    }
+
+    /// Returns the blobs of the ledgers and decoder checkpoints.
+    pub(crate) fn list_tap_blobs(&self) -> impl Iterator<Item = &BlobRef> {
+        let taps = self.streams.taps.values();
+        taps.flat_map(|tap| (tap.ledger.value.content.list_blobs()).chain(&tap.decoder_checkpoint.blobs))
     }
 
     fn list_ledger_purposes(&self) -> impl Iterator<Item = (BlobPurpose, bool)> {

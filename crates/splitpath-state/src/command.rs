@@ -48,6 +48,7 @@ pub enum Command {
     WriteCounters(bytes::Bytes),
     /// Has no effect if the cluster has a digest secret.
     SetDigestSecret([u8; 16]),
+    ObjectStore(super::object_store::ObjectStoreCommand),
 }
 
 impl Command {
@@ -61,6 +62,7 @@ impl Command {
             Self::Proof(_) => 5,
             Self::WriteCounters(_) | Self::SetDigestSecret(_) => 5,
             Self::Processing(processing::ProcessingCommand::Manifest(_)) => 5,
+            Self::ObjectStore(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,
@@ -199,6 +201,7 @@ impl ClusterState {
                 self.settings.digest_secret.get_or_insert(secret);
                 Ok(())
             }
+            Command::ObjectStore(command) => self.apply_object_store_command(command),
             Command::Archive(command) => self.archive.apply_command(command),
             Command::Credentials(command) => self.credentials.apply_command(command),
             Command::ChangeLinks(change) => self.links.apply_change(change, &mut self.documents),

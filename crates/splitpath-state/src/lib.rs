@@ -22,6 +22,7 @@ mod initialization;
 pub mod legacy;
 pub mod links;
 pub mod membership;
+pub mod object_store;
 pub mod processing;
 pub mod proof;
 pub mod recovery;

@@ -113,6 +113,7 @@ impl ClusterState {
         let is_lossless = loss_text.is_none();
         let next_epochs = Vec::from_iter(self.streams.taps.iter().map(|(&id, tap)| (id, tap.next_epoch)));
         self.skip_used_names(wall_time_ms, is_lossless);
+        self.object_store.end_generation(self.version);
         if let Some(text) = loss_text {
             self.report_forgotten_batches(next_epochs, wall_time_ms, &text, marks_unpublished_hours);
         }

@@ -4,6 +4,7 @@ use crate::storage::Storage;
 use crate::{StorageConfig, batch_transfer, blob_broadcast, blobs, repair, stream_service};
 use anyhow::Result;
 use splitpath_control::Control;
+use splitpath_objects::EncryptedStore;
 use splitpath_runtime::{Environment, Router};
 use std::path::PathBuf;
 
@@ -15,9 +16,10 @@ impl Storage {
         directory: PathBuf,
         config: StorageConfig,
         control: Control,
+        object_store: Option<EncryptedStore>,
         router: &Router,
     ) -> Result<Self> {
-        let storage = Self::open(environment, directory, config, control).await?;
+        let storage = Self::open(environment, directory, config, control, object_store).await?;
         storage.measure_file_system().await?;
         stream_service::register_handlers(&storage, router);
         batch_transfer::register_handlers(&storage, router);

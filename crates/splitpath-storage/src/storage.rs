@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_control::Control;
 use splitpath_log::{Append, BlobStore, DiskDurations, Log, StoredBlock, StreamInventory, validate_batch};
+use splitpath_objects::EncryptedStore;
 use splitpath_record::{CoverageEvidence, DatedQuality, Digest, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Environment, Rpc};
 use splitpath_state::ClusterState;
@@ -68,6 +69,7 @@ pub struct SharedStorage {
     pub(crate) directory: PathBuf,
     pub(crate) config: StorageConfig,
     pub(crate) control: Control,
+    pub(crate) object_store: Option<EncryptedStore>,
     pub(crate) log: Log,
     pub(crate) blob_store: BlobStore,
     /// The commits that may yet refer to each local blob.
@@ -107,6 +109,7 @@ impl Storage {
         directory: PathBuf,
         config: StorageConfig,
         control: Control,
+        object_store: Option<EncryptedStore>,
     ) -> Result<Self> {
         config.check_limits()?;
         Ok(Self(Arc::new(SharedStorage {
@@ -117,6 +120,7 @@ impl Storage {
             directory,
             config,
             control,
+            object_store,
             blob_purposes: Mutex::default(),
             broadcast_blobs: Mutex::default(),
             manifest_indexes: watch::Sender::default(),
@@ -165,7 +169,18 @@ impl Storage {
             .map(|(activity, error)| format!("{activity}: {error}"))
             .chain(self.describe_read_failure())
             .chain(self.get_disk_usage().list_alarms())
+            .chain(self.list_store_alarms())
             .collect()
+    }
+
+    fn list_store_alarms(&self) -> Vec<String> {
+        match &self.object_store {
+            Some(store) => store.alarms.list_messages(),
+            None if self.control.get_state().object_store.retention_ms.is_some() => {
+                vec!["object store: the cluster has one, but this node's configuration lacks [object_store]".into()]
+            }
+            None => Vec::new(),
+        }
     }
 
     /// Raises or clears the alarm of the disk `activity`.

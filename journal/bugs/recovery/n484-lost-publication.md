@@ -12,7 +12,9 @@
   but keeps 256 MiB free. If its disk hangs, each such publication waits 5 s longer. Needs cluster version 4.
 - **Test.** `faults/operations/test_lost_publications.py`.
   Expected to fail: `test_earlier_report_is_readable_after_loss_of_last_running_site` in `faults/operations/test_lost_publication_with_full_disk.py`.
-- **Remains.** If every copy is destroyed and a voter with the newest state survives, a restore is still needed. That takes a
+- **With an object store,** a node reads a publication that no peer has from there. Test: `test_report_is_readable_after_loss_of_all_nodes_that_had_it`
+  in `faults/object_store/test_continuous_backup.py`. The upload follows the commit, so a loss within about a second of it is as below.
+- **Remains.** Without a store, if every copy is destroyed and a voter with the newest state survives, a restore is still needed. That takes a
   further fault, such as a vote-only node whose disk was full.
 - **Rejected.** A release that moves the chain back to the newest surviving file. Only its lost successor proves that this file was
   committed: adopting it can give a version number a second content, and dropping it deletes published versions. Nothing records

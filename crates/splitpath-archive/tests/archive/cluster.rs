@@ -69,6 +69,7 @@ impl ArchiveNode {
             environment,
             directory.path().join("archive"),
             control.clone(),
+            None,
             splitpath_runtime::MemoryBudget { total_bytes: 24 << 30 },
             &router,
         )

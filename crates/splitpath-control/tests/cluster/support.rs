@@ -176,6 +176,7 @@ impl ControlCluster {
             disk: Arc::new(OsDisk),
             network,
             host,
+            object_store: None,
         }
     }
 

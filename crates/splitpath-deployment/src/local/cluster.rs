@@ -6,6 +6,7 @@ use super::ports::{PORTS_PER_NODE, PortReservation};
 use super::process::{Lifetime, build_command};
 use crate::client::connect_client;
 use crate::config::{self, BootstrapSection, ClientFile, NodeFile, RULES_FILE_NAME};
+use crate::object_store::SiteStore;
 use crate::security::authority::AuthorityDirectory;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -50,6 +51,8 @@ pub struct ClusterPlan {
     /// The nodes get these zones in turn.
     pub zones: Vec<String>,
     pub vote_only_nodes: Vec<u16>,
+    /// A file with the `[object_store]` table of all nodes. `None`: that of the existing cluster, if any.
+    pub object_store_path: Option<std::path::PathBuf>,
 }
 
 /// Starts the nodes that are not running, adds them to `children`, and waits until all nodes are ready.
@@ -187,6 +190,7 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<Por
         "every batch is saved on two nodes, but --vote-only leaves {storage_node_count}"
     );
     let bootstrap = BootstrapSection::from_taps(plan.taps.clone())?;
+    let site_store = SiteStore::read_files(&layout.directory, plan.object_store_path.as_deref())?;
 
     let client_path = layout.get_client_path();
     let rules_path = layout.directory.join(RULES_FILE_NAME);
@@ -250,7 +254,9 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<Por
     }
     let authority = AuthorityDirectory::open_or_create(&client_path)?;
     let core_count = std::thread::available_parallelism()?.get();
-    for number in (1..=node_count).filter(|&number| is_new || !layout.get_node_path(number, "toml").exists()) {
+    let is_new_node = |&number: &u16| is_new || !layout.get_node_path(number, "toml").exists();
+    let new_numbers = Vec::from_iter((1..=node_count).filter(is_new_node));
+    for &number in &new_numbers {
         let name = format_node_name(number);
         let node = NodeFile {
             address: format_address(number, RPC_PORT_OFFSET),
@@ -268,6 +274,12 @@ fn write_configuration(layout: &Layout, plan: &ClusterPlan) -> Result<Option<Por
             ..NodeFile::default()
         };
         authority.write_node_files(&layout.get_node_path(number, "toml"), node, "127.0.0.1")?;
+    }
+    if let Some(site_store) = site_store {
+        let numbers =
+            (1..=node_count).filter(|number| plan.object_store_path.is_some() || new_numbers.contains(number));
+        let node_paths = numbers.map(|number| layout.get_node_path(number, "toml"));
+        site_store.write_files(&layout.directory, node_paths.collect())?;
     }
     authority.write_admin_files(&client_path, addresses)?;
     if is_new {

@@ -20,5 +20,6 @@ pub fn create_environment(network: Arc<dyn Network>) -> Environment {
         disk: Arc::new(OsDisk),
         network,
         host: Arc::new(OsHost::default()),
+        object_store: None,
     }
 }

@@ -65,6 +65,11 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         &["archive/src/publication.rs"],
     ),
     ("voters-file", "recovery/demotion.rs#MAGIC;", &["recovery/demotion.rs"]),
+    (
+        "control-backup",
+        "object_store/backup_format.rs#FORMAT_VERSION;",
+        &["object_store/backup_format.rs"],
+    ),
     ("raft-file", "raft/record.rs#MAGIC;", &["raft/record.rs"]),
     (
         "report",

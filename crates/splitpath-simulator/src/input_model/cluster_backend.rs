@@ -122,6 +122,7 @@ impl ClusterBackend {
                 peer,
             }),
             host,
+            object_store: None,
         }
     }
 

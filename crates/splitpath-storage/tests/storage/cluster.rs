@@ -84,6 +84,7 @@ async fn start_node(endpoint: (Environment, Router, String), seeds: &[String], c
         "/".into(),
         config.clone(),
         control.clone(),
+        None,
         &router,
     )
     .await

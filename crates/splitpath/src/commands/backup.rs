@@ -1,4 +1,4 @@
-//! `splitpath backup` and `splitpath restore`. A backup is a tar archive, compressed with gzip.
+//! `splitpath backup` and `splitpath restore`. A backup file is a tar archive, compressed with gzip.
 
 use super::confirmation::format_confirmed_command;
 use anyhow::{Context, Result, bail, ensure};
@@ -10,13 +10,16 @@ use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_deployment::config::{NodeFile, read_config};
 use splitpath_deployment::local::directory_lock::lock_directory;
 use splitpath_deployment::signals::run_interruptible;
-use splitpath_node::backup::{copy_backup_files, write_backup_files};
+use splitpath_node::backup::{BackupUnpacker, copy_backup_files};
+use splitpath_node::object_store::{StoredBackup, find_backup};
+use splitpath_objects::EncryptedStore;
 use splitpath_report::range::parse_utc_time;
 use splitpath_runtime::os::{OsDisk, OsHost};
 use splitpath_runtime::{Disk, Host};
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use tempfile::NamedTempFile;
 
 /// Names standard input or output in place of a file.
@@ -39,10 +42,19 @@ pub struct RestoreArguments {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The archive that `splitpath backup` wrote, or a .tar.gz of a voter's control/ and reports/. `-` is standard input
-    file: PathBuf,
+    /// [default: the newest backup in the node's object store]
+    file: Option<PathBuf>,
+    /// The backup in the object store, if it has those of several clusters
+    #[arg(long, value_name = "NAME", conflicts_with = "file")]
+    backup: Option<String>,
     /// The current time by another clock than this host's, such as 2027-01-04T14:05Z. The marks of the loss end there
     #[arg(long = "current-time", value_name = "TIME", value_parser = parse_utc_time)]
     current_time_ms: Option<u64>,
+}
+
+enum RestoreSource {
+    Archive(PathBuf),
+    Store(EncryptedStore, Box<StoredBackup>),
 }
 
 /// A termination signal removes the temporary file.
@@ -117,10 +129,11 @@ fn resolve_destination(file: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
-pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
+pub async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let RestoreArguments {
         config,
         file,
+        backup,
         current_time_ms,
     } = arguments;
     let node: NodeFile = read_config(&config)?;
@@ -129,15 +142,17 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         "node {:?} only votes and serves no reports; restore on another node",
         node.name
     );
+    let source = match file {
+        Some(path) => RestoreSource::Archive(path),
+        None => find_stored_backup(&config, &node, backup.as_deref()).await?,
+    };
     let clock_ms = OsHost::default().get_wall_time_ms();
     let Some(current_time_ms) = current_time_ms else {
-        let words = [
-            "restore",
-            "--config",
-            &config.to_string_lossy(),
-            &file.to_string_lossy(),
-        ]
-        .map(str::to_owned);
+        let mut words = Vec::from(["restore", "--config", &config.to_string_lossy()].map(str::to_owned));
+        match &source {
+            RestoreSource::Archive(path) => words.push(path.to_string_lossy().into()),
+            RestoreSource::Store(..) => words.extend(backup.map(|name| format!("--backup={name}"))),
+        }
         bail!(
             "nothing was changed, because the marks and version numbers of a restore depend on this host's clock. {}",
             format_confirmed_command(&words, Some(clock_ms))
@@ -148,7 +163,19 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         - clock_ms;
     let directory = config.with_file_name(&node.data_directory);
     let _lock = lock_directory(&directory)?;
-    unpack_archive(&file, &directory, clock_lag_ms).with_context(|| format!("cannot restore {}", file.display()))?;
+    let unpack = async {
+        let mut unpacker = BackupUnpacker::new(&OsDisk, &directory)?;
+        let write_file = |path: &Path, content: &[u8]| unpacker.write_file(path, content);
+        match &source {
+            RestoreSource::Archive(path) => read_archive(path, write_file)?,
+            RestoreSource::Store(store, backup) => backup.copy_files(store, write_file).await?,
+        }
+        unpacker.finish_restore(OsHost::default().get_wall_time_ms() + clock_lag_ms)
+    };
+    unpack.await.with_context(|| match &source {
+        RestoreSource::Archive(path) => format!("cannot restore {}", path.display()),
+        RestoreSource::Store(_, backup) => format!("cannot restore the backup {}", backup.name),
+    })?;
     eprintln!(
         "Start node {:?} within 5 minutes, and the other nodes with empty data directories. Then run `splitpath release-lost-data`, \
          send again the late files since the backup, and run `splitpath links confirm-restore`.",
@@ -157,8 +184,17 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     Ok(())
 }
 
-/// This host's clock is `clock_lag_ms` behind the operator's.
-fn unpack_archive(path: &Path, directory: &Path, clock_lag_ms: u64) -> Result<()> {
+async fn find_stored_backup(config_path: &Path, node: &NodeFile, name: Option<&str>) -> Result<RestoreSource> {
+    let section = (node.object_store.as_ref())
+        .with_context(|| format!("{} has no [object_store], so name a backup file", config_path.display()))?;
+    let (backend, config) = section.open_store(config_path)?;
+    let store = EncryptedStore::new(backend, Arc::new(OsHost::default()), config);
+    let backup = (find_backup(&store, name).await).with_context(|| format!("cannot restore from {}", section.url))?;
+    eprintln!("Found the backup {}.", backup.format_summary());
+    Ok(RestoreSource::Store(store, Box::new(backup)))
+}
+
+fn read_archive(path: &Path, mut write_file: impl FnMut(&Path, &[u8]) -> Result<()>) -> Result<()> {
     let mut file = if path == Path::new(STANDARD_STREAM_NAME) {
         let mut copy = tempfile::tempfile()?;
         io::copy(&mut io::stdin(), &mut copy)?;
@@ -174,13 +210,11 @@ fn unpack_archive(path: &Path, directory: &Path, clock_lag_ms: u64) -> Result<()
     let entries = archive
         .entries()?
         .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.header().entry_type().is_dir()));
-    let files = entries.map(|entry| {
+    for entry in entries {
         let mut entry = entry?;
         let mut content = Vec::new();
         entry.read_to_end(&mut content)?;
-        Ok((entry.path()?.into_owned(), content))
-    });
-    write_backup_files(&OsDisk, directory, files, || {
-        OsHost::default().get_wall_time_ms() + clock_lag_ms
-    })
+        write_file(&entry.path()?, &content)?;
+    }
+    Ok(())
 }

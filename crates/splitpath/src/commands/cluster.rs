@@ -39,6 +39,9 @@ enum Action {
         /// The numbers of new nodes that only vote
         #[arg(long, value_delimiter = ',', value_name = "NUMBER,...")]
         vote_only: Vec<u16>,
+        /// A file with an [object_store] table for all nodes. Running ones use it after their next start
+        #[arg(long, value_name = "FILE")]
+        object_store: Option<PathBuf>,
     },
     /// Stop the node processes. Their data is kept
     Down {
@@ -58,6 +61,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             rules,
             zones,
             vote_only,
+            object_store,
         } => {
             let rules_text = rules.map(|path| read_rules(Some(&path))).transpose()?;
             start_cluster(
@@ -69,6 +73,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
                     base_port,
                     zones,
                     vote_only_nodes: vote_only,
+                    object_store_path: object_store,
                     ..ClusterPlan::default()
                 },
             )

@@ -132,7 +132,7 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Links(arguments) => links::run_command(arguments).await,
         CliCommand::Exporters(command) => exporters::run_command(command).await,
         CliCommand::Backup(arguments) => backup::write_backup(arguments).await,
-        CliCommand::Restore(arguments) => backup::restore_backup(arguments),
+        CliCommand::Restore(arguments) => backup::restore_backup(arguments).await,
         CliCommand::ReleaseLostData(arguments) => release::run_command(arguments).await,
         CliCommand::Status(arguments) => status::run_command(arguments).await,
         CliCommand::Convert(arguments) => convert::run_command(arguments).await,

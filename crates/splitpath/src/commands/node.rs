@@ -39,7 +39,11 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let path = &arguments.config;
     let file: NodeFile = read_config(path)?;
-    let config = build_config(path, &file).with_context(|| format!("invalid configuration in {}", path.display()))?;
+    let mut config =
+        build_config(path, &file).with_context(|| format!("invalid configuration in {}", path.display()))?;
+    let object_store;
+    let opened_store = file.object_store.as_ref().map(|section| section.open_store(path));
+    (object_store, config.object_store) = opened_store.transpose()?.unzip();
     let credential = read_credential(&path.with_file_name(&file.credential))?;
     let holder = &credential.certificate.peer;
     ensure!(
@@ -84,6 +88,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let network = TcpNetwork::new(credential.clone()).with_local_router(file.address.clone(), router.clone());
     let mut environment = create_environment(Arc::new(network));
     environment.host = host;
+    environment.object_store = object_store;
     accept_runtime.spawn(serve_requests(listener, credential.clone(), router.clone()));
     let client = ControlClient::new(environment.clone(), vec![file.address.clone()]);
     let node = Arc::new(Node::start(environment.clone(), config, &router).await?);
@@ -192,5 +197,6 @@ fn build_config(path: &Path, file: &NodeFile) -> Result<NodeConfig> {
         },
         storage: file.storage.clone(),
         engine: file.engine.clone(),
+        object_store: None,
     })
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use splitpath_control::CREATION_MARKER_NAME;
 use splitpath_deployment::config::{self, BootstrapSection, CLIENT_FILE_NAME, ClientFile, NodeFile, RULES_FILE_NAME};
+use splitpath_deployment::object_store::{KEY_FILE_NAME, SiteStore};
 use splitpath_deployment::security::authority::AuthorityDirectory;
 use splitpath_deployment::security::revocation::{REVOCATION_FILE_NAME, read_revocations, record_revocations};
 use splitpath_runtime::Peer;
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// The initial classification rules [default: the built-in rules]
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
+    /// A file with an [object_store] table for all nodes, also existing ones. The first use creates the encryption key
+    #[arg(long, value_name = "FILE")]
+    object_store: Option<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -170,6 +174,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     let bootstrap = BootstrapSection::from_taps(link_names)?;
     let rules_text = config::read_rules(arguments.rules.as_deref())?;
+    let site_store = SiteStore::read_files(output_dir, arguments.object_store.as_deref())?;
 
     let client_path = output_dir.join(CLIENT_FILE_NAME);
     let is_new = !client_path.exists();
@@ -218,7 +223,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             println!("{}", path.display());
         }
     }
-    for host in hosts.iter().filter(|host| is_new || !has_node_file(host)) {
+    let new_hosts = Vec::from_iter(hosts.iter().filter(|host| is_new || !has_node_file(host)));
+    for &host in &new_hosts {
         let directory = get_directory(host);
         config::create_directory(&directory)?;
         if is_new {
@@ -238,6 +244,22 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         };
         authority.write_node_files(&directory.join("node.toml"), node, host.get_host_name())?;
         println!("{}", directory.join("node.toml").display());
+    }
+    if let Some(site_store) = site_store {
+        let get_node_path = |host| get_directory(host).join("node.toml");
+        let new_paths = Vec::from_iter(new_hosts.into_iter().map(get_node_path));
+        let node_paths = match arguments.object_store {
+            Some(_) => hosts.iter().map(get_node_path).collect(),
+            None => new_paths.clone(),
+        };
+        let changed_paths = site_store.write_files(output_dir, node_paths)?;
+        for path in changed_paths.iter().filter(|path| !new_paths.contains(path)) {
+            println!("{}", path.display());
+        }
+        eprintln!(
+            "Keep a copy of {} away from the nodes and the store. Nothing in the store can be read without it.",
+            output_dir.join(KEY_FILE_NAME).display()
+        );
     }
     let revoked_ids = read_revocations(&output_dir.join(REVOCATION_FILE_NAME))?;
     let is_revoked =

@@ -16,6 +16,7 @@ impl From<ClusterStateV1> for ClusterState {
         let archive = crate::ArchiveState::from(old.archive);
         let streams = old.streams.into();
         let mut state = Self {
+            object_store: Default::default(),
             proof: Default::default(),
             restores: Default::default(),
             version: old.version,
