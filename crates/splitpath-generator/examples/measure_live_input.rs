@@ -2,7 +2,7 @@
 //!
 //! The messages of each export second arrive evenly within it. `write_export` writes such a file.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use splitpath_netflow::{Exporter, ExporterOptions, InterfaceMapping, LinkOptions, read_ipfix_frame};
@@ -131,22 +131,26 @@ fn main() -> Result<()> {
             (drain.iter()).for_each(|frame| writer.append_message(exporter, frame.message));
             writer.append_drained_time(clock.get_wall_time_ms());
         }
-        writer.sync_group()?;
-        let start_time = clock.get_thread_cpu_time();
-        let progress = source.read_records(&mut builder, usize::MAX)?;
-        let decoded_time = clock.get_thread_cpu_time();
-        let batch = builder.finish(&progress);
-        if clock.get_wall_time_ms() >= frames[0].export_ms + arguments.warmup_ms {
-            decode_time += decoded_time - start_time;
-            encode_time += clock.get_thread_cpu_time() - decoded_time;
-            record_count += progress.record_count;
-        }
-        source.release_saved(&progress.position)?;
-        mark_count += (batch.header.quality.iter())
-            .filter(|dated| dated.quality.has_loss())
-            .count();
-        if arguments.is_verified {
-            digest = digest.wrapping_add(digest_batch(batch)?);
+        ensure!(writer.sync_group()?, "the spool is full");
+        let mut has_input = true;
+        while has_input {
+            let start_time = clock.get_thread_cpu_time();
+            let progress = source.read_records(&mut builder, usize::MAX)?;
+            let decoded_time = clock.get_thread_cpu_time();
+            has_input = progress.record_count > 0;
+            let batch = builder.finish(&progress);
+            if clock.get_wall_time_ms() >= frames[0].export_ms + arguments.warmup_ms {
+                decode_time += decoded_time - start_time;
+                encode_time += clock.get_thread_cpu_time() - decoded_time;
+                record_count += progress.record_count;
+            }
+            source.release_saved(&progress.position)?;
+            mark_count += (batch.header.quality.iter())
+                .filter(|dated| dated.quality.has_loss())
+                .count();
+            if arguments.is_verified {
+                digest = digest.wrapping_add(digest_batch(batch)?);
+            }
         }
     }
     let [decode_ns, encode_ns] = [decode_time, encode_time].map(|time| time.as_nanos() as f64 / record_count as f64);

@@ -9,6 +9,7 @@ mod exporter_state;
 mod fixture;
 mod inputs;
 mod message_ranges;
+mod message_runs;
 mod recovery;
 mod simulated_host;
 mod split_takeover;
