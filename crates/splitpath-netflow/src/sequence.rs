@@ -393,6 +393,10 @@ impl SequenceTracker {
         previous.sequence == next.sequence
             && previous.counts.flow_count.min(next.counts.flow_count) > 0
             && (self.is_counting
+                || matches!(
+                    self.declared_numbering,
+                    Some(Numbering::Standard | Numbering::OwnRecords | Numbering::Messages)
+                )
                 || identify_message(previous) == identify_message(next)
                     && [next.digest, ContentDigest::default()].contains(&previous.digest))
     }

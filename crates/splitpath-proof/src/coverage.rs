@@ -2,19 +2,16 @@
 
 use crate::doubts::align_to_intervals;
 use crate::matching::{Matching, Succession};
-use crate::run::{Ending, MAX_REORDER_MS, Run, may_be_same_domain};
+use crate::run::{Ending, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, may_be_same_domain};
 use crate::{Cause, Finding, LinkProof, Rule};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
 use splitpath_record::{
-    ALL_TIME_MS, Assumption, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet, combine_ages_ms,
+    ALL_TIME_MS, Assumption, BOUNDARY_TOLERANCE_MS, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet,
+    combine_ages_ms,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Streams whose first or last messages are within this time of each other began or ended together.
-pub(crate) const BOUNDARY_TOLERANCE_MS: u64 = 2 * INTERVAL_MS;
-/// Exporters begin a numbering with 0 or 1.
-const MAX_INITIAL_NUMBER: u32 = 1;
 /// Applies to a profile that declares only the active timeout.
 const DEFAULT_EXPORT_DELAY_MS: u64 = 60_000;
 
@@ -49,6 +46,7 @@ impl LinkProof {
         evaluation.mark_gaps();
         evaluation.mark_open_ends();
         evaluation.mark_late_starts();
+        evaluation.mark_clocks_behind();
         evaluation.mark_missing_messages();
         for (stream, cause, marks_ms, export_time_ms) in self.doubts.list_unconfirmed(conditions.exporters) {
             evaluation.add_finding(stream, cause, marks_ms, export_time_ms.get_bounds());
@@ -185,7 +183,9 @@ impl<'a> Evaluation<'a> {
                 let silence_ms = end_run.max_silence_ms.max(start_run.max_silence_ms);
                 align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..last_ms + silence_ms + 1)
             }
-            (Succession::Gap, None) => self.mark_after_end(end, start_run.first_ms + 1),
+            (Succession::Gap, None) => {
+                self.mark_after_end(end, self.find_clock_set_ms(start, end_run.max_silence_ms) + 1)
+            }
             (Succession::Gap, Some(silence_ms)) => {
                 let reach_ms = silence_ms.saturating_add(self.get_max_age_ms(end));
                 let before_ms = align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..start_run.first_ms + 1);
@@ -194,6 +194,41 @@ impl<'a> Evaluation<'a> {
                     after_ms
                 } else {
                     after_ms.union(&before_ms)
+                }
+            }
+        }
+    }
+
+    /// Returns the export time from which the clock of the run `start` is right, if an unseen reboot has set it back.
+    /// Its stream is known to be silent for up to `usual_silence_ms`.
+    fn find_clock_set_ms(&self, start: usize, usual_silence_ms: u64) -> u64 {
+        let silences_ms = self.matching.list_early_silences(start).into_iter();
+        let mut unusual_ms = silences_ms.filter(|silence_ms| silence_ms.end - silence_ms.start > usual_silence_ms);
+        (unusual_ms.next_back())
+            .filter(|_| !self.conditions.disabled_rules.contains(&Rule::ClockBehind))
+            .map_or(self.matching.runs[start].first_ms, |silence_ms| silence_ms.end)
+    }
+
+    /// Marks the stated time of each run that begins before the end of another run of its stream, and is then silent
+    /// until after that end: the exporter has rebooted with its clock behind.
+    fn mark_clocks_behind(&mut self) {
+        for start in 0..self.matching.runs.len() {
+            let Run { stream, first_ms, .. } = self.matching.runs[start];
+            for silence_ms in self.matching.list_early_silences(start) {
+                let earlier_runs = self.matching.runs[..start].iter().filter(|run| run.stream == stream);
+                let ends_ms = earlier_runs.map(|run| run.last_ms);
+                if let Some(reboot_ms) = ends_ms
+                    .filter(|last_ms| (first_ms..silence_ms.end).contains(last_ms))
+                    .max()
+                    && !self.conditions.disabled_rules.contains(&Rule::ClockBehind)
+                {
+                    // Gaps can have separated earlier messages with the wrong clock from this run.
+                    let stated_ms = reboot_ms
+                        .saturating_sub(silence_ms.end - silence_ms.start)
+                        .min(first_ms);
+                    let marks_ms =
+                        align_to_intervals(stated_ms.saturating_sub(self.get_max_age_ms(start))..silence_ms.start);
+                    self.add_finding(stream, Cause::Restart, marks_ms, first_ms..first_ms + 1);
                 }
             }
         }
@@ -296,7 +331,13 @@ impl<'a> Evaluation<'a> {
                         && (last_ms >= period_ms.start || self.is_silence_marked(index))
                 };
                 let first = (0..self.matching.runs.len()).find(is_of_stream);
-                let first_ms = first.map_or(u64::MAX, |index| self.matching.runs[index].first_ms);
+                let first_ms = first.map_or(u64::MAX, |index| {
+                    let run = &self.matching.runs[index];
+                    // Messages from before an early silence prove nothing, since their clock can have been behind.
+                    run.list_silent_times()
+                        .find_first_missing(period_ms.start)
+                        .max(run.first_ms)
+                });
                 // An earlier message can have had records of any time since the start date, whatever the first saved
                 // number is. Without a date, the link's first message is the start.
                 let start_ms = period_ms.start.max(self.conditions.ranges_from_ms);
@@ -314,7 +355,8 @@ impl<'a> Evaluation<'a> {
                     .map(|retirement| retirement.time_ms)
                     .find(|&time_ms| time_ms >= period_ms.start);
                 if first_ms > expected_ms {
-                    let end_ms = first_ms
+                    let end_ms = first
+                        .map_or(first_ms, |index| self.find_clock_set_ms(index, 0).max(first_ms))
                         .saturating_add(1)
                         .min(period_ms.end)
                         .min(retired_ms.unwrap_or(u64::MAX));

@@ -48,6 +48,8 @@ pub enum Rule {
     OpenEnd,
     /// A gap also marks the time of the records that its exporter had not exported yet.
     MaxAge,
+    /// A gap lasts until a clock that a reboot has set back can have been corrected.
+    ClockBehind,
     DeclaredOrder,
     DeclaredStart,
     Withdrawal,

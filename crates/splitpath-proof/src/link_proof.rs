@@ -2,14 +2,15 @@
 
 use crate::doubts::{Doubts, align_to_intervals};
 use crate::history::RangeHistory;
-use crate::run::{Ending, MAX_COMPARABLE_COUNT, Run, insert_run, may_be_same_domain};
+use crate::run::{Ending, MAX_COMPARABLE_COUNT, MAX_REORDER_MS, Run, insert_run, may_be_same_domain};
 use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, StreamPattern};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{
-    Closure, ContentDigest, CoverageEvidence, ExportStream, MessageRange, SequenceSet, combine_ages_ms,
+    BOUNDARY_TOLERANCE_MS, Closure, ContentDigest, CoverageEvidence, ExportStream, MessageRange, SequenceSet,
+    combine_ages_ms,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct LinkProof {
     pub(crate) closed_until_ms: u64,
     /// From [`Closure::Upgrade`]. It lowers `Conditions::ranges_from_ms`.
     pub(crate) ranges_from_ms: Option<u64>,
+    /// From [`Closure::LostBatch`].
+    has_lost_batch: bool,
 }
 
 /// The place of a batch among the other changes of its link.
@@ -68,7 +71,11 @@ impl LinkProof {
             .assumptions
             .iter()
             .for_each(|stated| doubts.add_assumption(stated));
-        let ranges = || evidence.ranges.iter().filter(|range| range.stream.version != 0);
+        // Only the first reading of a running total tells its time, without which a withdrawal would not expect it again.
+        let has_lost_batch = self.has_lost_batch;
+        let may_lack_original =
+            |range: &MessageRange| has_lost_batch && range.has_saved_records && range.record_time_ms.is_none();
+        let ranges = || (evidence.ranges.iter()).filter(|range| range.stream.version != 0 && !may_lack_original(range));
         // Only the first and the last message of a range have a digest, so one match stands for its neighbours too.
         let has_saved_message = |range: &&MessageRange| {
             let is_shared =
@@ -86,6 +93,21 @@ impl LinkProof {
             };
             let greatest = repeated_streams.entry(range.stream).or_default();
             *greatest = repetition.max(*greatest);
+        }
+        // A live tap compares a batch only with earlier ones.
+        let mut digests = BTreeSet::new();
+        for range in
+            ranges().filter(|range| range.is_live && range.record_time_ms.is_some() && !range.sequence.is_empty())
+        {
+            let known = BTreeSet::from(range.digests)
+                .into_iter()
+                .filter(|digest| *digest != ContentDigest::default());
+            if known.fold(false, |is_known, digest| {
+                is_known | !digests.insert((range.stream, digest))
+            }) {
+                let record_time_ms = align_to_intervals(range.record_time_ms.clone().unwrap_or_default());
+                doubts.add_marks(range.stream, Cause::Duplicate, &record_time_ms);
+            }
         }
         for range in ranges() {
             let repetition = repeated_streams.get(&range.stream).copied().unwrap_or_default();
@@ -140,8 +162,10 @@ impl LinkProof {
         for withdrawal in &mut self.withdrawals {
             if withdrawal.index < withdrawal_count {
                 is_restoring |= withdrawal.restore_messages(&part);
-                is_replacing |=
-                    withdrawal.has_records(&part) && withdrawal.missing.iter().any(|run| run.is_concurrent(&part));
+                let export_time_ms = part.list_active_times().widen_ranges(MAX_REORDER_MS);
+                let is_original =
+                    |run: &Run| run.is_concurrent(&part) && !run.list_active_times().is_disjoint(&export_time_ms);
+                is_replacing |= withdrawal.has_records(&part) && withdrawal.missing.iter().any(is_original);
             } else if withdrawal.has_records(&part) {
                 withdrawal.add_missing(part.clone());
                 numbered_ms = numbered_ms.difference(&withdrawal.time_ms.clone().into());
@@ -160,9 +184,17 @@ impl LinkProof {
         }
         let is_enclosing =
             |run: &Run| run.is_concurrent(&part) && run.first_ms < part.first_ms && part.last_ms < run.last_ms;
-        let has_saved_records = part.is_resent && part.record_time_ms.is_some() && self.runs.iter().any(is_enclosing);
-        if pieces.is_none() && !is_restoring && !is_repeated && (is_replacing || has_saved_records) {
+        let has_saved_records =
+            range.has_saved_records && part.record_time_ms.is_some() && self.runs.iter().any(is_enclosing);
+        // The empty range of a message that is decoded in parts can be within the numbers of its own run.
+        let has_other_numbers = pieces.is_none() && !self.runs.iter().any(|run| run.encloses(&part));
+        if has_other_numbers && !is_restoring && !is_repeated && (is_replacing || has_saved_records) {
             part.copy_time_ms = Some(part.first_ms..part.last_ms + 1);
+        }
+        // The tap has found no record of `part` saved, so a run that was taken for its copy has other records.
+        if is_restoring && !range.has_saved_records && part.record_time_ms.is_some() {
+            let is_false_copy = |run: &&mut Run| run.is_concurrent(&part) && !run.may_share_message(&part);
+            (self.runs.iter_mut().filter(is_false_copy)).for_each(|run| run.copy_time_ms = None);
         }
         self.add_later_range(&part, withdrawal_count);
         part.is_resent &= record_time_ms.is_disjoint(&self.withdrawn_ms);
@@ -237,6 +269,15 @@ impl LinkProof {
         match closure {
             Closure::Stop => replace_endings(Ending::Live, Ending::Open),
             Closure::Upgrade { ranges_from_ms } => _ = self.ranges_from_ms.get_or_insert(ranges_from_ms),
+            Closure::PartialMessage { start_ms, end_ms } => {
+                self.unnumbered_ms = self.unnumbered_ms.difference(&align_to_intervals(start_ms..end_ms));
+            }
+            Closure::Silence => replace_endings(Ending::Open, Ending::Live),
+            Closure::LostBatch => {
+                self.has_lost_batch = true;
+                replace_endings(Ending::Open, Ending::Unknown);
+                replace_endings(Ending::Live, Ending::Unknown);
+            }
             Closure::Until => {
                 replace_endings(Ending::Open, Ending::Closed);
                 self.closed_until_ms = self.closed_until_ms.max(watermark_ms);
@@ -281,12 +322,24 @@ impl LinkProof {
         // A run that has no other records can be that of another link's router, and then never returns.
         // One of a known address that has fallen silent before the others is still missing from what replaces it.
         let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
-        let is_silent = |run: &Run| {
-            run.stream.exporter.is_some() && run.last_ms + crate::coverage::BOUNDARY_TOLERANCE_MS < link_last_ms
+        let is_silent = |run: &Run| run.stream.exporter.is_some() && run.last_ms + BOUNDARY_TOLERANCE_MS < link_last_ms;
+        let is_removable = |run: &Run| withdrawal.has_all_records(run) && !is_silent(run);
+        // A known address can also have input that remains: other runs, a live tap, or messages from other times.
+        let has_remaining_input = |run: &Run| {
+            let Range { start, end } = withdrawal.time_ms;
+            !is_removable(run)
+                || run.ending == Ending::Live
+                || run.first_ms + BOUNDARY_TOLERANCE_MS < start
+                || end + run.max_age_ms + BOUNDARY_TOLERANCE_MS < run.last_ms
         };
+        let kept_streams = BTreeSet::from_iter(
+            (self.runs.iter())
+                .filter(|run| run.stream.exporter.is_some() && has_remaining_input(run))
+                .map(|run| run.stream),
+        );
         let runs = Vec::from_iter(
             self.runs
-                .extract_if(.., |run| withdrawal.has_all_records(run) && !is_silent(run)),
+                .extract_if(.., |run| is_removable(run) && !kept_streams.contains(&run.stream)),
         );
         let has_other_run = |run: &&Run| self.runs.iter().any(|other| other.stream == run.stream);
         let expected_runs = Vec::from_iter(self.runs.iter().chain(runs.iter().filter(has_other_run)).cloned());

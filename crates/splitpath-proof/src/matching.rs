@@ -1,9 +1,10 @@
 //! Decides which run follows which. An end whose successor does not continue its numbers is a gap.
 
 use crate::doubts::get_domain;
-use crate::run::{MAX_REORDER_MS, Run, may_be_same_domain};
-use splitpath_record::{ExporterProfile, LinkExporters, select_profile};
+use crate::run::{MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, is_early_silence, may_be_same_domain};
+use splitpath_record::{ExporterProfile, LinkExporters, SequenceSet, select_profile};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// The name of a declared exporter, and one of its domains.
 pub(crate) type DeclaredStream<'a> = (&'a str, u32);
@@ -29,6 +30,8 @@ pub(crate) struct Matching<'a> {
     has_predecessor: Vec<bool>,
     /// For a start after a step of the clock: the longest real time since the last message that had the right date.
     pub step_silences_ms: Vec<Option<u64>>,
+    /// For an end before a step of the clock: the start after it.
+    pub step_successors: BTreeMap<usize, usize>,
 }
 
 impl<'a> Matching<'a> {
@@ -55,6 +58,7 @@ impl<'a> Matching<'a> {
             has_successor: vec![false; runs.len()],
             has_predecessor: vec![false; runs.len()],
             step_silences_ms: runs.iter().map(|run| run.clock_step_silence_ms).collect(),
+            step_successors: BTreeMap::new(),
             runs,
         };
         matching.join_clock_steps();
@@ -80,7 +84,23 @@ impl<'a> Matching<'a> {
         matching
     }
 
+    /// Returns the early silences of the run `start`, and a step at its end that is as early.
+    pub fn list_early_silences(&self, start: usize) -> Vec<Range<u64>> {
+        let run = &self.runs[start];
+        let step_ms = (self.step_successors.get(&start)).map(|&next| run.last_ms + 1..self.runs[next].first_ms);
+        let step_ms = step_ms.filter(|step_ms| is_early_silence(run.first_ms, step_ms));
+        run.list_silent_times()
+            .ranges()
+            .iter()
+            .cloned()
+            .chain(step_ms)
+            .collect()
+    }
+
     fn add_pair(&mut self, end: usize, start: usize, succession: Succession) {
+        // The numbers of a start after a step continue those before the step, and any others only by chance.
+        let is_chance = succession == Succession::Join && self.step_successors.values().any(|&next| next == start);
+        let succession = if is_chance { Succession::Gap } else { succession };
         self.pairs.push((end, start, succession));
         self.has_successor[end] = true;
         self.has_predecessor[start] = true;
@@ -98,8 +118,12 @@ impl<'a> Matching<'a> {
                     && end_run.stream == start_run.stream
                     && end_run.has_next_number(start_run)
             };
-            if let Some(end) = (0..self.runs.len()).rfind(is_predecessor) {
+            // If a reboot has set the clock back, the run before that reboot can end at the same number, and is later.
+            let is_after_reboot = |end: &usize| self.runs[*end].first_number <= MAX_INITIAL_NUMBER;
+            let mut ends = (0..self.runs.len()).filter(is_predecessor);
+            if let Some(end) = ends.clone().rfind(is_after_reboot).or(ends.next_back()) {
                 self.has_successor[end] = true;
+                self.step_successors.insert(end, start);
                 predecessors.insert(start, end);
             }
         }
@@ -160,7 +184,12 @@ impl<'a> Matching<'a> {
                     .zip(self.declared[start])
                     .is_none_or(|(left, right)| left == right);
                 let is_reversed = start < end && self.runs[start].first_ms == self.runs[end].first_ms;
-                end != start && !is_reversed && is_same_exporter && is_successor(&self.runs[end], &self.runs[start])
+                // `start` cannot follow an end to which it leads through steps of the clock.
+                let chain = std::iter::successors(Some(start), |index| self.step_successors.get(index).copied());
+                !is_reversed
+                    && is_same_exporter
+                    && is_successor(&self.runs[end], &self.runs[start])
+                    && !chain.take(self.runs.len()).any(|index| index == end)
             };
             let candidates = ends.iter().enumerate().filter(is_candidate);
             if let Some((position, &end)) = candidates.max_by_key(|&(_, &end)| self.runs[end].last_ms) {
@@ -180,10 +209,16 @@ fn merge_copies(runs: &[Run]) -> Vec<Run> {
         merged.sort_by_key(get_order);
         let copy_time_ms = copy.copy_time_ms.clone().unwrap_or_default();
         let (stream, mut previous_last_ms) = (copy.stream, 0);
+        let silent_ms = SequenceSet::from_iter(
+            (copy.early_silences.iter())
+                .map(|silence| silence.time_ms.start + MAX_REORDER_MS..silence.time_ms.end - MAX_REORDER_MS),
+        );
         // The originals follow each other. A concurrent run is another router's.
         let is_original = |run: &mut Run| {
             let is_original = may_be_same_domain(run.stream, stream)
                 && (run.first_ms < copy_time_ms.end && copy_time_ms.start <= run.last_ms)
+                // A copy is not silent while its original ends. A reboot with the clock behind is.
+                && !silent_ms.contains(run.last_ms)
                 && previous_last_ms <= run.first_ms + MAX_REORDER_MS;
             previous_last_ms = if is_original { run.last_ms } else { previous_last_ms };
             is_original

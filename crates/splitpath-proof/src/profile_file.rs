@@ -95,7 +95,7 @@ mod tests {
         assert_eq!(edge.meters, [[Some(Ingress); 2], [Some(Egress), Some(Both)]]);
         let durations_ms = [edge.active_timeout_ms, edge.export_delay_ms, edge.file_period_ms];
         assert_eq!(durations_ms, [60_000, 1500, 300_000].map(Some));
-        assert_eq!(list_settings(edge).len(), 16);
+        assert_eq!(list_settings(edge).len(), 17);
         for profiles in [profiles, ExporterProfiles::new()] {
             let formatted = format_profiles(&profiles, |name| vec![name.to_owned()]);
             assert_eq!(parse_profiles(&formatted).unwrap(), profiles);

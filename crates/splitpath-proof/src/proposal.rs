@@ -91,8 +91,8 @@ impl LinkProof {
             let last = runs.iter().max_by_key(|run| run.last_ms).expect("a domain has a run");
             let is_silent =
                 (findings.iter()).any(|finding| (finding.stream, finding.cause) == (last.stream, Cause::Silence));
-            let is_current =
-                link_last_ms <= last.last_ms + crate::coverage::BOUNDARY_TOLERANCE_MS && last.ending != Ending::Retired;
+            let is_current = link_last_ms <= last.last_ms + splitpath_record::BOUNDARY_TOLERANCE_MS
+                && last.ending != Ending::Retired;
             let has_overlap = runs
                 .windows(2)
                 .any(|pair| pair[1].first_ms + MAX_REORDER_MS < pair[0].last_ms);

@@ -1,10 +1,10 @@
 //! Explains findings to an operator, each with the command that settles it.
 
-use crate::coverage::BOUNDARY_TOLERANCE_MS;
 use crate::doubts::get_domain;
 use crate::profile_keys::{METER_KEYS, format_duration};
 use crate::{Amendment, Cause, Finding, LinkProof, Setting, StreamPattern};
 use serde::{Deserialize, Serialize};
+use splitpath_record::BOUNDARY_TOLERANCE_MS;
 use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS, format_time};
 use splitpath_record::{Assumption, LinkExporters, Meter, Numbering};
 use std::ops::Range;

@@ -1,11 +1,14 @@
 //! A chain of message ranges without a gap, and the arithmetic on its wrapping sequence numbers.
 
 use serde::{Deserialize, Serialize};
-use splitpath_record::{ExportStream, MessageRange, combine_ages_ms, cover_times};
+use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{ExportStream, MessageRange, SequenceSet, combine_ages_ms, cover_times};
 use std::ops::Range;
 
 /// An exporter with several threads can give consecutive messages export times that go back by up to this.
 pub(crate) const MAX_REORDER_MS: u64 = 60_000;
+/// Exporters begin a numbering with 0 or 1.
+pub(crate) const MAX_INITIAL_NUMBER: u32 = 1;
 /// Differences of wrapping numbers are unambiguous within a run of fewer numbers.
 pub(crate) const MAX_COMPARABLE_COUNT: u64 = 1 << 30;
 
@@ -22,6 +25,8 @@ pub(crate) struct Run {
     pub max_age_ms: u64,
     /// The longest time between two of its ranges.
     pub max_silence_ms: u64,
+    /// The silences in which a wrong clock can have been set: each is longer than the run before it, and than a range.
+    pub early_silences: Vec<Silence>,
     pub clock_step_silence_ms: Option<u64>,
     /// The export time in which it has the records of another run under other numbers.
     pub copy_time_ms: Option<Range<u64>>,
@@ -30,6 +35,14 @@ pub(crate) struct Run {
     /// It has gaps, whose marks were made permanent to bound the number of runs.
     pub has_gaps: bool,
     pub ending: Ending,
+}
+
+/// A time between two messages of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    pub time_ms: Range<u64>,
+    /// That of the message after it.
+    pub number: u32,
 }
 
 /// What is known about the time after the last message of a run.
@@ -42,6 +55,8 @@ pub(crate) enum Ending {
     /// The input has since reached `--until`.
     Closed,
     Retired,
+    /// A lost batch can have had further messages.
+    Unknown,
 }
 
 impl From<&MessageRange> for Run {
@@ -69,6 +84,11 @@ pub(crate) fn may_be_same_domain(first: ExportStream, second: ExportStream) -> b
             .exporter
             .zip(second.exporter)
             .is_none_or(|(left, right)| left == right)
+}
+
+/// Whether `silence_ms` can be the correction of a clock that has been behind since `first_ms`.
+pub(crate) fn is_early_silence(first_ms: u64, silence_ms: &Range<u64>) -> bool {
+    silence_ms.end.saturating_sub(silence_ms.start) > silence_ms.start.saturating_sub(first_ms).max(INTERVAL_MS)
 }
 
 impl Run {
@@ -112,6 +132,7 @@ impl Run {
 
     /// Adds all of `other` but its numbers and its ending.
     pub fn merge_content(&mut self, other: Self) {
+        self.early_silences = self.merge_silences(&other);
         self.first_ms = self.first_ms.min(other.first_ms);
         self.last_ms = self.last_ms.max(other.last_ms);
         self.record_time_ms = cover_times(self.record_time_ms.take(), other.record_time_ms);
@@ -120,6 +141,49 @@ impl Run {
         self.max_silence_ms = self.max_silence_ms.max(other.max_silence_ms);
         self.is_resent &= other.is_resent;
         self.has_gaps |= other.has_gaps;
+    }
+
+    /// Returns the early silences of the union with `other`.
+    fn merge_silences(&self, other: &Self) -> Vec<Silence> {
+        let (earlier, later) = if self.first_ms <= other.first_ms {
+            (self, other)
+        } else {
+            (other, self)
+        };
+        let between = Silence {
+            time_ms: earlier.last_ms + 1..later.first_ms,
+            number: later.first_number,
+        };
+        let active_ms = self.list_active_times().union(&other.list_active_times());
+        let mut silences = Vec::new();
+        for Silence { time_ms, number } in earlier
+            .early_silences
+            .iter()
+            .chain([&between])
+            .chain(&later.early_silences)
+        {
+            let parts_ms = SequenceSet::from(time_ms.clone()).difference(&active_ms);
+            let early_ms = (parts_ms.ranges().iter()).filter(|part_ms| is_early_silence(earlier.first_ms, part_ms));
+            silences.extend(early_ms.map(|time_ms| Silence {
+                time_ms: time_ms.clone(),
+                number: *number,
+            }));
+        }
+        silences.sort_by_key(|silence| silence.time_ms.start);
+        silences.dedup_by_key(|silence| silence.time_ms.start);
+        silences
+    }
+
+    pub fn list_silent_times(&self) -> SequenceSet {
+        self.early_silences
+            .iter()
+            .map(|silence| silence.time_ms.clone())
+            .collect()
+    }
+
+    /// Returns a superset of the export times of its messages.
+    pub fn list_active_times(&self) -> SequenceSet {
+        SequenceSet::from(self.first_ms..self.last_ms + 1).difference(&self.list_silent_times())
     }
 
     /// Whether both can be of one domain, and have an export time in common.
@@ -147,8 +211,15 @@ impl Run {
     }
 
     /// Whether `other` lies within the time of this run, and can add nothing to its numbers.
-    fn encloses(&self, other: &Self) -> bool {
-        let has_number = u64::from(other.first_number.wrapping_sub(self.first_number)) <= self.number_count;
+    pub fn encloses(&self, other: &Self) -> bool {
+        let has_number = match self
+            .early_silences
+            .iter()
+            .find(|silence| silence.time_ms.contains(&other.first_ms))
+        {
+            Some(silence) => silence.number == other.first_number,
+            None => u64::from(other.first_number.wrapping_sub(self.first_number)) <= self.number_count,
+        };
         self.is_concurrent(other)
             && (self.first_ms <= other.first_ms && other.last_ms <= self.last_ms)
             && self.stream.version == other.stream.version

@@ -91,6 +91,7 @@ impl Link {
             ranges
                 .map(|range| MessageRange {
                     is_resent: true,
+                    has_saved_records: true,
                     ..range
                 })
                 .collect(),
@@ -355,6 +356,45 @@ fn clock_step_marks_only_the_time_that_has_passed() {
     ranges[0].clock_step_silence_ms = Some(MINUTE_MS);
     link.send_ranges(ranges);
     assert_eq!(link.close_input(), [(10, 15), (100, 105)]);
+}
+
+#[test]
+fn several_clock_steps_without_a_gap_mark_nothing() {
+    let (mut link, mut ranges) = (Link::default(), create_router(1, 1, 0).list_ranges(0..END_MINUTE));
+    for minute in [40, 80] {
+        ranges[minute].clock_step_silence_ms = Some(MINUTE_MS);
+    }
+    link.send_ranges(ranges);
+    assert_eq!(link.close_input(), []);
+}
+
+#[test]
+fn reboot_with_the_clock_behind_marks_the_stated_and_the_true_time() {
+    // The first router exports until minute 60. The reboot takes 5 minutes, and its clock is 20 minutes behind for 5.
+    for (profiles, last_minute, expected) in [
+        ("[exporter.router]\ndomains = [1]", 30, (25, 75)),
+        ("[exporter]", 30, (25, 75)),
+        ("[exporter]", 60, (35, 50)),
+    ] {
+        let mut link = Link::default();
+        link.declare_profiles(profiles);
+        link.send_minutes(create_router(1, 1, 5000), 0..last_minute);
+        link.send_minutes(create_router(1, 1, 0u32.wrapping_sub(450)), 45..50);
+        link.send_minutes(create_router(1, 1, 0u32.wrapping_sub(650)), 70..END_MINUTE);
+        let marks = link.close_input();
+        assert!(
+            marks[0].0 == expected.0 && marks[0].1 >= expected.1,
+            "{profiles}: {marks:?}"
+        );
+    }
+}
+
+#[test]
+fn until_closes_no_end_that_a_lost_batch_follows() {
+    let mut link = Link::default();
+    link.send_minutes(create_router(1, 1, 0), 0..60);
+    link.add_closure(Closure::LostBatch);
+    assert!(matches!(link.close_input()[..], [(55, END_MINUTE..)]));
 }
 
 #[test]

@@ -61,6 +61,12 @@ pub enum Closure {
     Stop,
     /// The input without ranges has ended at this time, although the cluster version has risen later.
     Upgrade { ranges_from_ms: u64 },
+    /// The batch ends within a message that has records in this withdrawn time. Its range may never follow.
+    PartialMessage { start_ms: u64, end_ms: u64 },
+    /// Undoes `Stop`: a standby can have received messages that this tap has not.
+    Silence,
+    /// Stands for a batch that was lost before its evidence was read. It can have had the next messages of any stream.
+    LostBatch,
 }
 
 /// The ranges, assumptions and closures of some input of one link.

@@ -9,6 +9,9 @@ use std::ops::{Range, RangeInclusive};
 /// Beside younger records, an older one was dated by a clock that was not yet set.
 pub const MAX_PLAUSIBLE_AGE_MS: u64 = MAX_RECORD_DURATION_MS + DAY_MS;
 
+/// Streams whose first or last messages are within this time of each other began or ended together.
+pub const BOUNDARY_TOLERANCE_MS: u64 = 2 * INTERVAL_MS;
+
 /// Covers the sets, the domain, the sequence number and the export time of one message. Zero if it is unknown.
 pub type ContentDigest = [u8; 6];
 
@@ -40,6 +43,9 @@ pub struct MessageRange {
     pub max_age_ms: u64,
     /// Other ranges can have the same messages: the tap has left out saved records, or restores withdrawn ones.
     pub is_resent: bool,
+    /// The tap has left out saved records of these messages, or of their neighbours. Running totals that it has
+    /// counted before do not add to `record_time_ms`.
+    pub has_saved_records: bool,
     /// A live tap has received it, so further messages can have followed unless that tap has stopped in order.
     pub is_live: bool,
     /// Set if the exporter's clock has stepped before the first message: the time that has really passed since the
@@ -58,6 +64,7 @@ impl MessageRange {
             record_time_ms: None,
             max_age_ms: 0,
             is_resent: false,
+            has_saved_records: false,
             is_live: false,
             clock_step_silence_ms: None,
         }
@@ -67,6 +74,7 @@ impl MessageRange {
     pub(crate) fn is_continued_by(&self, next: &Self) -> bool {
         self.sequence.end == next.sequence.start
             && (self.stream, self.is_resent, self.is_live) == (next.stream, next.is_resent, next.is_live)
+            && self.has_saved_records == next.has_saved_records
             && self.export_time_ms.end() <= next.export_time_ms.start()
             && self.export_time_ms.start() / INTERVAL_MS == next.export_time_ms.end() / INTERVAL_MS
             && next.clock_step_silence_ms.is_none()

@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The routers announce no active timeout, repeat records, end at different times, and resend no withdrawn message.
-/// `gap` is the known issue I5.
-const EXPECTED_CAUSES: [&str; 5] = ["active_timeout", "meter", "silence", "withdrawn", "gap"];
+const EXPECTED_CAUSES: [&str; 4] = ["active_timeout", "meter", "silence", "withdrawn"];
 
 /// The name of a tap, and the start of an interval that only the coverage function marks.
 type MarkedInterval = (String, u64);

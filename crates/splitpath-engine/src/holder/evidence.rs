@@ -56,14 +56,13 @@ impl Services {
         sequences: Range<u64>,
         holder: NodeId,
     ) -> Option<(u64, BatchEvidence)> {
-        let end_sequence = sequences.end;
         let create_request = |sequences, _| ReadEvidence { stream, sequences };
         let mut states = self.control.subscribe();
         tokio::select! {
             biased;
             _ = states.wait_for(|state| !state.streams.streams.contains_key(&stream)) => None,
             page = self.fetch_page(stream, sequences.into(), holder, create_request) => {
-                Some(page.map_or((end_sequence, Vec::new()), |(page, _)| (page.end_sequence, page.content)))
+                page.map(|(page, _)| (page.end_sequence, page.content))
             }
         }
     }

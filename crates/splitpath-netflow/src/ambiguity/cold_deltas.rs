@@ -4,7 +4,7 @@
 //! active timeout, its start is unknown. Only later records show that starts are repeated, and how long a delta lasts.
 
 use super::{extend_range, get_record_times};
-use crate::continuation::{HEADER_JITTER_MS, MAX_ACTIVE_TIMEOUT_MS, compute_max_delta_duration_ms};
+use crate::continuation::{MAX_ACTIVE_TIMEOUT_MS, compute_max_delta_duration_ms};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
 use splitpath_record::time::INTERVAL_MS;
@@ -51,20 +51,20 @@ impl ColdDeltas {
     }
 
     /// Takes a delta without a predecessor that may end its flow. It then covers only a part of `active_timeout_ms`.
-    pub fn add_last_record(&mut self, record: &Record, active_timeout_ms: u64) {
+    /// Its times are exact to `jitter_ms`. If it lasts beyond `max_duration_ms`, it has repeated its start.
+    pub fn add_last_record(&mut self, record: &Record, active_timeout_ms: u64, jitter_ms: u64, max_duration_ms: u64) {
         let is_expired = |time_ms: &mut Range<u64>| record.end_ms.abs_diff(time_ms.end) > MAX_ACTIVE_TIMEOUT_MS;
         self.last_records_ms.take_if(is_expired);
         let duration_ms = record.end_ms - record.start_ms;
-        let is_long = duration_ms > compute_max_delta_duration_ms(active_timeout_ms);
-        let start_ms = if is_long {
+        let start_ms = if duration_ms > compute_max_delta_duration_ms(active_timeout_ms) {
             record.end_ms - active_timeout_ms
         } else {
             record.start_ms
         };
-        let is_whole = duration_ms.next_multiple_of(active_timeout_ms.max(1)) - duration_ms <= HEADER_JITTER_MS;
+        let is_whole = duration_ms.next_multiple_of(active_timeout_ms.max(1)) - duration_ms <= jitter_ms;
         if duration_ms > active_timeout_ms && !is_whole && start_ms / INTERVAL_MS < (record.end_ms - 1) / INTERVAL_MS {
             extend_range(&mut self.last_records_ms, start_ms..record.end_ms);
-            self.has_long_last_record |= is_long;
+            self.has_long_last_record |= duration_ms > max_duration_ms;
         }
     }
 

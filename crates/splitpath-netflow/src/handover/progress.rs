@@ -547,6 +547,12 @@ impl ExportProgress {
         }
     }
 
+    /// Returns the time from the arrival of the latest message to the end of the read input, or to `until_ms`.
+    pub fn measure_silence_ms(&self, until_ms: u64) -> u64 {
+        let received_ms = self.sessions.values().map(|session| session.received_ms).max();
+        (self.drained_ms.min(until_ms)).saturating_sub(received_ms.unwrap_or(0))
+    }
+
     /// Returns each exporter with the arrival time of its latest message.
     pub fn iter_exporters(&self) -> impl Iterator<Item = (Exporter, u64)> {
         self.sessions

@@ -139,6 +139,7 @@ impl Session {
         });
         let range = MessageRange {
             clock_step_silence_ms: origin.clock_step_silence_ms,
+            has_saved_records: std::mem::take(&mut destination.interim_table.has_repeated_total),
             ..MessageRange::from_message(destination.stream, numbers, message.time.unix_ms, message.digest)
         };
         destination.output.finish_message(&range, is_complete);

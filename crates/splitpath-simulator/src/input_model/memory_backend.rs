@@ -169,6 +169,7 @@ impl Backend for MemoryBackend {
             for time_ms in ledger.lose_batch(index).ranges() {
                 builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
             }
+            builder.add_closure(Closure::LostBatch);
             **batches[index] = builder.finish(&SourceProgress::default());
         }
     }

@@ -6,6 +6,7 @@ use splitpath_proof::{BatchContext, Conditions, LinkProof, RangeHistory, Rule, u
 use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
 use splitpath_record::{Batch, LinkExporters, SourceQuality, decode_block};
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 
 pub(super) enum LogEntry {
@@ -41,6 +42,8 @@ impl LogSummary {
         let mut payload = payload.clone();
         for block in &header.blocks {
             decode_block(&payload.split_to(block.length as usize), |record| {
+                let (source, time_ms) = (IpAddr::from(record.source.address), record.start_ms..record.end_ms);
+                tracing::trace!("piece of {source} in {time_ms:?}: {} bytes", record.byte_count);
                 let sample = self.bytes.entry(align_down(record.start_ms, INTERVAL_MS)).or_default();
                 sample.bytes[record.direction as usize] += record.byte_count;
             })?;
@@ -71,6 +74,7 @@ impl LogSummary {
     }
 
     fn withdraw_records(&mut self, time_ms: &Range<u64>) {
+        tracing::trace!("pieces in {time_ms:?} are withdrawn");
         self.bytes.retain(|start_ms, _| !time_ms.contains(start_ms));
         self.qualities.retain(|start_ms, _| !time_ms.contains(start_ms));
         self.history.join_parts();

@@ -9,8 +9,11 @@ use crate::Defects;
 use crate::sink::{RecordFilter, RecordSink};
 use crate::tally::RecordTally;
 use anyhow::Result;
-use splitpath_record::{BatchBuilder, DatedQuality, Record, SequenceSet, SourceQuality, mix_words};
+use splitpath_record::{
+    BatchBuilder, Closure, CoverageEvidence, DatedQuality, Record, SequenceSet, SourceQuality, mix_words,
+};
 use std::cell::Cell;
+use std::ops::Range;
 
 /// Bounds the time of a step that finds no new records.
 const MAX_STEP_UNIT_COUNT: usize = 1 << 17;
@@ -93,6 +96,23 @@ impl OpenFile {
                 if !is_file_saved && offset >= plan.marked_length {
                     unreported_marks.append(&mut dated_quality);
                 }
+            }
+        }
+        if let Some(evidence) = reader.records.get_evidence().filter(|_| !reader.overflow.is_empty()) {
+            // The saved part of the message needs its assumptions even if the rest never follows.
+            if unit_novelty.get().has_new_pieces || !has_repeats {
+                sink.builder.add_evidence(&mut CoverageEvidence {
+                    assumptions: evidence.assumptions.clone(),
+                    ..<_>::default()
+                });
+            }
+            let times_ms = evidence.ranges.iter().filter_map(|range| range.record_time_ms.clone());
+            let Range { start, end } = changed_ms.intersection(&times_ms.collect()).get_bounds();
+            if start < end {
+                sink.builder.add_closure(Closure::PartialMessage {
+                    start_ms: start,
+                    end_ms: end,
+                });
             }
         }
         self.reader.defects.dated_quality.append(&mut unreported_marks);

@@ -13,6 +13,7 @@ impl Novelty {
     /// `changed_ms` is the time whose records were withdrawn or lost, so that their messages can return as new ones.
     pub fn apply_to(self, evidence: &mut CoverageEvidence, changed_ms: &SequenceSet) {
         for range in &mut evidence.ranges {
+            range.has_saved_records |= self.has_saved_pieces;
             range.is_resent = self.has_saved_pieces
                 || !changed_ms.is_empty()
                     && (range.record_time_ms.clone()).is_some_and(|time_ms| !changed_ms.is_disjoint(&time_ms.into()));

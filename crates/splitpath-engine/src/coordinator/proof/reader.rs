@@ -7,7 +7,7 @@ use crate::coordinator::Coordinator;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use splitpath_proof::BatchContext;
-use splitpath_record::{CoverageEvidence, SequenceSet, StreamId, TapId};
+use splitpath_record::{Closure, CoverageEvidence, SequenceSet, StreamId, TapId};
 use splitpath_state::ClusterState;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -138,20 +138,33 @@ impl LinkReader<'_> {
         let services = &self.coordinator.services;
         let get_expired = |state: &ClusterState| state.processing.get_expired_sequences(stream);
         let retained = SequenceSet::from(sequences.clone()).difference(&get_expired(&services.control.get_state()));
-        let Some(first) = retained.ranges().first().cloned() else {
-            return (sequences.end, Vec::new());
+        let skip_batches = |end_sequence| {
+            let evidence = CoverageEvidence {
+                closures: vec![Closure::LostBatch],
+                ..<_>::default()
+            };
+            (end_sequence, vec![(sequences.start, evidence)])
         };
+        let first = retained
+            .ranges()
+            .first()
+            .cloned()
+            .unwrap_or(sequences.end..sequences.end);
+        if first.start > sequences.start {
+            return skip_batches(first.start);
+        }
         let holder =
             (self.coordinator.inventories.borrow()).choose_holder(self.state, stream, &retained, &BTreeMap::new());
         let mut states = services.control.subscribe();
         tokio::select! {
             biased;
-            page = services.fetch_evidence(stream, first.clone(), holder) => page.unwrap_or((sequences.end, Vec::new())),
-            _ = states.wait_for(|state| get_expired(state).contains(first.start)) => (first.start + 1, Vec::new()),
+            page = services.fetch_evidence(stream, first.clone(), holder) => page.unwrap_or_else(|| skip_batches(sequences.end)),
+            _ = states.wait_for(|state| get_expired(state).contains(first.start)) => skip_batches(first.start + 1),
         }
     }
 
     async fn add_batch(&mut self, stream: StreamId, sequence: u64, evidence: &CoverageEvidence) -> Result<()> {
+        tracing::trace!("batch {sequence} of stream {stream} has {evidence:?}");
         let export_time_ms = self.link.current.proof.list_overlapped_times(evidence);
         self.load_history(&export_time_ms).await?;
         let withdrawals = &self.state.processing.withdrawals;

@@ -1,0 +1,41 @@
+# Wrong measured intervals in the input model
+
+The model found 20 in 10,000 declared seeds. 26 seeds from 15,000 with faults were traced, and 9 more from two further runs.
+`REGRESSION_SEEDS` in `tests/input_model.rs` has them.
+
+| cause | seeds | rule |
+|---|---|---|
+| A reboot with the clock behind follows lost messages. The gap ended at the stated time of the next message, not at its true time | 100115, 101933, 102522, 103646, 104458, 112051 | A run keeps its *early silences*: those longer than the run before them. A gap or late start lasts until the last one, or until a step that is as early |
+| The lagging messages lie in the time of the old numbering, and were taken for its copy | 104110, 109806, 305691 | A range says whether the tap has found saved records (`has_saved_records`); `is_resent` is also true in withdrawn time. A run is no copy if the original is restored too, or ends in its early silence |
+| Messages without records from before the reboot were absorbed by the run after it | 101933, 205000 | An early silence keeps its sequence number |
+| The old numbering ends at the number that follows the step | 102317 | A start after a step joins only the end before that step |
+| A withdrawal removed the run on one side of a restart | 105466, 106727, 112029, 200659 | A named stream keeps its runs if any of its input remains |
+| A restart after one record repeats number 0, which was read as a constant numbering | 100261, 112375 | A declared counting numbering is never constant |
+| A crash in the middle of a message saved records without any evidence, in withdrawn time | 103936, 105625 | Such a batch has the message's assumptions, and `Closure::PartialMessage` |
+| The export stopped reaching the active tap, and `--until` closed it although the standby had received more | 102630, 104516, 105466, 309460 | A tap of a pair that was silent for 10 minutes before its stop leaves its ends open |
+| A lost batch had the last messages, or the first reading of repeated totals | 200633, 103779 | `Closure::LostBatch`. After one, a message whose totals were all counted before proves nothing |
+| NetFlow v9: a total continued one from before a step of the clock, and was spread over up to 31 days | 106227, 110660, 209266 | Its start is unknown, so it is cold |
+| The last delta of a flow lacked its predecessor, and lasted under 1.5 active timeouts, or within a second of a multiple | 100236, 100777, 106724, 302065 | Only an exporter that begins new records may overrun its timeout. Only jittered times get a tolerance |
+| After a takeover, the mark of an uncounted total was shorter than the declared active timeout | 110200 | The total is cold |
+| A pipe had one message twice in one batch, beside saved ones | 313541 | A repeated digest within a live batch is a duplicate |
+
+## The premise about clocks
+
+In a file, a corrected clock and an idle router give the same messages. So no rule can be free of a premise. Two were rejected:
+
+- "A clock is set within N minutes of a reboot" needs a threshold.
+- "Any later silence can be the correction" marks months if a router is idle for a weekend long after a gap.
+
+The chosen one is "the clock is behind by more than the time until its correction". It has no scale, and at most doubles a mark's
+length. A silence counts only above 5 minutes, because a range hides shorter ones, and only if the stream had no longer one before its gap.
+
+## A false gap after two clock steps
+
+The cluster simulator had a `gap` without any loss (seeds 33 and 61). Its NetFlow v9 routers have a constant uptime, so each burst is a
+step of the clock. The start after a step stays available to end the gap of a reboot, and the last run of the same chain took it.
+An end now never precedes a start that leads to it.
+
+## The first total of an added router is no false mark
+
+One total that covers 51 minutes was listed as a false mark, because the test's flow has a steady rate. A flow with one burst sends the same
+messages, so the mark is right, and the test now asserts it.
