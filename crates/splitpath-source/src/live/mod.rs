@@ -7,6 +7,7 @@
 mod checkpoint_copy;
 mod clock;
 mod directory_source;
+mod drain_pace;
 mod input_barrier;
 mod intake;
 mod intake_threads;

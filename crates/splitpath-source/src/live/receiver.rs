@@ -28,6 +28,11 @@ pub fn is_exporter_allowed(allowed_exporters: &[IpNet], address: IpAddr) -> bool
         || allowed_exporters.is_empty() && address.is_loopback()
 }
 
+/// Returns the longest pause of a receiver whose kernel buffer has `buffer_bytes`.
+pub(super) fn compute_max_pause(buffer_bytes: usize) -> Duration {
+    Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64).min(MAX_RECEIVE_PAUSE)
+}
+
 /// The receivers of one spool.
 pub(super) struct ReceiverSet {
     pub intake: Arc<Intake>,
@@ -143,13 +148,11 @@ impl Receiver {
         }
     }
 
-    /// Records that all input before `drained_ms` is appended. Then pauses for as long as a kernel buffer of
-    /// `buffer_bytes` allows, so that one wake-up serves many messages.
-    pub fn pause_after_drain(&self, drained_ms: u64, buffer_bytes: usize) {
+    /// Records that all input before `drained_ms` is appended. Then pauses, so that one wake-up serves many messages.
+    pub fn pause_after_drain(&self, drained_ms: u64, pause: Duration) {
         self.drained_ms.store(drained_ms, Ordering::Release);
         if !self.intake.is_stopping() {
-            let pause = Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64);
-            std::thread::sleep(pause.min(MAX_RECEIVE_PAUSE));
+            std::thread::sleep(pause);
         }
     }
 }
