@@ -5,7 +5,7 @@ use crate::client::fetch_result;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_control::ControlClient;
-use splitpath_record::{LinkExporters, LinkSettings};
+use splitpath_record::{ALL_TIME_MS, LinkExporters, LinkInputs, LinkSettings};
 use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
@@ -45,4 +45,25 @@ async fn read_exporters(archive: &Archive, ExportersQuery(link): ExportersQuery)
 /// Returns the declarations of `link`. Unlike `fetch_links`, it is small enough for every live tap to poll.
 pub async fn fetch_exporters(client: &ControlClient, link: &str) -> Result<LinkExporters> {
     fetch_result(client, ExportersQuery(link.to_owned())).await
+}
+
+/// Has the name of a tap. Requires cluster version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LinkInputsQuery(String);
+
+crate::define_query!(
+    LinkInputsQuery => LinkInputs, read_link_inputs,
+    method = 1010, timeout_seconds = 10, access = Read, size = Small
+);
+
+async fn read_link_inputs(archive: &Archive, LinkInputsQuery(tap): LinkInputsQuery) -> Result<LinkInputs> {
+    let mut inputs = read_links(archive, LinksQuery).await?.inputs.clone();
+    inputs
+        .retain(|link, timeline| *link == tap || timeline.iter_periods(ALL_TIME_MS).any(|(_, input)| input.tap == tap));
+    Ok(inputs)
+}
+
+/// Returns the stored mappings of the link `tap`, and of the links that the process of that name has ever fed.
+pub async fn fetch_link_inputs(client: &ControlClient, tap: &str) -> Result<LinkInputs> {
+    fetch_result(client, LinkInputsQuery(tap.to_owned())).await
 }

@@ -101,6 +101,7 @@ fn main() -> Result<()> {
         spool_directory: "/spool".into(),
         max_spool_bytes: 1 << 30,
         max_delay_ms: 600_000,
+        declared_delay: None,
         template_timeout_ms: 600_000,
         until_ms: None,
         is_standby: false,

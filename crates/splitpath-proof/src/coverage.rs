@@ -12,9 +12,6 @@ use splitpath_record::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Applies to a profile that declares only the active timeout.
-const DEFAULT_EXPORT_DELAY_MS: u64 = 60_000;
-
 /// All that the result depends on, beside the evidence.
 #[derive(Clone, Copy)]
 pub struct Conditions<'a> {
@@ -137,9 +134,7 @@ impl<'a> Evaluation<'a> {
 
     /// Returns the longest time from the start of a record of the run `index` to its export.
     fn get_max_age_ms(&self, index: usize) -> u64 {
-        let declared_ms = self.matching.profiles[index].and_then(|profile| {
-            Some(profile.active_timeout_ms? + profile.export_delay_ms.unwrap_or(DEFAULT_EXPORT_DELAY_MS))
-        });
+        let declared_ms = self.matching.profiles[index].and_then(|profile| profile.get_max_age_ms());
         (declared_ms.or_else(|| self.find_observed_age_ms(self.matching.runs[index].stream)))
             .filter(|_| !self.conditions.disabled_rules.contains(&Rule::MaxAge))
             .unwrap_or(0)
@@ -215,8 +210,15 @@ impl<'a> Evaluation<'a> {
         for start in 0..self.matching.runs.len() {
             let Run { stream, first_ms, .. } = self.matching.runs[start];
             for silence_ms in self.matching.list_early_silences(start) {
-                let earlier_runs = self.matching.runs[..start].iter().filter(|run| run.stream == stream);
-                let ends_ms = earlier_runs.map(|run| run.last_ms);
+                let others = self
+                    .matching
+                    .runs
+                    .iter()
+                    .enumerate()
+                    .filter(|&(index, _)| index != start);
+                let ends_ms = others
+                    .filter(|(_, run)| run.stream == stream)
+                    .map(|(_, run)| run.last_ms);
                 if let Some(reboot_ms) = ends_ms
                     .filter(|last_ms| (first_ms..silence_ms.end).contains(last_ms))
                     .max()

@@ -3,13 +3,14 @@
 use crate::profile_keys::{Setting, list_settings};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use splitpath_record::{ExporterProfile, ExporterProfiles};
 use std::collections::{BTreeMap, BTreeSet};
 use toml::{Spanned, Value};
 
 const MAX_NAME_BYTES: usize = 128;
 
-type Table<T> = BTreeMap<Spanned<String>, T>;
+pub(crate) type Table<T> = BTreeMap<Spanned<String>, T>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,35 +19,43 @@ struct ProfileFile {
     exporter: Option<Table<Table<Value>>>,
 }
 
+/// Returns "line N" for the byte `offset` of `text`.
+pub(crate) fn describe_line(text: &str, offset: usize) -> String {
+    let earlier_line_count = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+    format!("line {}", earlier_line_count + 1)
+}
+
+pub(crate) fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let line = describe_line(text, error.span().map_or(0, |span| span.start));
+        anyhow!("{line}: {}", error.message())
+    })
+}
+
 /// Parses the tables `[exporter.NAME]`. An error names its line.
 pub fn parse_profiles(text: &str) -> Result<ExporterProfiles> {
-    let describe_line = |offset: usize| {
-        format!(
-            "line {}",
-            text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1
-        )
-    };
-    let file: ProfileFile = toml::from_str(text).map_err(|error| {
-        let line = describe_line(error.span().map_or(0, |span| span.start));
-        anyhow!("{line}: {}", error.message())
-    })?;
-    let tables =
-        (file.exporter).context("line 1: expected a table [exporter.NAME], or an empty [exporter] for none")?;
+    let tables = (parse_toml::<ProfileFile>(text)?.exporter)
+        .context("line 1: expected a table [exporter.NAME], or an empty [exporter] for none")?;
+    parse_profile_tables(text, tables)
+}
+
+/// `tables` are a part of `text`.
+pub(crate) fn parse_profile_tables(text: &str, tables: Table<Table<Value>>) -> Result<ExporterProfiles> {
     let mut profiles = ExporterProfiles::new();
     for (name, values) in tables {
         let mut profile = ExporterProfile::default();
         for (key, value) in values {
             (Setting::new(key.get_ref(), value).apply_to(&mut profile))
-                .with_context(|| describe_line(key.span().start))?;
+                .with_context(|| describe_line(text, key.span().start))?;
         }
-        check_profile(name.get_ref(), &profile, &profiles).with_context(|| describe_line(name.span().start))?;
+        check_profile(name.get_ref(), &profile, &profiles).with_context(|| describe_line(text, name.span().start))?;
         profiles.insert(name.into_inner(), profile);
     }
     Ok(profiles)
 }
 
 /// Fails if `name` is invalid, or if `profile` and one of `others` are equally specific for some stream.
-fn check_profile(name: &str, profile: &ExporterProfile, others: &ExporterProfiles) -> Result<()> {
+pub(crate) fn check_profile(name: &str, profile: &ExporterProfile, others: &ExporterProfiles) -> Result<()> {
     fn is_ambiguous<T: Ord>(first: &BTreeSet<T>, second: &BTreeSet<T>) -> bool {
         first.is_empty() && second.is_empty() || !first.is_disjoint(second)
     }
@@ -63,14 +72,22 @@ fn check_profile(name: &str, profile: &ExporterProfile, others: &ExporterProfile
     Ok(())
 }
 
+/// Returns the table `[{path_prefix}exporter.NAME]`.
+pub(crate) fn format_profile_table(
+    path_prefix: &str,
+    name: &str,
+    profile: &ExporterProfile,
+    comments: &[String],
+) -> String {
+    let comments = comments.iter().map(|comment| format!("# {comment}\n"));
+    let settings = (list_settings(profile).into_iter()).map(|Setting { key, value }| format!("{key} = {value}\n"));
+    let lines = String::from_iter(comments.chain(settings));
+    format!("[{path_prefix}exporter.{}]\n{lines}", Value::from(name))
+}
+
 /// Inverse of [`parse_profiles`]. `list_comments` returns the lines that precede an exporter's keys.
 pub fn format_profiles(profiles: &ExporterProfiles, list_comments: impl Fn(&str) -> Vec<String>) -> String {
-    let tables = profiles.iter().map(|(name, profile)| {
-        let comments = list_comments(name).into_iter().map(|comment| format!("# {comment}\n"));
-        let settings = (list_settings(profile).into_iter()).map(|Setting { key, value }| format!("{key} = {value}\n"));
-        let lines = String::from_iter(comments.chain(settings));
-        format!("[exporter.{}]\n{lines}", Value::from(name.as_str()))
-    });
+    let tables = (profiles.iter()).map(|(name, profile)| format_profile_table("", name, profile, &list_comments(name)));
     match Vec::from_iter(tables) {
         tables if tables.is_empty() => "[exporter]\n".to_owned(),
         tables => tables.join("\n"),

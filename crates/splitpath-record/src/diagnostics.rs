@@ -2,6 +2,11 @@
 
 use crate::AlarmKind;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+/// By the address of the exporter, then by the SNMP index.
+pub type InterfaceNames = BTreeMap<IpAddr, BTreeMap<u32, String>>;
 
 /// The current view of one tap process. Counters start with the process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +20,9 @@ pub struct TapDiagnostics {
     /// The epoch of the writer's stream, and the id of the last cancellation of a withdrawal for which it has paused.
     #[serde(with = "crate::since_v4")]
     pub last_pause: Option<(u32, u64)>,
+    /// What the exporters' interface tables have announced to a live tap.
+    #[serde(with = "crate::since_v5")]
+    pub interface_names: InterfaceNames,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +39,9 @@ pub struct ExporterActivity {
     /// The bytes of the tap's own link that state their meter, with copies. By `is_outbound`, then ingress and egress.
     #[serde(with = "crate::since_v5")]
     pub meter_bytes: [[u128; 2]; 2],
+    /// The export time from `counted_from` to the latest input.
+    #[serde(with = "crate::since_v5")]
+    pub counted_seconds: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,4 +53,7 @@ pub struct InterfaceActivity {
     /// Bytes that entered the router by this interface.
     pub in_bytes: u128,
     pub out_bytes: u128,
+    /// From the exporter's interface table.
+    #[serde(with = "crate::since_v5")]
+    pub name: Option<String>,
 }

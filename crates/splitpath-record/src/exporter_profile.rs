@@ -7,6 +7,9 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use strum::{Display, EnumString, VariantArray};
 
+/// Applies to a profile that declares only the active timeout.
+const DEFAULT_EXPORT_DELAY_MS: u64 = 60_000;
+
 /// What the sequence numbers of an exporter count.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumString, VariantArray,
@@ -96,6 +99,11 @@ pub struct ExporterProfile {
 }
 
 impl ExporterProfile {
+    /// Returns the longest time from the start of a record to its export, if the active timeout is declared.
+    pub fn get_max_age_ms(&self) -> Option<u64> {
+        Some(self.active_timeout_ms? + self.export_delay_ms.unwrap_or(DEFAULT_EXPORT_DELAY_MS))
+    }
+
     pub fn get_meter(&self, is_outbound: bool, is_ipv6: bool) -> Option<Meter> {
         self.meters[usize::from(is_outbound)][usize::from(is_ipv6)]
     }

@@ -1,12 +1,13 @@
 //! Link capacities, named groups of links, outages and exporters, each with its effective dates.
 
 use crate::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
-use crate::{ALL_TIME_MS, ExporterProfiles, LinkExporters, Timeline};
+use crate::{ALL_TIME_MS, ExporterProfiles, LinkExporters, LinkInputs, Timeline};
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_GROUP_COUNT: usize = 1024;
 const MAX_GROUP_NAME_BYTES: usize = 255;
 /// Summed over all groups and their periods.
@@ -40,6 +41,8 @@ pub struct LinkSettings {
     /// By how much a link's flows may differ from its interface counters, in hundredths of a percent.
     #[serde(with = "crate::since_v5")]
     pub counter_tolerances: BTreeMap<String, Timeline<Option<u16>>>,
+    #[serde(with = "crate::since_v5")]
+    pub inputs: LinkInputs,
 }
 
 /// One operator action on the [`LinkSettings`].
@@ -240,6 +243,7 @@ impl LinkSettings {
             inactive_periods: select_changed_values(&previous.inactive_periods, &self.inactive_periods),
             restored_periods: select_changed_values(&previous.restored_periods, &self.restored_periods),
             exporters: select_changed_values(&previous.exporters, &self.exporters),
+            inputs: select_changed_values(&previous.inputs, &self.inputs),
         }
     }
 
@@ -253,6 +257,7 @@ impl LinkSettings {
         replace_values(&mut self.inactive_periods, &difference.inactive_periods);
         replace_values(&mut self.restored_periods, &difference.restored_periods);
         replace_values(&mut self.exporters, &difference.exporters);
+        replace_values(&mut self.inputs, &difference.inputs);
     }
 
     /// Checks the size limits, and that `is_tap` holds for every link name and for no group name.
@@ -274,7 +279,11 @@ impl LinkSettings {
             .keys()
             .chain(self.outages.keys())
             .chain(self.counter_tolerances.keys());
-        for link in links.chain(self.exporters.keys()).chain(members) {
+        for link in links
+            .chain(self.exporters.keys())
+            .chain(self.inputs.keys())
+            .chain(members)
+        {
             ensure!(is_tap(link), "link {link:?} is not a registered tap");
         }
         let mut period_count = self
@@ -300,6 +309,15 @@ impl LinkSettings {
             declaration_count <= MAX_DECLARATION_COUNT,
             "{declaration_count} exporter profiles, addresses, domains and retirements exceed the limit of {MAX_DECLARATION_COUNT}"
         );
+        let inputs = self
+            .inputs
+            .values()
+            .flat_map(|timeline| timeline.iter_periods(ALL_TIME_MS));
+        let interface_count: usize = inputs.map(|(_, input)| input.interfaces.len().max(1)).sum();
+        ensure!(
+            interface_count <= MAX_DECLARATION_COUNT,
+            "{interface_count} present and past interfaces of links exceed the limit of {MAX_DECLARATION_COUNT}"
+        );
         for name in self.groups.keys() {
             ensure!(
                 (1..=MAX_GROUP_NAME_BYTES).contains(&name.len()),
@@ -317,6 +335,14 @@ pub fn check_path_segment(name: &str) -> Result<()> {
     ensure!(
         !matches!(name, "." | ".."),
         "the name {name:?} cannot be part of a URL; choose another name"
+    );
+    Ok(())
+}
+
+pub fn check_tap_name(name: &str) -> Result<()> {
+    ensure!(
+        (1..=MAX_TAP_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
+        "tap name {name:?} must have 1 to {MAX_TAP_NAME_BYTES} bytes and no control character"
     );
     Ok(())
 }

@@ -35,6 +35,24 @@ impl Peer {
         Ok(Self::Taps(names.join(",")))
     }
 
+    /// Returns the links of a tap, the one with its name first.
+    pub fn list_tap_links(&self) -> Vec<&str> {
+        match self {
+            Self::Tap(name) => vec![name],
+            Self::Taps(names) => names.split(',').collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether this is `other`, or the same tap with further links.
+    pub fn includes_peer(&self, other: &Self) -> bool {
+        let [links, other_links] = [self, other].map(Self::list_tap_links);
+        self == other
+            || !links.is_empty()
+                && links.first() == other_links.first()
+                && other_links.iter().all(|link| links.contains(link))
+    }
+
     pub fn to_role_and_name(&self) -> (&'static str, &str) {
         match self {
             Self::Node(name) => ("node", name),

@@ -51,6 +51,7 @@ impl LiveTap {
             spool_directory: "/spool".into(),
             max_spool_bytes: self.input.max_spool_bytes,
             max_delay_ms: 0,
+            declared_delay: None,
             template_timeout_ms: 10_000,
             until_ms: Some(self.world.lock().wall_start_ms + DAY_MS),
             is_standby,

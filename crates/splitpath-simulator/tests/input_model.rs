@@ -16,10 +16,10 @@ const UNDECLARED: InputModel = InputModel {
 };
 const SEEDS: Range<u64> = 0..400;
 /// Each of these declared seeds has had a wrong measured interval, for a cause in journal/bugs/input/model-seeds.md.
-const REGRESSION_SEEDS: [u64; 35] = [
+const REGRESSION_SEEDS: [u64; 36] = [
     100115, 100236, 100261, 100777, 101933, 102317, 102522, 102630, 103646, 103779, 103936, 104110, 104458, 104516,
     105466, 105625, 106227, 106724, 106727, 109806, 110200, 110660, 112029, 112051, 112375, 112775, 200633, 200659,
-    205000, 209266, 302065, 305691, 309250, 309460, 313541,
+    205000, 209266, 302065, 305691, 309250, 309460, 313541, 405074,
 ];
 /// Each line has the selection, a seed and one of its failures. These are the known issues I1 to I3.
 const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");
@@ -97,22 +97,23 @@ fn check_seeds(model: InputModel) -> Vec<SimulationOutcome> {
     outcomes
 }
 
+fn check_regression_seeds() -> Vec<SimulationOutcome> {
+    let outcomes = run_seeds(DECLARED, &REGRESSION_SEEDS);
+    let is_wrong = |failure: &String| failure.starts_with("a measured interval") || failure.contains("is partial");
+    let failures =
+        (REGRESSION_SEEDS.iter().zip(&outcomes)).filter(|(_, outcome)| outcome.failures.iter().any(is_wrong));
+    assert_eq!(Vec::from_iter(failures.map(|(seed, _)| *seed)), [0; 0]);
+    outcomes
+}
+
 #[test]
 fn measured_intervals_are_exact_and_each_rule_is_needed() {
-    let outcomes = [DECLARED, UNDECLARED].map(check_seeds).concat();
+    let outcomes = [check_seeds(DECLARED), check_seeds(UNDECLARED), check_regression_seeds()].concat();
     let events = list_events(&outcomes);
     let is_unneeded = |rule: &&Rule| !events.contains(format!("fails without rule: {rule:?}").as_str());
     // One seed in 10,000 needs the rule for duplicates.
     let rules = Rule::ALL.iter().filter(|rule| **rule != Rule::Duplicate);
     assert_eq!(Vec::from_iter(rules.filter(is_unneeded)), [&Rule::Gap; 0]);
-}
-
-#[test]
-fn regression_seeds_have_no_wrong_interval() {
-    let outcomes = run_seeds(DECLARED, &REGRESSION_SEEDS);
-    let is_wrong = |failure: &String| failure.starts_with("a measured interval") || failure.contains("is partial");
-    let failures = (REGRESSION_SEEDS.iter().zip(outcomes)).filter(|(_, outcome)| outcome.failures.iter().any(is_wrong));
-    assert_eq!(Vec::from_iter(failures.map(|(seed, _)| *seed)), [0; 0]);
 }
 
 #[test]

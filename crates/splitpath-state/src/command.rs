@@ -91,19 +91,33 @@ impl Command {
 }
 
 impl ClusterState {
+    /// Checks the limits and names of `settings`, as if `new_links` were registered.
+    pub fn check_link_settings(&self, settings: &LinkSettings, new_links: &[String]) -> Result<(), Rejection> {
+        let tap_names = BTreeSet::from_iter(
+            self.streams
+                .taps
+                .values()
+                .map(|tap| &tap.name)
+                .chain(new_links)
+                .map(String::as_str),
+        );
+        (settings.check_names(MAX_LINK_PERIOD_COUNT, |name| tap_names.contains(name)))
+            .map_err(|error| Rejection::Invalid(error.to_string()))
+    }
+
     /// Returns the command that replaces the `current` link settings by `next`, whose version must follow theirs.
     pub fn create_links_command(&self, current: &LinkSettings, next: LinkSettings) -> Result<Command, Rejection> {
         for name in next.groups.keys().filter(|name| !current.groups.contains_key(*name)) {
             splitpath_record::check_path_segment(name).map_err(|error| Rejection::Invalid(error.to_string()))?;
         }
-        if self.cluster_version < 5 && !(next.exporters.is_empty() && next.counter_tolerances.is_empty()) {
+        if self.cluster_version < 5
+            && !(next.exporters.is_empty() && next.inputs.is_empty() && next.counter_tolerances.is_empty())
+        {
             return Err(Rejection::Invalid(
                 "exporter profiles and counter tolerances need cluster version 5; run `splitpath nodes finish-upgrade` first".into(),
             ));
         }
-        let tap_names: BTreeSet<&str> = self.streams.taps.values().map(|tap| tap.name.as_str()).collect();
-        next.check_names(MAX_LINK_PERIOD_COUNT, |name| tap_names.contains(name))
-            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        self.check_link_settings(&next, &[])?;
         links::check_next_version(current.version, next.version)?;
         Ok(Command::ChangeLinks(links::LinksChange {
             expected_version: current.version,

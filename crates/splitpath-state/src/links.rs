@@ -41,6 +41,7 @@ pub struct LinksChange {
 /// Returns the first cluster version whose documents have all fields of `difference`.
 pub(crate) fn get_document_version(difference: &LinkSettings) -> ClusterVersion {
     if difference.exporters.is_empty()
+        && difference.inputs.is_empty()
         && difference.restored_periods.is_empty()
         && difference.counter_tolerances.is_empty()
     {

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The number of nodes that must sync a batch before it is saved.
 pub const COPY_COUNT: usize = 2;
-const MAX_TAP_NAME_BYTES: usize = 128;
 const MAX_POSITION_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,11 +336,7 @@ impl StreamsState {
         if let Some(tap_id) = self.find_tap(name) {
             return Ok(tap_id);
         }
-        if name.is_empty() || name.len() > MAX_TAP_NAME_BYTES || name.contains(char::is_control) {
-            return Err(Rejection::Invalid(format!(
-                "tap name {name:?} must have 1 to {MAX_TAP_NAME_BYTES} bytes and no control character"
-            )));
-        }
+        splitpath_record::check_tap_name(name).map_err(|error| Rejection::Invalid(error.to_string()))?;
         let tap_id = TapId::try_from(self.taps.len())
             .map_err(|_| Rejection::Invalid(format!("the tap registry is full with {} taps", self.taps.len())))?;
         self.taps.insert(

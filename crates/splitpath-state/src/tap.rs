@@ -66,6 +66,10 @@ impl Tap {
             .map(|change| change.time_ms)
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.changes == [TapChange::PENDING]
+    }
+
     /// Returns the first event time from `saved_watermark_ms` on for which reports wait for this tap, if there is one.
     pub fn get_awaited_from_ms(&self, saved_watermark_ms: u64) -> Option<u64> {
         let inactive_periods = find_inactive_periods(&self.changes);

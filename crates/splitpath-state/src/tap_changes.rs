@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::Timeline;
-use splitpath_record::time::format_time;
+use splitpath_record::time::{MAX_TIME_MS, format_time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TapChangeKind {
@@ -18,10 +18,19 @@ pub struct TapChange {
     pub time_ms: u64,
 }
 
+impl TapChange {
+    /// Registers a link for which no report waits, until a second addition gives its start.
+    pub const PENDING: Self = Self {
+        kind: TapChangeKind::Added,
+        time_ms: MAX_TIME_MS,
+    };
+}
+
 impl std::fmt::Display for TapChange {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let time = format_time(self.time_ms);
         match self.kind {
+            _ if *self == Self::PENDING => write!(formatter, "pending until its tap feeds it"),
             TapChangeKind::Added => write!(formatter, "added from {time}"),
             TapChangeKind::Retired if self.time_ms == 0 => write!(formatter, "retired before its first watermark"),
             TapChangeKind::Retired => write!(formatter, "retired at {time}"),
@@ -35,7 +44,10 @@ pub(super) fn find_inactive_periods(changes: &[TapChange]) -> Timeline<bool> {
     let mut periods = Timeline::default();
     for (index, change) in changes.iter().enumerate() {
         match (change.kind, changes.get(index + 1)) {
-            (TapChangeKind::Added, _) => periods.set_value(0..change.time_ms, true),
+            (TapChangeKind::Added, _) => {
+                periods = Timeline::default();
+                periods.set_value(0..change.time_ms, true);
+            }
             (TapChangeKind::Restored, _) => periods.set_value(change.time_ms..u64::MAX, false),
             // A second retirement replaces the first.
             (TapChangeKind::Retired, Some(next)) if next.kind == TapChangeKind::Retired => {}

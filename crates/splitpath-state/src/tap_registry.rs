@@ -31,7 +31,9 @@ pub(super) fn change_tap(
         && tap.get_inactive_ms().contains(change.time_ms)
         && tap.changes.iter().any(|earlier| earlier.kind == TapChangeKind::Retired);
     let cause = match change.kind {
-        TapChangeKind::Added if !is_new => "is already registered".to_owned(),
+        TapChangeKind::Added if !(is_new || cluster_version >= 5 && tap.is_pending()) => {
+            "is already registered".to_owned()
+        }
         TapChangeKind::Restored if tap.get_retirement_ms().is_none() && !shortens_retirement => {
             "is not retired".to_owned()
         }

@@ -1,5 +1,7 @@
 //! Sends a live tap's polls of the interface counters to the cluster.
 
+use futures::StreamExt;
+use futures::channel::mpsc::UnboundedReceiver;
 use splitpath_control::ControlClient;
 use splitpath_engine::{COUNTERS_TIMEOUT, MAX_COUNTER_HOUR_COUNT, ReportPolls};
 use splitpath_record::time::HOUR_MS;
@@ -49,8 +51,25 @@ async fn send_reports(client: &ControlClient, reports: &Reports) {
     }
 }
 
+/// Runs the latest of `pollers`, if that is one.
+pub async fn run_pollers(mut pollers: UnboundedReceiver<Option<(ControlClient, Poller)>>) -> Infallible {
+    let mut current = None;
+    loop {
+        let run_current = async {
+            match current {
+                Some((client, poller)) => run_poller(&client, poller).await,
+                None => std::future::pending().await,
+            }
+        };
+        current = tokio::select! {
+            never = run_current => return never,
+            Some(next) = pollers.next() => next,
+        };
+    }
+}
+
 /// A slow cluster delays no poll.
-pub async fn run_poller(client: &ControlClient, mut poller: Poller) -> Infallible {
+async fn run_poller(client: &ControlClient, mut poller: Poller) -> Infallible {
     let reports = Reports::default();
     let has_polls = tokio::sync::Notify::new();
     let get_time_ms = || client.environment().host.get_wall_time_ms();

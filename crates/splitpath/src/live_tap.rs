@@ -2,8 +2,10 @@
 
 use crate::arguments::LiveInput;
 use anyhow::{Context, Result};
-use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::channel::mpsc::UnboundedReceiver;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use splitpath_control::ControlClient;
 use splitpath_netflow::LinkOptions;
 use splitpath_record::Source;
@@ -29,15 +31,37 @@ pub struct TapLink {
     pub options: LinkOptions,
 }
 
-/// Runs until the input ends or `termination` completes, however long the cluster is unreachable. Returns the summary
-/// of each of `links`, or `None` if input remains unsaved.
+/// Each link's name with its summary.
+pub type LinkSummaries = Vec<(String, TapSummary)>;
+
+/// Returns the links of `options`, first the one that has the tap's name.
+pub fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
+    let links = options.split_by_link();
+    let first_link_name = (links.len() > 1).then(|| config.name.clone());
+    let create_link = |options: LinkOptions| {
+        let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
+        TapLink {
+            config: TapConfig {
+                name,
+                first_link_name: first_link_name.clone(),
+                ..config.clone()
+            },
+            options,
+        }
+    };
+    links.into_iter().map(create_link).collect()
+}
+
+/// Runs `links`, and each of `added_links` with its own client, until the input ends or `termination` completes, however
+/// long the cluster is unreachable. Returns `None` if input remains unsaved.
 pub async fn run_live_tap(
     client: &ControlClient,
-    links: &[TapLink],
-    input: LiveInput,
+    links: Vec<TapLink>,
+    mut added_links: UnboundedReceiver<(ControlClient, TapLink)>,
+    mut input: LiveInput,
     save_observer: TapObserver,
     termination: impl Future<Output = ()>,
-) -> Result<Option<Vec<TapSummary>>> {
+) -> Result<Option<LinkSummaries>> {
     let (intake, loses_datagrams) = match &input {
         LiveInput::Spool {
             source,
@@ -55,12 +79,31 @@ pub async fn run_live_tap(
             saved_sender.send_replace(Some(Instant::now()));
         }
     });
-    let runs = create_link_runs(client, links, input, &observer, &stop_waiting)
-        .into_iter()
-        .zip(links);
-    let mut runs = pin!(try_join_all(runs.map(async |(run, link)| {
-        run.await.with_context(|| format!("tap {:?}", link.config.name))
-    })));
+    let mut start_link = |client: &ControlClient, link: &TapLink| {
+        let (run, name) = (
+            create_link_run(client, link, &mut input, &observer, &stop_waiting),
+            link.config.name.clone(),
+        );
+        async move {
+            run.await
+                .with_context(|| format!("tap {name:?}"))
+                .map(|summary| (name, summary))
+        }
+    };
+    let mut runs = pin!(async {
+        let mut runs = FuturesUnordered::from_iter(links.iter().map(|link| start_link(client, link)));
+        let mut summaries = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some((client, link)) = added_links.next() => runs.push(start_link(&client, &link)),
+                summary = runs.next() => match summary {
+                    Some(summary) => summaries.push(summary?),
+                    None => return Ok(summaries),
+                },
+            }
+        }
+    });
     let stop_input = async || {
         stop_waiting.cancel();
         let Some(intake) = intake.clone() else {
@@ -95,68 +138,50 @@ pub async fn run_live_tap(
     result
 }
 
-fn create_link_runs(
+/// The sources of a directory are in the order of its links, and each call takes the next one.
+fn create_link_run(
     client: &ControlClient,
-    links: &[TapLink],
-    input: LiveInput,
+    link: &TapLink,
+    input: &mut LiveInput,
     observer: &TapObserver,
     stop_waiting: &CancellationToken,
-) -> Vec<BoxFuture<'static, Result<TapSummary>>> {
-    let get_config = |link: &TapLink| TapConfig {
+) -> BoxFuture<'static, Result<TapSummary>> {
+    let config = TapConfig {
         startup_timeout: None,
         ..link.config.clone()
     };
-    let run_link = |link, create_source: Box<dyn Fn() -> Box<dyn Source> + Send>| {
-        run_resuming_tap(
-            client.environment().clone(),
-            client.clone(),
-            get_config(link),
-            create_source,
-            observer.clone(),
-        )
-        .boxed()
-    };
-    match input {
-        LiveInput::Directory(sources) => (links.iter().zip(sources))
-            .map(|(link, source)| {
-                let create_source = move || -> Box<dyn Source> {
-                    Box::new(
-                        SharedPositionSource::new(SourceKind::Directory, source.create_reader())
-                            .with_unread_spool(Some(source.get_spool_directory().to_owned())),
-                    )
-                };
-                run_link(link, Box::new(create_source))
+    let is_standby = matches!(input, LiveInput::Spool { is_standby: true, .. });
+    let create_source: Box<dyn Fn() -> Box<dyn Source> + Send> = match input {
+        LiveInput::Directory(sources) => {
+            let source = sources.remove(0);
+            Box::new(move || {
+                Box::new(
+                    SharedPositionSource::new(SourceKind::Directory, source.create_reader())
+                        .with_unread_spool(Some(source.get_spool_directory().to_owned())),
+                )
             })
-            .collect(),
-        LiveInput::Spool {
-            source,
-            is_standby,
-            has_stdin,
-            ..
-        } => Vec::from_iter(links.iter().map(|link| {
-            let source = source.clone();
-            let options = link.options.clone();
-            let create_source = move || -> Box<dyn Source> {
+        }
+        LiveInput::Spool { source, has_stdin, .. } => {
+            let (source, options, has_stdin) = (source.clone(), link.options.clone(), *has_stdin);
+            Box::new(move || {
                 Box::new(
                     SharedPositionSource::new(SourceKind::Spool, source.create_link_source(options.clone()))
                         .with_repeatable_input(has_stdin),
                 )
-            };
-            if !is_standby {
-                return run_link(link, Box::new(create_source));
-            }
-            let environment = client.environment().clone();
-            let client = client.clone();
-            let config = get_config(link);
-            run_standby_tap(
-                environment,
-                client,
-                config,
-                create_source,
-                observer.clone(),
-                stop_waiting.clone(),
-            )
-            .boxed()
-        })),
+            })
+        }
+    };
+    let (environment, client, observer) = (client.environment().clone(), client.clone(), observer.clone());
+    match is_standby {
+        true => run_standby_tap(
+            environment,
+            client,
+            config,
+            create_source,
+            observer,
+            stop_waiting.clone(),
+        )
+        .boxed(),
+        false => run_resuming_tap(environment, client, config, create_source, observer).boxed(),
     }
 }

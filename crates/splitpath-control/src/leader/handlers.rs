@@ -13,6 +13,8 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LinearizerOption, ReadPolicy};
 use splitpath_runtime::{Access, Authorize, NEWEST_CLUSTER_VERSION, Peer, Request, Router, RpcError};
 use splitpath_state::processing::{CancellationStep, ProcessingCommand};
+use splitpath_state::streams::StreamsCommand;
+use splitpath_state::tap_changes::TapChangeKind;
 use splitpath_state::{ClusterState, Command, MembershipCommand, NodeDescriptor, Rejection};
 use std::sync::Arc;
 use std::time::Duration;
@@ -150,6 +152,12 @@ pub(crate) fn authorize_command(peer: &Peer, command: &Command, state: &ClusterS
                 .and_then(|tap| state.streams.taps.get(&tap)) =>
         {
             peer.authorize_tap(&tap.name)
+        }
+        (Peer::Tap(_) | Peer::Taps(_), Command::Streams(StreamsCommand::ChangeTap { name, change, .. }))
+            if change.kind == TapChangeKind::Added
+                && (state.streams.find_tap(name)).is_some_and(|tap| state.streams.taps[&tap].is_pending()) =>
+        {
+            peer.authorize_tap(name)
         }
         _ => peer.authorize_access(Access::Admin),
     }

@@ -3,14 +3,15 @@
 use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_record::LinkExporters;
 use splitpath_record::{Address, DatedQuality};
+use splitpath_record::{LinkExporters, LinkInterface, MAX_VLAN_ID};
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 use std::sync::Arc;
 
-const MAX_VLAN_ID: u16 = 4095;
+/// No exporter has this address.
+const UNUSED_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 pub(super) const NO_INTERFACES_CAUSE: &str =
     "--interface cannot take effect, because the records have no interface fields";
 
@@ -64,6 +65,29 @@ pub struct InterfaceMapping {
 }
 
 impl InterfaceMapping {
+    pub fn new(interface: &LinkInterface, link: &str) -> Self {
+        Self {
+            exporter: interface.exporter,
+            index: interface.index,
+            vlan: interface.vlan,
+            link: Some(link.to_owned()),
+        }
+    }
+
+    /// Returns a mapping that selects no record. It keeps a link without interfaces running.
+    pub fn new_unused(link: &str) -> Self {
+        Self {
+            exporter: Some(UNUSED_ADDRESS),
+            index: u32::MAX - 1,
+            vlan: None,
+            link: Some(link.to_owned()),
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.exporter == Some(UNUSED_ADDRESS)
+    }
+
     pub fn exporter(&self) -> Option<IpAddr> {
         self.exporter
     }
@@ -80,7 +104,7 @@ impl InterfaceMapping {
         self.link.as_deref()
     }
 
-    fn get_key(&self) -> (Option<IpAddr>, u32, Option<u16>) {
+    pub fn get_key(&self) -> (Option<IpAddr>, u32, Option<u16>) {
         (self.exporter, self.index, self.vlan)
     }
 }
@@ -180,7 +204,7 @@ impl LinkOptions {
         mappings.dedup();
         for [first, second] in mappings.array_windows() {
             ensure!(
-                first.get_key() != second.get_key(),
+                first.get_key() != second.get_key() || first.is_unused(),
                 "--interface {first} conflicts with --interface {second}"
             );
         }
@@ -227,6 +251,11 @@ impl LinkOptions {
                 ..Self::from_sorted(self.mappings.clone(), selected_link)
             })
             .collect()
+    }
+
+    /// Differs between options with other mappings.
+    pub fn get_digest(&self) -> u64 {
+        self.digest
     }
 
     pub fn mappings(&self) -> &[InterfaceMapping] {

@@ -8,8 +8,12 @@ use crate::observation::RouterPath;
 use crate::{ExportedRun, Observation};
 use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::IndexMap;
-use splitpath_record::{Address, Direction, ExporterActivity};
+use splitpath_record::{Address, Direction, ExporterActivity, InterfaceNames};
+use std::net::IpAddr;
+use std::ops::Range;
 
+const MAX_NAME_COUNT: usize = 4096;
+const MAX_NAME_BYTES: usize = 128;
 /// A table with this many routes is emptied.
 const MAX_ROUTE_COUNT: usize = 1 << 16;
 /// In runs, each of which can add a route for every record.
@@ -85,8 +89,10 @@ pub(super) struct RouteTable {
     open_count: usize,
     /// The bytes of the routes that are no longer cached.
     earlier_activity: ActivityTable,
-    /// The export time of the first run under these options.
-    counted_from_ms: Option<u64>,
+    /// From the export time of the first run under these options to that of the latest one.
+    counted_ms: Option<Range<u64>>,
+    pub interface_names: InterfaceNames,
+    name_count: usize,
 }
 
 /// The routes of one exporter.
@@ -149,12 +155,15 @@ impl RouteTable {
             // The bytes so far did not go to the links that `options` name.
             *self = Self {
                 options_digest: options.digest,
+                interface_names: std::mem::take(&mut self.interface_names),
+                name_count: self.name_count,
                 ..Self::default()
             };
         } else if is_full {
             self.clear_routes();
         }
-        self.counted_from_ms.get_or_insert(run.export_ms);
+        let counted_ms = self.counted_ms.get_or_insert(run.export_ms..run.export_ms);
+        counted_ms.end = counted_ms.end.max(run.export_ms);
         self.exporters.entry(run.exporter).or_default()
     }
 
@@ -164,7 +173,17 @@ impl RouteTable {
             return Vec::new();
         }
         self.sum_activity()
-            .list_exporters(options, tap_name, self.counted_from_ms)
+            .list_exporters(options, tap_name, self.counted_ms.clone(), &self.interface_names)
+    }
+
+    #[cold]
+    pub fn set_interface_name(&mut self, exporter: IpAddr, index: u32, name: &[u8]) {
+        let is_known = (self.interface_names.get(&exporter)).is_some_and(|names| names.contains_key(&index));
+        if is_known || self.name_count < MAX_NAME_COUNT {
+            let name = String::from_utf8_lossy(&name[..name.len().min(MAX_NAME_BYTES)]);
+            (self.interface_names.entry(exporter).or_default()).insert(index, name.trim_end_matches('\0').to_owned());
+            self.name_count += usize::from(!is_known);
+        }
     }
 
     #[cold]

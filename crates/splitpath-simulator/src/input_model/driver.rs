@@ -184,6 +184,7 @@ impl<B: Backend> PlanDriver<'_, B> {
             spool_directory: "/spool".into(),
             max_spool_bytes: 1 << 20,
             max_delay_ms: 10 * MINUTE_MS,
+            declared_delay: None,
             template_timeout_ms: 30 * MINUTE_MS,
             until_ms: None,
             is_standby,

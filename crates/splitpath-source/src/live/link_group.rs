@@ -239,8 +239,14 @@ impl LinkGroup {
             && frame_count < MAX_STEP_FRAME_COUNT
             && limit.is_none_or(|limit| cursor.get_offset() < limit)
         {
+            let mappings_digest = cursor.decoder.filter.options.get_digest();
             if cursor.decode_shared_frame(output, defects)? {
                 frame_count += 1;
+                let options = &cursor.decoder.filter.options;
+                if options.get_digest() != mappings_digest {
+                    (output.members.values_mut())
+                        .for_each(|member| member.filter.options.set_mappings(options.mappings().to_vec()));
+                }
             } else if !cursor.find_more_input(
                 false,
                 &Vec::from_iter(output.members.values().map(|member| &member.filter)),

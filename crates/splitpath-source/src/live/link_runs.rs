@@ -48,6 +48,20 @@ impl LinkRuns {
         Ok(runs)
     }
 
+    /// Adds `links` to those that the run `run_id` feeds.
+    pub fn add_links(
+        &mut self,
+        directory: &SpoolDirectory,
+        run_id: u64,
+        links: impl Iterator<Item = String>,
+    ) -> Result<()> {
+        for link in links {
+            self.run_ids.entry(link.clone()).or_default().insert(run_id);
+            self.current_links.insert(link);
+        }
+        self.write_file(directory)
+    }
+
     /// Records that the input has ended, and that `link` has saved all of it.
     pub fn finish_link(&mut self, directory: &SpoolDirectory, link: &str) -> Result<()> {
         self.run_ids.remove(link);

@@ -6,6 +6,7 @@
 
 mod checkpoint_copy;
 mod clock;
+mod declared_delay;
 mod directory_source;
 mod drain_pace;
 mod input_barrier;
@@ -36,6 +37,7 @@ mod udp_socket;
 mod unsaved_deliveries;
 mod unsent_input;
 
+pub use declared_delay::DeclaredDelay;
 pub use directory_source::DirectorySource;
 pub use intake::IntakeHandle;
 pub use intake_threads::LiveInputs;
@@ -47,6 +49,7 @@ pub(crate) use unsent_input::mark_unsent_input;
 
 use crate::DecodeOptions;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a read waits for input, and how long a receiver takes to notice a stop.
@@ -67,6 +70,8 @@ pub struct LiveOptions {
     pub max_spool_bytes: u64,
     /// The watermark stays this far behind the time up to which all input is read.
     pub max_delay_ms: u64,
+    /// Replaces `max_delay_ms` while it has a value.
+    pub declared_delay: Option<Arc<DeclaredDelay>>,
     pub template_timeout_ms: u64,
     /// The source ends when its watermark reaches this. A lone stream instead sets this watermark at its end.
     pub until_ms: Option<u64>,
@@ -82,8 +87,9 @@ impl LiveOptions {
     }
 
     fn compute_watermark_ms(&self, drained_ms: u64) -> u64 {
+        let declared_ms = self.declared_delay.as_ref().and_then(|delay| delay.get_delay_ms());
         drained_ms
-            .saturating_sub(self.max_delay_ms)
+            .saturating_sub(declared_ms.unwrap_or(self.max_delay_ms))
             .min(self.until_ms.unwrap_or(u64::MAX))
     }
 

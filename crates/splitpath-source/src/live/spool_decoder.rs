@@ -14,6 +14,7 @@ use splitpath_netflow::{
     Collector, Defect, ExportProgress, Exporter, Handover, InterfaceMapping, LinkSelector, Observation, Output,
     PipedStreams, RecordOutput, RunBuffer, TextChunk, report_uncounted_totals,
 };
+use splitpath_record::time::HOUR_MS;
 use splitpath_record::{LinkExporters, Record, with_schema_version};
 use std::sync::Arc;
 
@@ -177,10 +178,7 @@ impl SpoolDecoder {
         // The budget is that of this process, also for the input of earlier ones.
         collector.settings.options.totals_memory_mib = options.decode.exporter.totals_memory_mib;
         let entry = entry.map(SpoolEntry::into_current_format);
-        if let Some(SpoolEntry::Start(RunSettings {
-            mappings, started_ms, ..
-        })) = &entry
-        {
+        if let Some(SpoolEntry::Start(RunSettings { mappings, .. }) | SpoolEntry::Mappings(mappings)) = &entry {
             let had_input = filter.options.has_input();
             filter.options.set_mappings(mappings.clone());
             if had_input {
@@ -189,7 +187,9 @@ impl SpoolDecoder {
             if !had_input || !filter.options.has_input() {
                 progress.mark_sessions_omitted();
             }
-            *drained_ms = *started_ms;
+        }
+        if let Some(SpoolEntry::Start(settings)) = &entry {
+            *drained_ms = settings.started_ms;
             pipe.has_messages = false;
             filter.selector.begin_run();
         }
@@ -312,6 +312,9 @@ impl SpoolDecoder {
                 let decoded_until_ms = collector
                     .expire_pending_sets(time_ms, output)
                     .min(pending_since_ms.unwrap_or(time_ms));
+                if let Some(delay) = &options.declared_delay {
+                    delay.update_delay(collector.iter_flow_streams(time_ms.saturating_sub(HOUR_MS)), time_ms);
+                }
                 watermark_ms = progress.advance_to(time_ms, options.compute_watermark_ms(decoded_until_ms), output);
             }
             Some(SpoolEntry::ClockStep(step)) => {
@@ -335,7 +338,7 @@ impl SpoolDecoder {
                 collector.expire_pending_sets(u64::MAX, output);
                 watermark_ms = final_watermark_ms;
             }
-            Some(SpoolEntry::Group { .. } | SpoolEntry::Padding) => {}
+            Some(SpoolEntry::Group { .. } | SpoolEntry::Padding | SpoolEntry::Mappings(_)) => {}
             Some(SpoolEntry::StartV1(_) | SpoolEntry::DefectsV1(_) | SpoolEntry::ObservedRecordsV3(_)) => {
                 unreachable!("into_current_format replaces these")
             }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use splitpath_netflow::{DecoderCheckpoint, Handover, LinkOptions};
 use splitpath_record::{
     AlarmKind, BatchBuilder, BatchNumber, DatedQuality, InputOverrunError, LedgerStore, LinkExporters, MessageRange,
-    PipeSpool, ResendCheck, SequenceSet, Source, SourceProgress, TapDiagnostics,
+    PipeSpool, ResendCheck, SequenceSet, Source, SourceProgress, SourceQuality, TapDiagnostics,
 };
 use splitpath_runtime::os::OsHost;
 use splitpath_runtime::{Disk, Host, NEWEST_CLUSTER_VERSION};
@@ -47,6 +47,10 @@ struct SharedSpool {
     skipped_run_ids: Mutex<BTreeSet<u64>>,
     /// False once the directory is known to have no quarantined segment.
     may_have_quarantined_segments: Mutex<bool>,
+    /// The run's latest mappings.
+    link_options: Mutex<LinkOptions>,
+    /// See `SpoolSource::set_configuration_alarms`.
+    configuration_alarms: Mutex<Vec<String>>,
 }
 
 impl Drop for SharedSpool {
@@ -130,6 +134,8 @@ impl SpoolSource {
             needed_segments: needed_segments.into(),
             saved_ends: Mutex::default(),
             group: Arc::default(),
+            link_options: options.decode.link.clone().into(),
+            configuration_alarms: Mutex::default(),
             withdrawals: Mutex::default(),
             skipped_run_ids: Mutex::default(),
             may_have_quarantined_segments: intake.directory.has_quarantined_segments()?.into(),
@@ -166,6 +172,53 @@ impl SpoolSource {
         Self {
             has_pipe: self.has_pipe,
             ..Self::from_spool(self.spool.clone(), options)
+        }
+    }
+
+    /// Applies the mappings of `options` to the input that arrives from now on. They must include all earlier links, and
+    /// each added one needs a source.
+    pub fn change_mappings(&self, options: &LinkOptions) -> Result<()> {
+        let (intake, mut current) = (&self.spool.intake, self.spool.link_options.lock());
+        if current.mappings() != options.mappings() && !intake.is_stopping() {
+            let links = BTreeSet::from_iter(
+                options
+                    .mappings()
+                    .iter()
+                    .filter_map(|mapping| mapping.link().map(str::to_owned)),
+            );
+            (self.spool.link_runs.lock()).add_links(&intake.directory, intake.run_id, links.iter().cloned())?;
+            for link in links {
+                self.spool.needed_segments.lock().entry(Some(link)).or_default();
+            }
+            intake.append_entry(&SpoolEntry::Mappings(options.mappings().to_vec()), &[]);
+            *current = options.clone();
+        }
+        Ok(())
+    }
+
+    /// Marks the records that the run has received so far, on each of its present links.
+    pub fn mark_received_input(&self) {
+        let intake = &self.spool.intake;
+        let dated = DatedQuality {
+            time_ms: intake.started_ms.saturating_sub(self.options.max_delay_ms)..intake.clock.get_time_ms() + 1,
+            quality: SourceQuality::new_mark(),
+        };
+        intake.append_entry(&SpoolEntry::DatedDefects(vec![dated]), &[]);
+    }
+
+    /// Sets the alarms about mappings that cannot take effect, which the link with the tap's name reports.
+    pub fn set_configuration_alarms(&self, alarms: Vec<String>) {
+        *self.spool.configuration_alarms.lock() = alarms;
+    }
+
+    /// Gives the checks of interface names and addresses the run's latest mappings.
+    fn update_mappings(&mut self) {
+        let current = self.spool.link_options.lock();
+        let cursor_options = self.cursor.as_mut().map(|cursor| &mut cursor.options);
+        for options in cursor_options.into_iter().chain([&mut self.options]) {
+            if options.decode.link.mappings() != current.mappings() {
+                options.decode.link.set_mappings(current.mappings().to_vec());
+            }
         }
     }
 
@@ -381,6 +434,9 @@ impl Source for SpoolSource {
     }
 
     fn set_exporters(&mut self, exporters: Arc<LinkExporters>) -> Result<()> {
+        if let Some(delay) = &self.options.declared_delay {
+            delay.set_exporters(self.options.get_extra_link_name(), exporters.clone());
+        }
         // Each position would otherwise carry the retirements, which no decoder reads.
         let profiles = exporters.profiles.clone();
         self.options.decode.set_exporters(Arc::new(LinkExporters {
@@ -424,6 +480,7 @@ impl Source for SpoolSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, max_record_count: usize) -> Result<SourceProgress> {
+        self.update_mappings();
         // A standby continues after the last saved message, so nothing that follows a gap may be saved.
         let is_overrun = self.options.is_standby && self.spool.intake.get_overrun_ms() > self.known_overrun_ms;
         ensure!(!is_overrun, InputOverrunError);
@@ -616,6 +673,7 @@ impl Source for SpoolSource {
                 .and_then(|member| group.get_member_state(member.member_id));
             let (SpoolDecoder { collector, .. }, filter) = shared_state.unwrap_or((decoder, &decoder.filter));
             diagnostics.exporters = filter.selector.list_exporters(&filter.options, &self.options.tap_name);
+            diagnostics.interface_names = filter.selector.get_interface_names().clone();
             diagnostics.alarms = collector.list_alarms();
             diagnostics
                 .alarms
@@ -638,6 +696,8 @@ impl Source for SpoolSource {
         }
         if self.options.get_extra_link_name().is_none() {
             diagnostics.alarms.extend(describe_refusals(intake));
+            let messages = self.spool.configuration_alarms.lock().clone();
+            (diagnostics.alarms).extend(messages.into_iter().map(|message| (AlarmKind::AmbiguousInput, message)));
             let mut has_segments = self.spool.may_have_quarantined_segments.lock();
             if *has_segments && let Ok(is_present) = intake.directory.has_quarantined_segments() {
                 *has_segments = is_present;

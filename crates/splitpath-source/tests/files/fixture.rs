@@ -99,6 +99,7 @@ impl FileFixture {
             spool_directory: directory.path().join("spool"),
             max_spool_bytes: 0,
             max_delay_ms: HOUR_MS,
+            declared_delay: None,
             template_timeout_ms: 0,
             until_ms: Some(1),
             decode: Default::default(),

@@ -70,6 +70,7 @@ impl LiveFixture {
             spool_directory: directory.path().join("spool"),
             max_spool_bytes: 1 << 20,
             max_delay_ms: 60_000,
+            declared_delay: None,
             template_timeout_ms: 600_000,
             until_ms: None,
             is_standby: false,

@@ -5,13 +5,15 @@ use super::sockets::open_sockets;
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use ipnet::IpNet;
-use splitpath_netflow::InterfaceMapping;
 use splitpath_record::time::parse_duration_ms;
-use splitpath_source::live::{DirectorySource, LiveInputs, LiveOptions, SpoolSource, is_exporter_allowed};
+use splitpath_source::live::{DirectorySource, LiveInputs, LiveOptions, SpoolSource};
 use splitpath_source::{DecodeOptions, FileOptions};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::Arc;
+
+const DEFAULT_MAX_DELAY_MS: u64 = 600_000;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Live input")]
@@ -28,7 +30,7 @@ pub struct LiveArguments {
     stdin: bool,
     /// Send each complete file that appears in this directory, then move it to DIR/sent
     #[arg(long, value_name = "DIR", group = "live", conflicts_with_all = ["listen_udp", "listen_tcp", "stdin"])]
-    watch: Option<PathBuf>,
+    pub watch: Option<PathBuf>,
     /// Save only while no other live tap of this name does. The exporters must send the same messages to both
     #[arg(long = "standby", conflicts_with = "stdin")]
     is_standby: bool,
@@ -45,8 +47,9 @@ pub struct LiveArguments {
     #[arg(long, value_name = "MIB", default_value_t = 16_384)]
     spool_limit_mib: u32,
     /// The longest time from a record's start to its arrival: above the active timeout, plus any rotation period
-    #[arg(long = "max-delay", value_name = "DURATION", default_value = "10m", value_parser = parse_duration_ms)]
-    pub max_delay_ms: u64,
+    /// [default: on sockets, the declared active timeout and export delay; otherwise 10m]
+    #[arg(long = "max-delay", value_name = "DURATION", value_parser = parse_duration_ms)]
+    max_delay_ms: Option<u64>,
     /// How long data waits for its template or sampling interval. The watermark waits with it
     #[arg(long = "template-timeout", value_name = "DURATION", default_value = "30m", value_parser = parse_duration_ms)]
     template_timeout_ms: u64,
@@ -67,7 +70,7 @@ pub enum LiveInput {
 
 impl LiveArguments {
     pub fn has_input(&self) -> bool {
-        !self.listen_udp.is_empty() || !self.listen_tcp.is_empty() || self.stdin || self.watch.is_some()
+        self.has_socket() || self.stdin || self.watch.is_some()
     }
 
     pub fn open_input(&self, config: &splitpath_tap::TapConfig, file_options: &FileOptions) -> Result<LiveInput> {
@@ -84,7 +87,8 @@ impl LiveArguments {
             tap_name: config.name.clone(),
             spool_directory: self.spool_dir.clone().context("a live tap needs --spool-dir")?,
             max_spool_bytes: u64::from(self.spool_limit_mib) << 20,
-            max_delay_ms: self.max_delay_ms,
+            max_delay_ms: self.get_max_delay_ms(),
+            declared_delay: (self.max_delay_ms.is_none() && self.has_only_sockets()).then(Arc::default),
             template_timeout_ms: self.template_timeout_ms,
             until_ms: file_options.until_ms,
             is_standby: self.is_standby,
@@ -131,21 +135,29 @@ impl LiveArguments {
         })
     }
 
+    pub fn get_max_delay_ms(&self) -> u64 {
+        self.max_delay_ms.unwrap_or(DEFAULT_MAX_DELAY_MS)
+    }
+
+    fn has_socket(&self) -> bool {
+        !self.listen_udp.is_empty() || !self.listen_tcp.is_empty()
+    }
+
+    fn has_only_sockets(&self) -> bool {
+        self.has_socket() && !self.stdin
+    }
+
+    /// Returns `None` unless all input comes from sockets.
+    pub fn list_allowed_exporters(&self) -> Option<Vec<IpNet>> {
+        self.has_only_sockets().then(|| self.allowed_exporters.clone())
+    }
+
     /// Fails if an option cannot take effect for the input.
-    pub fn check_options(&self, mappings: &[InterfaceMapping]) -> Result<()> {
-        let has_socket = !self.listen_udp.is_empty() || !self.listen_tcp.is_empty();
+    pub fn check_options(&self) -> Result<()> {
         ensure!(
-            has_socket || !self.is_standby,
+            self.has_socket() || !self.is_standby,
             "--standby needs --listen-udp or --listen-tcp"
         );
-        for mapping in mappings.iter().filter(|_| has_socket && !self.stdin) {
-            ensure!(
-                mapping
-                    .exporter()
-                    .is_none_or(|address| is_exporter_allowed(&self.allowed_exporters, address)),
-                "--interface {mapping} cannot take effect, because no --allow-exporter admits that exporter"
-            );
-        }
         Ok(())
     }
 }

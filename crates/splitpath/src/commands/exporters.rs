@@ -1,9 +1,10 @@
 //! `splitpath exporters`: what an operator declares about the exporters of a link.
 
+use super::exporter_list::ExporterList;
 use super::links::change_settings;
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
-use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 use splitpath_engine::{GetLinkProof, LinkEvidence};
 use splitpath_proof::{Amendment, Proposal, Setting, StreamPattern, format_profiles, parse_profiles};
 use splitpath_record::time::format_time;
@@ -53,6 +54,13 @@ pub struct RetireArguments {
 
 #[derive(clap::Subcommand)]
 pub enum ExporterCommand {
+    /// Show each exporter's interfaces, mapped or not, with their names and rates
+    List {
+        #[command(flatten)]
+        cluster: ClusterArguments,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
     /// Print the declared profiles with their dates
     Show(LinkArguments),
     /// Propose profiles from the saved input, as a file for `set`. Check them against the routers first
@@ -65,6 +73,9 @@ pub enum ExporterCommand {
 
 pub async fn run_command(command: ExporterCommand) -> Result<()> {
     match command {
+        ExporterCommand::List { cluster, output } => {
+            output.write_report(&ExporterList::new(&cluster.connect()?.fetch_diagnostics().await?))
+        }
         ExporterCommand::Show(target) => print_profiles(target).await,
         ExporterCommand::Detect(target) => print_proposal(target).await,
         ExporterCommand::Retire(arguments) => retire_exporter(arguments).await,

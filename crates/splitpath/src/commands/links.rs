@@ -8,7 +8,9 @@ use splitpath_report::output::{Report, parse_rate};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 use splitpath_state::Command;
 use std::ops::Range;
+use std::path::PathBuf;
 
+use super::link_file;
 use crate::arguments::{ConfirmationArguments, confirm_preview};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
@@ -45,6 +47,18 @@ enum Action {
         cluster: ClusterArguments,
         #[command(flatten)]
         output: OutputArguments,
+    },
+    /// Store the interfaces, exporter profiles, capacities and groups of a TOML file. Running taps apply them
+    Apply {
+        /// Values that it omits stay as they are
+        file: PathBuf,
+        #[command(flatten)]
+        change: ChangeArguments,
+    },
+    /// Print the present configuration as a file for `apply`
+    Export {
+        #[command(flatten)]
+        cluster: ClusterArguments,
     },
     /// Set the capacity that links have in each direction
     SetCapacity {
@@ -102,6 +116,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let settings = splitpath_archive::fetch_links(&client).await?;
             return output.write_report(&LinkOverview::new(&settings, client.fetch_clock().await?.get_time_ms()));
         }
+        Action::Apply { file, change } => {
+            return link_file::apply_file(&change.cluster, &file, &change.dates, &change.confirmation).await;
+        }
+        Action::Export { cluster } => return link_file::export_file(&cluster).await,
         Action::SetCapacity {
             capacity,
             target: LinkArguments { links, change },

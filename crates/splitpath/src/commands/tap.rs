@@ -1,14 +1,15 @@
 //! `splitpath tap`: saves the flow records of one or more links in the cluster.
 
-use crate::arguments::{DecodeArguments, LiveArguments, LiveInput};
-use crate::counter_polls::run_poller;
-use crate::live_tap::{TapLink, run_live_tap};
-use crate::watched_links::prepare_watched_links;
+use crate::arguments::{DecodeArguments, LiveArguments};
+use crate::live_process::{LiveCommand, run_live_process};
+use crate::live_tap::{TapLink, list_links};
+use crate::stored_links::apply_to_files;
+use crate::tap_settings::TapSettings;
 use anyhow::{Context, Result, ensure};
-use futures::future::{OptionFuture, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::SenderArguments;
-use splitpath_deployment::signals::{run_interruptible, wait_for_termination};
+use splitpath_deployment::signals::run_interruptible;
 use splitpath_netflow::{CoverageOptions, FieldMapping, InterfaceMapping, LinkOptions};
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use splitpath_runtime::Authorize;
@@ -50,8 +51,11 @@ pub struct Arguments {
     /// Records on no such interface are not saved [default LINK: --name]
     #[arg(long = "interface", value_name = "[EXPORTER/]INDEX[.VLAN][=LINK]")]
     interfaces: Vec<InterfaceMapping>,
+    /// Count all records of the files for the link, although the cluster stores interfaces for it
+    #[arg(long, conflicts_with_all = ["interfaces", "live"])]
+    all_interfaces: bool,
     /// Poll the counters of the mapped interfaces from the routers in this file, and check the flows against them
-    #[arg(long, value_name = "FILE", requires = "live", requires = "interfaces")]
+    #[arg(long, value_name = "FILE", requires = "live")]
     snmp_config: Option<PathBuf>,
     #[command(flatten)]
     coverage: CoverageOptions,
@@ -76,7 +80,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     config.is_live = arguments.live.has_input();
     config.watermark = WatermarkOptions {
         until_ms: arguments.until,
-        max_delay_ms: arguments.live.max_delay_ms,
+        max_delay_ms: arguments.live.get_max_delay_ms(),
         is_bounded_by_clock: !arguments.allow_future,
     };
     let mut options = FileOptions {
@@ -88,91 +92,65 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         decode: arguments.decode.to_options(),
         sibling_exporter_state: <_>::default(),
     };
-    options.decode.link = arguments.build_link_options(&options.decode)?;
-    let links = list_links(&config, &options.decode.link);
+    arguments.live.check_options()?;
+    let mut settings = arguments.build_settings(&options.decode);
     let holder = arguments.sender.cluster.read_credential()?.certificate.peer;
-    links
-        .iter()
+    (list_links(&config, &settings.to_link_options()?).iter())
         .try_for_each(|link| holder.authorize_tap(&link.config.name))?;
-    if !config.is_live {
-        return send_files(&client, &links, &arguments, options).await;
-    }
-    let create_poller = |path: &PathBuf| {
-        (std::fs::read_to_string(path).map_err(Into::into))
-            .and_then(|text| Poller::new(&text, &config.name, &options.decode.link))
-            .with_context(|| format!("--snmp-config {}", path.display()))
-    };
-    let poller = arguments.snmp_config.as_ref().map(create_poller).transpose()?;
-    // The handlers come first, so that a signal never discards what a socket has accepted.
-    let mut termination = std::pin::pin!(wait_for_termination()?);
-    let mut input = arguments.live.open_input(&config, &options)?;
-    if let LiveInput::Directory(sources) = &mut input {
-        tokio::select! {
-            biased;
-            result = prepare_watched_links(&client, &links, sources) => result?,
-            () = &mut termination => return Ok(()),
+    if config.is_live {
+        let command = LiveCommand {
+            sender: &arguments.sender,
+            live: &arguments.live,
+            config,
+            options,
+            create_poller: &|options| arguments.create_poller(options),
+        };
+        match run_live_process(client, command, settings).await? {
+            Some(summaries) => summaries.iter().for_each(|(link, summary)| log_summary(link, summary)),
+            None => tracing::warn!(
+                "tap {:?} stopped with unsaved input on its disk; the next start sends it",
+                arguments.sender.name
+            ),
         }
+        return Ok(());
     }
-    let run = run_live_tap(
-        &client,
-        &links,
-        input,
-        arguments.sender.create_save_observer(),
-        termination,
-    );
-    let summaries = tokio::select! {
-        summaries = run => summaries?,
-        Some(never) = OptionFuture::from(poller.map(|poller| run_poller(&client, poller))) => match never {},
-    };
-    match summaries {
-        Some(summaries) => links
-            .iter()
-            .zip(&summaries)
-            .for_each(|(link, summary)| log_summary(&link.config.name, summary)),
-        None => tracing::warn!(
-            "tap {:?} stopped with unsaved input on its disk; the next start sends it",
-            config.name
-        ),
+    if settings.mappings.is_empty() && !arguments.files.is_empty() && !arguments.all_interfaces {
+        fetch_join_settings(&client, &config).await?;
+        settings = apply_to_files(&client, settings).await?;
     }
-    Ok(())
+    settings.validate_settings()?;
+    options.decode.link = settings.to_link_options()?;
+    send_files(&client, &list_links(&config, &options.decode.link), &arguments, options).await
 }
 
 impl Arguments {
-    fn build_link_options(&self, decode: &DecodeOptions) -> Result<LinkOptions> {
+    fn build_settings(&self, decode: &DecodeOptions) -> TapSettings {
         let has_direction_field = decode.exporter.field_mappings.iter().any(FieldMapping::is_direction);
-        ensure!(
-            self.interfaces.is_empty() || !has_direction_field && decode.subscriber_prefixes.is_none(),
-            "--interface gives every saved record its direction, so --subscriber-prefix and --field direction= cannot take effect"
-        );
-        self.live.check_options(&self.interfaces)?;
-        for confirmed in &self.coverage.confirmed_interfaces {
-            ensure!(
-                self.interfaces.iter().any(|mapping| mapping.index() == confirmed.index),
-                "--confirm-interface cannot take effect, because no --interface has the index {}",
-                confirmed.index
-            );
+        TapSettings {
+            name: self.sender.name.clone(),
+            mappings: self.interfaces.clone(),
+            coverage: self.coverage.clone(),
+            has_direction_option: has_direction_field || decode.subscriber_prefixes.is_some(),
+            allowed_exporters: self.live.list_allowed_exporters(),
         }
-        let mut options = LinkOptions::new(&self.sender.name, &self.interfaces)?;
-        options.coverage = self.coverage.clone();
-        Ok(options)
     }
-}
 
-fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
-    let links = options.split_by_link();
-    let first_link_name = (links.len() > 1).then(|| config.name.clone());
-    let create_link = |options: LinkOptions| {
-        let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
-        TapLink {
-            config: TapConfig {
-                name,
-                first_link_name: first_link_name.clone(),
-                ..config.clone()
-            },
-            options,
-        }
-    };
-    links.into_iter().map(create_link).collect()
+    /// Returns `None` without `--snmp-config`.
+    fn create_poller(&self, options: &LinkOptions) -> Result<Option<Poller>> {
+        let mut options = options.clone();
+        let create_poller = |path: &PathBuf| {
+            ensure!(
+                !options.mappings().is_empty(),
+                "--snmp-config needs --interface, or stored interfaces"
+            );
+            let used = options.mappings().iter().filter(|mapping| !mapping.is_unused());
+            options.set_mappings(used.cloned().collect());
+            (std::fs::read_to_string(path).map_err(Into::into))
+                .and_then(|text| Poller::new(&text, &self.sender.name, &options))
+                .with_context(|| format!("--snmp-config {}", path.display()))
+        };
+        self.snmp_config.as_ref().map(create_poller).transpose()
+    }
 }
 
 async fn send_files(

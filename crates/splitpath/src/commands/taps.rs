@@ -88,7 +88,7 @@ async fn print_change(client: &ControlClient, name: &str, change: TapChange) -> 
 
 /// A change of the links uses the same request topic, so one that follows the check of `name` supersedes the request,
 /// whose next attempt checks again.
-async fn register_tap(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
+pub async fn register_tap(client: &ControlClient, name: &str, change: TapChange) -> Result<()> {
     splitpath_record::check_path_segment(name)?;
     let send_request = |id| async move {
         anyhow::ensure!(
