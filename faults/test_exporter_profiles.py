@@ -3,7 +3,7 @@
 import pytest
 
 from cluster_driver import Cluster
-from flow_encoding import START, format_time
+from flow_encoding import START, Exporter, format_time
 
 
 def show_profiles(cluster: Cluster) -> str:
@@ -35,3 +35,18 @@ def test_invalid_declaration_changes_nothing(cluster: Cluster, link: str, line: 
     result = cluster.run_command("exporters", "set", "--link", link, path, check=False)
     assert result.returncode and cause in result.stderr
     assert not show_profiles(cluster) and cluster.query_json("status")["links_version"] == 0
+
+
+def test_status_asks_for_the_profile_of_each_link_with_a_contract(cluster: Cluster) -> None:
+    cluster.start_nodes("a", "b", "c")
+    for link in "ab":
+        cluster.send_file("flows.ipfix", b"".join(Exporter().encode_stream(10)), name=link)
+    cluster.publish_hours()
+    assert not cluster.query_json("status", "--problems")["links_without_profile"]
+    cluster.run_command("links", "set-group", "peers", "a,c")
+    cluster.run_command("contracts", "set", "peers", "--currency", "USD", "--price", "1")
+    assert cluster.query_json("status", "--problems")["links_without_profile"] == ["a"]
+    assert "exporters detect --link a" in cluster.run_command("status").stdout
+    proposal = cluster.run_command("exporters", "detect", "--link", "a").stdout
+    cluster.run_command("exporters", "set", "--link", "a", cluster.write_file("a.toml", proposal.encode()))
+    cluster.wait_until(lambda: not cluster.get_tap_status("a")["needs_profile"], "the end of the request")

@@ -62,6 +62,9 @@ pub struct TapProgress {
     /// Why its messages do not prove some intervals complete.
     #[serde(with = "splitpath_record::since_v5")]
     pub unproven: Vec<splitpath_proof::UnprovenInput>,
+    /// An observation domain with records of the link is not declared.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub has_undeclared_stream: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

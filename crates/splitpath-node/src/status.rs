@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 use splitpath_control::{ControlClient, ControlError, DiagnosticsReport, ProcessRole, QuorumDiagnosis, VoterList};
 use splitpath_engine::CorrectionStatus;
+use splitpath_planning::billing::ContractedLinksQuery;
 use splitpath_proof::UnprovenInput;
 use splitpath_record::time::format_time;
 use splitpath_record::{ExporterActivity, PartitionSet};
@@ -84,6 +85,8 @@ pub struct TapStatus {
     pub exporters: Vec<ExporterActivity>,
     /// Why its messages do not prove some intervals complete, the most recent cause first.
     pub unproven: Vec<UnprovenInput>,
+    /// A contract bills the link, and no profile lists one of its observation domains.
+    pub needs_profile: bool,
 }
 
 /// The part of a [`ClusterStatus`] that needs an operator's attention.
@@ -94,6 +97,8 @@ pub struct ClusterProblems<'a> {
     pub unproven: BTreeMap<&'a str, Vec<&'a UnprovenInput>>,
     /// The nodes that own no partitions because they keep going down.
     pub flapping_nodes: Vec<&'a str>,
+    /// See [`TapStatus::needs_profile`].
+    pub links_without_profile: Vec<&'a str>,
 }
 
 impl ClusterStatus {
@@ -108,6 +113,12 @@ impl ClusterStatus {
         ClusterProblems {
             conditions: &self.conditions,
             unproven,
+            links_without_profile: (self
+                .taps
+                .iter()
+                .filter(|tap| tap.needs_profile)
+                .map(|tap| tap.name.as_str()))
+            .collect(),
             flapping_nodes: flapping_nodes.map(|node| node.name.as_str()).collect(),
         }
     }
@@ -163,6 +174,12 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     });
     let mut nodes: Vec<_> = nodes.collect();
     nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
+    // An unreadable archive has its own alarm.
+    let contracted_links = match state.billing.version > 0 && engine.taps.iter().any(|tap| tap.has_undeclared_stream) {
+        true => (splitpath_archive::fetch_result(client, ContractedLinksQuery(engine.published_until_ms)).await)
+            .unwrap_or_default(),
+        false => Default::default(),
+    };
     let taps = engine.taps.into_iter().map(|tap| TapStatus {
         standby_count: count_standbys(&diagnostics, &tap.name),
         extra_delay_seconds: (diagnostics.iter())
@@ -174,6 +191,7 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
             .filter(|report| report.tap == tap.name && matches!(report.role, ProcessRole::Writer(_)))
             .flat_map(|report| report.diagnostics.exporters.clone())
             .collect(),
+        needs_profile: tap.has_undeclared_stream && contracted_links.contains(&tap.name),
         name: tap.name,
         unproven: tap.unproven,
         source_quality: tap.source_quality,

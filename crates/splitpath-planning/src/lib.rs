@@ -25,6 +25,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<billing::BillQuery>(archive, router);
     register_query::<billing::AnnotatedStatementQuery>(archive, router);
     register_query::<billing::LinkChangeQuery>(archive, router);
+    register_query::<billing::ContractedLinksQuery>(archive, router);
     register_query::<billing::CoveringBillQuery>(archive, router);
     register_query::<dispute::DisputeQuery>(archive, router);
     register_query::<capacity::CapacityQuery>(archive, router);

@@ -5,7 +5,9 @@ use crate::run::{Ending, MAX_REORDER_MS, Run};
 use crate::{Amendment, Cause, Finding, LinkProof, StreamPattern};
 use anyhow::{Result, ensure};
 use splitpath_record::time::format_time;
-use splitpath_record::{Assumption, ExporterProfile, ExporterProfiles, Retirement, select_profile};
+use splitpath_record::{
+    Assumption, ExportStream, ExporterProfile, ExporterProfiles, LinkExporters, Retirement, select_profile,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
@@ -16,6 +18,18 @@ pub struct Proposal {
 }
 
 impl LinkProof {
+    /// Whether a current stream with records of the link is in the `domains` of no profile.
+    pub fn has_undeclared_stream(&self, exporters: &LinkExporters) -> bool {
+        let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
+        self.runs.iter().any(|run| {
+            let ExportStream { exporter, domain, .. } = run.stream;
+            let profile = exporters.find_profile(exporter, Some(domain), u64::MAX - 1);
+            run.record_time_ms.is_some()
+                && link_last_ms <= run.last_ms + splitpath_record::BOUNDARY_TOLERANCE_MS
+                && profile.is_none_or(|profile| !profile.domains.contains(&domain))
+        })
+    }
+
     /// Adds to the `declared` profiles. A stream that `findings` show as silent, or that has ended, gets no domain.
     pub fn propose_profiles(&self, declared: ExporterProfiles, findings: &[Finding]) -> Result<Proposal> {
         let mut proposal = Proposal {

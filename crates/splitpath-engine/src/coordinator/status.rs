@@ -50,6 +50,7 @@ impl Coordinator {
                 .find(|offset| offset.tap == *tap_id)
                 .map(|offset| offset.offset_ms),
             unproven: (proofs.links.get(tap_id)).map_or_else(Vec::new, |link| link.explanations.clone()),
+            has_undeclared_stream: (proofs.links.get(tap_id)).is_some_and(|link| link.has_undeclared_stream),
             last_change: tap.changes.last().map(ToString::to_string),
             unchanged_for_ms: inventories
                 .advances

@@ -6,6 +6,7 @@ mod charges;
 mod contract;
 mod contract_changes;
 mod contract_history;
+mod contracted_links;
 mod covering_bills;
 mod double_billing;
 mod effects;
@@ -24,6 +25,7 @@ pub use action::{BillingAction, BillingRequest, Confirmation, OutdatedVersionErr
 pub use bill::{Adjustment, Bill, BillList, BillSummary, Voiding};
 pub use charges::{ChargeKind, ChargeLine, ChargeSegment, Charges};
 pub use contract::{ContractChange, ContractList, ContractTerms, DatedContract, PriceTier};
+pub use contracted_links::ContractedLinksQuery;
 pub use covering_bills::{BillReference, CoveringBillQuery, fetch_covering_bills};
 pub(crate) use evaluation::separate_query_error;
 pub use issuing::{IssueOptions, VoidOptions};

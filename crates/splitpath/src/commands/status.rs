@@ -44,8 +44,16 @@ fn format_problems(problems: &ClusterProblems) -> String {
     });
     let unproven = (problems.unproven.iter())
         .flat_map(|(tap, inputs)| inputs.iter().map(move |input| format!("Tap {tap:?}: {input}")));
+    let profile_requests = problems.links_without_profile.iter().map(|link| {
+        format!(
+            "Tap {link:?} has a contract, but not all its exporters' domains are declared, so an export that never arrives \
+             would not show; compare `splitpath exporters detect --link {}` with the routers, and give it to `exporters set`",
+            shlex::try_quote(link).unwrap_or_default()
+        )
+    });
     alarms
         .chain(nodes)
+        .chain(profile_requests)
         .chain(unproven)
         .map(|line| format_line(&line))
         .collect()

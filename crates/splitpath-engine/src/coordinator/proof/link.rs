@@ -18,6 +18,7 @@ pub(in crate::coordinator) struct LinkResult {
     pub proof: LinkProof,
     pub findings: Vec<Finding>,
     pub explanations: Vec<UnprovenInput>,
+    pub has_undeclared_stream: bool,
 }
 
 #[derive(Default)]
@@ -135,6 +136,7 @@ impl TrackedLink {
         let name = &state.streams.taps[&tap].name;
         self.result = Arc::new(LinkResult {
             proof: proof.clone(),
+            has_undeclared_stream: proof.has_undeclared_stream(exporters),
             explanations: proof.explain_findings(name, exporters, &findings, MAX_EXPLANATION_COUNT),
             findings,
         });
