@@ -80,6 +80,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [standby](design/standby.md): Standby taps
 - [state-crate](design/state-crate.md): The control state is a crate of its own
 - [stored-formats](design/stored-formats.md): Stored formats and upgrades
+- [stored-links](design/stored-links.md): Link configuration in the cluster
 - [tap-speed](design/tap-speed.md): Tap speed: vector parsers and a branch-free builder
 - [text-parsing](design/text-parsing.md): Text parsing on portable vector instructions
 - [totals](design/totals.md): Summing totals

@@ -56,5 +56,6 @@ marks. A property test shows that this changes no mark.
 ## Costs that remain
 
 - A checkpoint stores the whole proof of each changed link, about 45 bytes per open gap (an estimate). That is hourly for a live link, so a link at the limit adds about 90 kB an hour to the archive.
-- The ranges of a day are stored for all links together, so a withdrawal reads those of other links too.
+- The ranges of a day are stored for all links together, so a withdrawal reads those of other links too. That grows with the links, and the
+  checkpoint with the open gaps up to their limit. Neither grows with history. A document per link and day was rejected, since the catalog would.
 - A first version that is published while late records of its hour wait for their correction has the proof's marks with those records. It has the note of late records, as for CSV.

@@ -17,6 +17,8 @@ The model found 20 in 10,000 declared seeds. 26 seeds from 15,000 with faults we
 | NetFlow v9: a total continued one from before a step of the clock, and was spread over up to 31 days | 106227, 110660, 209266 | Its start is unknown, so it is cold |
 | The last delta of a flow lacked its predecessor, and lasted under 1.5 active timeouts, or within a second of a multiple | 100236, 100777, 106724, 302065 | Only an exporter that begins new records may overrun its timeout. Only jittered times get a tolerance |
 | After a takeover, the mark of an uncounted total was shorter than the declared active timeout | 110200 | The total is cold |
+| The lagging run began before the run that its reboot ended, and only earlier runs were searched for that reboot | 405074 | Every other run of the stream is searched |
+| A first total that outlasted the active timeout was not cold | 309250 | It is cold |
 | A pipe had one message twice in one batch, beside saved ones | 313541 | A repeated digest within a live batch is a duplicate |
 
 ## The premise about clocks
