@@ -162,8 +162,11 @@ def reclassify_random_periods(driver: DifferentialDriver, random: Random, period
 
 def test_corrections_match_oracle(cluster: Cluster, seed: int, has_faults: bool) -> None:
     """Contract 3, 5 and 9: after late files, withdrawals, resends and rule changes, results equal the oracle's."""
-    random = Random(f"corrections {seed} {has_faults}")
-    engine_settings = {"correction_interval_ms": random.choice([1, 5, 20])}
+    check_random_corrections(cluster, Random(f"corrections {seed} {has_faults}"), has_faults, {})
+
+
+def check_random_corrections(cluster: Cluster, random: Random, has_faults: bool, settings: dict[str, int]) -> None:
+    engine_settings = {"correction_interval_ms": random.choice([1, 5, 20]), **settings}
     if random.random() < 0.2:
         engine_settings["max_classification_lag_ms"] = random.choice([1, 5, 30])
     driver = DifferentialDriver(cluster, random, has_faults, engine_settings)

@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from cluster_driver import Cluster, is_port_bound, poll_until
+from cluster_driver import Cluster, is_port_bound, poll_until, reserve_ports
 
 WEED_BINARY = os.environ.get("SPLITPATH_WEED_BINARY")
 KEY_ID = "test-key"
@@ -74,6 +74,24 @@ def write_table(cluster: Cluster, secret: str = SECRET, **settings: str) -> str:
     cluster.write_file("credentials", f'access_key_id = "{KEY_ID}"\nsecret_access_key = "{secret}"\n'.encode())
     lines = ["[object_store]", *(f"{key} = {json.dumps(value)}" for key, value in settings.items())]
     return cluster.write_file(TABLE_FILE, "\n".join(lines).encode())
+
+
+def create_other_cluster(cluster: Cluster) -> Cluster:
+    directory = cluster.directory / "other"
+    directory.mkdir()
+    return Cluster(directory, cluster.resources.enter_context(reserve_ports()), cluster.resources)
+
+
+def flip_last_bit(path: Path) -> None:
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+
+def prepare_store(cluster: Cluster, **settings: str) -> None:
+    """Gives an [object_store] table of `settings` to the nodes of a cluster that is yet to be created."""
+    cluster.data_directory.mkdir()
+    (cluster.directory / write_table(cluster, **settings)).rename(cluster.data_directory / "object-store.toml")
+    (cluster.directory / "credentials").rename(cluster.data_directory / "credentials")
 
 
 def add_store(cluster: Cluster, **settings: str) -> None:

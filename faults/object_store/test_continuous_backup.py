@@ -6,15 +6,16 @@ import signal
 
 import pytest
 
-from cluster_driver import Cluster, reserve_ports
 from flow_encoding import HOUR, START, build_key, build_rate_records, encode_csv, format_time
 from store_driver import (
     CREDENTIALS,
     WEED_BINARY,
     DirectoryStore,
     add_store,
+    create_other_cluster,
     create_store,
     find_backup,
+    flip_last_bit,
     list_store_alarms,
     restore_from_store,
     wait_for_backup,
@@ -32,17 +33,6 @@ def start_with_directory(cluster, **settings):
     publish_hour(cluster, START)
     wait_for_backup(cluster)
     return store
-
-
-def create_other_cluster(cluster):
-    directory = cluster.directory / "other"
-    directory.mkdir()
-    return Cluster(directory, cluster.resources.enter_context(reserve_ports()), cluster.resources)
-
-
-def flip_last_bit(path):
-    content = path.read_bytes()
-    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
 
 
 def test_restore_has_every_version_bill_and_setting(cluster):

@@ -351,6 +351,9 @@ impl Services {
                 candidates.extend(&stream.eligible);
             }
             candidates.extend(&holders);
+            if state.object_store.get_evicted(stream).contains(sequence) {
+                candidates.extend(state.membership.select_nodes(splitpath_state::Member::serves_data));
+            }
             candidates.retain(|node| state.membership.is_up(*node) && !tried_nodes.contains(node));
             candidates.into_iter().min_by_key(|node| {
                 let is_likely_holder = *node == preferred || holders.contains(node);

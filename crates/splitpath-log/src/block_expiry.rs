@@ -54,7 +54,7 @@ impl BlockExpiry {
 
     /// The blocks stay in the header with the length 0, so that a reader with an outdated floor fails. Their time gets a
     /// mark, which counts only if a forced quorum returns to an earlier floor, or loses their withdrawal.
-    pub(crate) fn empty_expired_blocks(&self, sequence: u64, Batch { header, payload }: &mut Batch) {
+    pub fn empty_expired_blocks(&self, sequence: u64, Batch { header, payload }: &mut Batch) {
         let prefix = self.select_expired_blocks(&header.blocks);
         let mut marked_ms = SequenceSet::default();
         if self.sequences.contains(sequence) {

@@ -26,11 +26,25 @@ pub struct StoredBlock {
     pub stream: StreamId,
     pub sequence: u64,
     pub info: BlockInfo,
-    segment: SegmentId,
-    offset: u64,
+    /// The segment and the offset in it, unless the block is in no log.
+    location: Option<(SegmentId, u64)>,
 }
 
 impl StoredBlock {
+    /// Returns a block that the log cannot read.
+    pub fn from_info(stream: StreamId, sequence: u64, info: BlockInfo) -> Self {
+        Self {
+            stream,
+            sequence,
+            info,
+            location: None,
+        }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.location.is_some()
+    }
+
     /// Whether its records are deleted. See [`BlockExpiry`](crate::BlockExpiry).
     pub fn is_expired(&self) -> bool {
         self.info.length == 0
@@ -79,8 +93,7 @@ impl BatchReader {
                 stream,
                 sequence,
                 info,
-                segment,
-                offset,
+                location: Some((segment, offset)),
             },
         );
         Ok(blocks.collect())
@@ -160,13 +173,14 @@ impl BatchReader {
         if let Some(StoredBlock { stream, sequence, .. }) = blocks.iter().find(|block| block.is_expired()) {
             bail!("a block of batch {sequence} of stream {stream} has expired");
         }
-        let extents = blocks
-            .iter()
-            .map(|block| (block.segment, block.offset..block.offset + u64::from(block.info.length)));
+        let locations = blocks.iter().map(|block| block.location).collect::<Option<Vec<_>>>();
+        let located = Vec::from_iter(locations.context("a block is not in the log")?.into_iter().zip(blocks));
+        let extents = (located.iter())
+            .map(|&((segment, offset), block)| (segment, offset..offset + u64::from(block.info.length)));
         let contents = self.read_extents(extents)?;
-        for (block, content) in blocks.iter().zip(&contents) {
+        for (&((segment, _), block), content) in located.iter().zip(&contents) {
             if crc32fast::hash(content) != block.info.checksum {
-                return Err(create_checksum_error(block.segment, block.stream, block.sequence));
+                return Err(create_checksum_error(segment, block.stream, block.sequence));
             }
         }
         Ok(contents)

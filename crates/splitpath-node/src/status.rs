@@ -24,6 +24,8 @@ pub struct ClusterStatus {
     pub published_until: Option<String>,
     /// The start of the retained log. `None` while nothing has been deleted.
     pub retained_from: Option<String>,
+    /// The time before which only the object store has the retained log. `None` if nodes have all of it.
+    pub local_from: Option<String>,
     pub correction: Option<CorrectionStatus>,
     /// The rules of the retained log and of the future, oldest first.
     pub rules: Vec<RulePeriod>,
@@ -206,6 +208,8 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
         processed_until: format_known_time(engine.processed_until_ms),
         published_until: format_known_time(engine.published_until_ms),
         retained_from: format_known_time(engine.retained_from_ms),
+        local_from: (state.processing.local_floor_ms > engine.retained_from_ms)
+            .then(|| format_time(state.processing.local_floor_ms)),
         correction: engine.correction,
         rules: engine
             .rules

@@ -11,12 +11,14 @@ use tokio::time::{Instant, timeout};
 const SLOW_ACTIVITY_DELAY: Duration = Duration::from_secs(30);
 /// How long damage is reported after it was last seen. A repaired object still shows that the store loses data.
 const DAMAGE_ALARM_DURATION: Duration = Duration::from_hours(1);
+const DAMAGE_LOG_INTERVAL: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub struct StoreAlarms {
     /// The error of each activity whose latest attempt failed.
     failures: Mutex<BTreeMap<&'static str, String>>,
     last_damage: Mutex<Option<(Instant, String)>>,
+    damage_logged_at: Mutex<Option<Instant>>,
 }
 
 impl StoreAlarms {
@@ -64,8 +66,20 @@ impl StoreAlarms {
                 attempt.await
             }
         };
-        self.set_alarm(activity, result.as_ref().err().map(|error| format!("{error:#}")));
+        self.record_outcome(activity, &result);
         result
+    }
+
+    pub fn record_outcome<T>(&self, activity: &'static str, result: &Result<T>) {
+        self.set_alarm(activity, result.as_ref().err().map(|error| format!("{error:#}")));
+    }
+
+    /// `cause` describes an object of which no node has a copy.
+    pub fn report_unreadable(&self, cause: &str) {
+        self.report_damage(format!(
+            "{cause}. Corrections that need it wait. Put an intact copy back, or delete the object and run \
+             `splitpath release-lost-data --objects`"
+        ));
     }
 
     /// `error` describes an object that was written again.
@@ -73,10 +87,12 @@ impl StoreAlarms {
         self.report_damage(format!("{error:#}. It was uploaded again; check the store"));
     }
 
-    pub fn report_damage(&self, message: String) {
-        let previous = self.last_damage.lock().replace((Instant::now(), message.clone()));
-        if previous.is_none_or(|(_, previous)| previous != message) {
+    fn report_damage(&self, message: String) {
+        let mut logged_at = self.damage_logged_at.lock();
+        if logged_at.is_none_or(|time| time.elapsed() >= DAMAGE_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
             tracing::warn!("object store: {message}");
         }
+        *self.last_damage.lock() = Some((Instant::now(), message));
     }
 }

@@ -13,6 +13,8 @@ pub struct ObjectStoreConfig {
     pub backup_interval: Duration,
     /// The longest time for which saved batches wait for more, to fill an object.
     pub upload_interval: Duration,
+    /// Each object is read back. Turn this off only if downloads are billed: S3 itself checks the SHA-256 of an upload.
+    pub verifies_uploads: bool,
 }
 
 impl ObjectStoreConfig {
@@ -23,6 +25,7 @@ impl ObjectStoreConfig {
             retention_ms: 45 * DAY_MS,
             backup_interval: Duration::from_secs(15),
             upload_interval: Duration::from_mins(5),
+            verifies_uploads: true,
         }
     }
 }

@@ -57,22 +57,34 @@ impl EncryptedStore {
         }
     }
 
-    /// Stores the concatenation of `parts` as `name`.
+    /// Stores the concatenation of `parts` as `name`, and reads it back unless the configuration forgoes that.
     pub async fn write_object(&self, name: &str, parts: Vec<Bytes>) -> Result<()> {
         let salt = cipher::generate_bytes(&*self.host);
         let (key, owned_name) = (self.config.key.clone(), name.to_owned());
-        let encrypt = move || cipher::encrypt_object(&key, &owned_name, salt, &parts);
+        let encrypt = move || Bytes::from(cipher::encrypt_object(&key, &owned_name, salt, &parts));
         let stored = self.host.run_blocking(CIPHER_CLASS, encrypt).await;
-        let result = limit_duration(REQUEST_TIMEOUT, self.backend.put_object(name.to_owned(), stored.into())).await;
-        result.with_context(|| format!("cannot write object {name}"))
-    }
-
-    /// Like `write_object`, and then reads the object back.
-    pub async fn write_verified(&self, name: &str, content: Bytes) -> Result<()> {
-        self.write_object(name, vec![content.clone()]).await?;
-        let is_equal = self.read_object(name).await? == content;
-        ensure!(is_equal, "object {name} has another content than was written");
-        Ok(())
+        let write = async {
+            limit_duration(
+                REQUEST_TIMEOUT,
+                self.backend.put_object(name.to_owned(), stored.clone()),
+            )
+            .await?;
+            if self.config.verifies_uploads {
+                let copy = limit_duration(REQUEST_TIMEOUT, self.backend.get_object(name.to_owned(), None)).await?;
+                let (key, name) = (self.config.key.clone(), name.to_owned());
+                // An earlier attempt, with another salt, may have ended in between.
+                let verify = move || {
+                    copy == stored || {
+                        let decrypt = |bytes| cipher::decrypt_object(&key, &name, bytes).ok();
+                        decrypt(&copy) == decrypt(&stored)
+                    }
+                };
+                let is_equal = self.host.run_blocking(CIPHER_CLASS, verify).await;
+                ensure!(is_equal, "the store returns another content than it was sent");
+            }
+            anyhow::Ok(())
+        };
+        write.await.with_context(|| format!("cannot write object {name}"))
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes> {

@@ -55,6 +55,11 @@ pub(crate) fn find_unfinished_work(cluster: &SimulatedCluster) -> Option<String>
         return Some("the reports are not final".into());
     }
     world.are_reports_final = true;
+    if let Some(upload) =
+        (cluster.scenario.object_store.as_ref()).and_then(|store| store.find_unfinished_upload(&state))
+    {
+        return Some(upload);
+    }
     (world.redundant_at_ms < finished_at_ms).then(|| "redundancy is not restored".into())
 }
 

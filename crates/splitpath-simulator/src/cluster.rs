@@ -200,6 +200,9 @@ impl SimulatedCluster {
     /// Delivers the packets that are due, and runs every process for one tick.
     pub fn run_tick(&mut self) {
         let now_ms = self.now_ms();
+        if let Some(store) = &self.scenario.object_store {
+            store.advance_time(now_ms, self.world.lock().wall_start_ms + now_ms);
+        }
         while let Some((number, packet)) = { self.world.lock().receive_packet() } {
             let listener = self.nodes.get(packet.destination).and_then(|slot| {
                 let running = slot.running.as_ref()?;
@@ -445,7 +448,7 @@ impl SimulatedCluster {
                 world: self.world.clone(),
                 machine,
             }),
-            object_store: None,
+            object_store: (self.scenario.object_store.as_ref()).map(|store| Arc::new(store.content.clone()) as _),
         }
     }
 
@@ -478,7 +481,7 @@ impl SimulatedCluster {
             profile: self.scenario.get_profile(machine),
             storage: storage.clone(),
             engine: engine.clone(),
-            object_store: None,
+            object_store: self.scenario.object_store.as_ref().map(|store| store.config.clone()),
         };
         if machine == 0 && self.world.lock().voters.is_empty() {
             // The operator has seen no cluster yet.

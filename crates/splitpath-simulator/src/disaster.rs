@@ -37,6 +37,10 @@ impl Disaster {
             return false;
         }
         drop(world);
+        if self.kind == DisasterKind::Restore && !load_stored_backup(cluster) {
+            self.due_ms = cluster.now_ms() + random.u64(100..1000);
+            return false;
+        }
         match self.kind {
             DisasterKind::ZoneLoss if self.isolated_machines.is_empty() => {
                 let zone = cluster.scenario.list_zone_machines(random.usize(..cluster.nodes.len()));
@@ -94,6 +98,21 @@ fn choose_tap_site(random: &mut Rng, cluster: &SimulatedCluster) -> BTreeSet<Mac
     running_nodes.map(|(machine, _)| machine).collect()
 }
 
+/// Gives the operator's backup the files of the newest one in the object store, if there is a store. Returns false if
+/// that is still older.
+fn load_stored_backup(cluster: &SimulatedCluster) -> bool {
+    let Some(store) = &cluster.scenario.object_store else {
+        return true;
+    };
+    let Ok((state_version, files)) = store.read_backup(&cluster.world) else {
+        return false;
+    };
+    let mut world = cluster.world.lock();
+    let backup = world.backup.as_mut().expect("a restore waits for the backup");
+    backup.files = files;
+    state_version >= backup.state_version
+}
+
 fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     let is_power_loss = random.bool();
     for machine in 0..cluster.nodes.len() {
@@ -108,7 +127,9 @@ fn restore_cluster(random: &mut Rng, cluster: &mut SimulatedCluster) {
     }
     cluster.rerun_taps();
     let mut world = cluster.world.lock();
-    let Backup { started_at_ms, files } = world.backup.take().expect("a restore waits for the backup");
+    let Backup {
+        started_at_ms, files, ..
+    } = world.backup.take().expect("a restore waits for the backup");
     let current_time_ms = world.correct_node_clocks(cluster.nodes.len());
     // These machines are founders that store data.
     let disk = &cluster.nodes[random.usize(..MIN_NODE_COUNT)].disk;

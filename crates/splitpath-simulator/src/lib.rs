@@ -17,6 +17,7 @@ mod live_tap;
 mod logging;
 mod machine;
 mod network;
+mod object_store;
 mod operator;
 mod packet;
 mod process;
@@ -33,4 +34,5 @@ mod world;
 
 pub use input_model::{InputModel, InputSelection};
 pub use logging::install_logger;
+pub use object_store::FIRST_STORE_SEED;
 pub use simulation::{SimulationOutcome, describe_features, run_seed};

@@ -81,10 +81,17 @@ impl Operator {
     }
 
     async fn take_backup(&self) -> Result<()> {
+        let started_at_ms = self.world.lock().now_ms;
         let mut backup = Backup {
-            started_at_ms: self.world.lock().now_ms,
+            started_at_ms,
+            state_version: 0,
             files: Vec::new(),
         };
+        if self.scenario.object_store.is_some() {
+            backup.state_version = self.client.fetch_state().await?.version;
+            self.world.lock().backup = Some(backup);
+            return Ok(());
+        }
         copy_backup_files(&self.client, true, |path, content| {
             backup.files.push((path.to_owned(), content.to_vec()));
             Ok(())

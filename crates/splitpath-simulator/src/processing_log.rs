@@ -210,6 +210,12 @@ impl ProcessingLog {
         select_names([
             ("finished correction", has_finished),
             ("interrupted correction", is_truncated),
+            (
+                "stage in evicted time",
+                new_stages
+                    .clone()
+                    .any(|stage| stage.plan.time_ms.start < new.local_floor_ms),
+            ),
             ("filtered stage", new_stages.clone().any(|stage| stage.plan.is_filtered)),
             (
                 "shared scan",
@@ -234,6 +240,7 @@ impl ProcessingLog {
             ),
             ("shedding", new_step.is_some_and(|step| step.is_shed)),
             ("rule change", new.rules.change_count > old.rules.change_count),
+            ("eviction", new.local_floor_ms > old.local_floor_ms),
             ("log expiry", new.live.get_floor().0 > old.live.get_floor().0),
         ])
     }

@@ -7,6 +7,7 @@ use crate::file_tap::SimulatedFiles;
 use crate::input::{generate_oversized_input, read_groups, sum_bytes_by_period};
 use crate::live_tap::SimulatedLiveInput;
 use crate::machine::MachineIndex;
+use crate::object_store::SimulatedStore;
 use crate::random::choose_value;
 use crate::resending_source::{ResendingSource, choose_intervals};
 use fastrand::Rng;
@@ -62,6 +63,7 @@ pub(crate) struct Scenario {
     pub operations: Vec<(u64, Operation)>,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
+    pub object_store: Option<SimulatedStore>,
     pub expectation: Expectation,
 }
 
@@ -222,6 +224,7 @@ impl Scenario {
             operations: Vec::new(),
             storage: generate_storage_config(random, features),
             engine: generate_engine_config(random, features),
+            object_store: None,
             expectation,
         };
         (0..scenario.trace.tap_names().len()).for_each(|tap_index| scenario.add_tap(random, tap_index));

@@ -3,6 +3,7 @@
 use crate::checks::{compare_with_files, count_versions, find_unfinished_work, list_violations};
 use crate::cluster::SimulatedCluster;
 use crate::faults::FaultInjector;
+use crate::object_store::{FIRST_STORE_SEED, SimulatedStore};
 use crate::scenario::{Scenario, ScenarioFeatures};
 use splitpath_limits::{Limits, set_thread_limits};
 use std::collections::BTreeMap;
@@ -39,7 +40,9 @@ pub fn describe_features(seed: u64) -> String {
 fn simulate_cluster(seed: u64) -> SimulationOutcome {
     set_thread_limits(Limits::DEFAULT);
     let mut random = fastrand::Rng::with_seed(seed);
-    let scenario = Arc::new(Scenario::generate(&mut random));
+    let mut scenario = Scenario::generate(&mut random);
+    scenario.object_store = (seed >= FIRST_STORE_SEED).then(|| SimulatedStore::generate(&mut random, &mut scenario));
+    let scenario = Arc::new(scenario);
     tracing::info!(
         "{} nodes in the zones {:?}, {:?}, {:?}, {:?}",
         scenario.node_count,

@@ -173,8 +173,13 @@ pub(crate) struct ReleasedBlock {
     pub withdrawal_count: usize,
 }
 
+/// The relative path and content of each file.
+pub(crate) type BackupFiles = Vec<(PathBuf, Vec<u8>)>;
+
 /// The result of `splitpath backup`.
 pub(crate) struct Backup {
     pub started_at_ms: u64,
-    pub files: Vec<(PathBuf, Vec<u8>)>,
+    /// With an object store, there are no `files`, and the restore waits for a backup of this version.
+    pub state_version: u64,
+    pub files: BackupFiles,
 }

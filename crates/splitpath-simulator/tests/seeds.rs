@@ -1,6 +1,6 @@
 //! A fixed set of seeds. `docs/testing.md` describes longer runs.
 
-use splitpath_simulator::run_seed;
+use splitpath_simulator::{FIRST_STORE_SEED, run_seed};
 use std::collections::BTreeSet;
 use std::iter::from_fn;
 use std::ops::Range;
@@ -78,16 +78,20 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
     events
 }
 
-#[test]
-fn seeds_0_to_99_keep_every_promise_under_every_fault() {
-    let seeds = Mutex::new(0..100);
+fn check_seeds_in_parallel(seeds: Range<u64>) -> BTreeSet<String> {
+    let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().unwrap().next();
     let check_remaining_seeds = || BTreeSet::from_iter(from_fn(take_seed).flat_map(|seed| check_seeds(seed..seed + 1)));
-    let events = thread::scope(|scope| {
+    thread::scope(|scope| {
         let thread_count = thread::available_parallelism().unwrap().get();
         let workers = Vec::from_iter((0..thread_count).map(|_| scope.spawn(check_remaining_seeds)));
         BTreeSet::from_iter(workers.into_iter().flat_map(|worker| worker.join().unwrap()))
-    });
+    })
+}
+
+#[test]
+fn seeds_0_to_99_keep_every_promise_under_every_fault() {
+    let events = check_seeds_in_parallel(0..100);
     let missing: Vec<_> = EXPECTED_EVENTS
         .into_iter()
         .filter(|name| !events.contains(*name))
@@ -115,4 +119,12 @@ fn a_seed_determines_the_history() {
     let outcomes: Vec<_> = (100..106).map(run_seed).collect();
     assert_eq!(outcomes, (100..106).map(run_seed).collect::<Vec<_>>());
     assert_ne!(outcomes[0].history_hash, outcomes[1].history_hash);
+}
+
+#[test]
+fn seeds_with_an_object_store_keep_every_promise() {
+    let events = check_seeds_in_parallel(FIRST_STORE_SEED..FIRST_STORE_SEED + 32);
+    for name in ["eviction", "stage in evicted time", "Restore"] {
+        assert!(events.contains(name), "{name}");
+    }
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_log::Append;
-use splitpath_record::{BatchHeader, NodeId, SequenceSet, StreamId};
+use splitpath_record::{Batch, BatchHeader, NodeId, SequenceSet, StreamId};
 use splitpath_runtime::{Request, Router, define_rpc};
 
 /// Returns the headers of the first batches of `sequences`, and their payloads as the body.
@@ -42,6 +42,27 @@ impl Storage {
             .unzip())
     }
 
+    /// Returns at least the first of `sequences` from `node`, which must hold them all.
+    pub(crate) async fn fetch_batches(
+        &self,
+        node: NodeId,
+        stream: StreamId,
+        sequences: SequenceSet,
+    ) -> Result<Vec<Batch>> {
+        let request = FetchBatches {
+            node,
+            stream,
+            sequences,
+        };
+        let (headers, body) = self.call_node(node, &request, Vec::new()).await?;
+        let batches = AppendBatches::split_body(headers, body)?;
+        ensure!(
+            !batches.is_empty(),
+            "node {node:016x} returned no batches of stream {stream}"
+        );
+        Ok(batches)
+    }
+
     /// Fetches from `source` the first of `sequences` that this node lacks, and syncs them.
     /// Returns their payload bytes, or `None` if it lacks none.
     pub(crate) async fn copy_next_batches(
@@ -55,19 +76,9 @@ impl Storage {
         if missing.is_empty() {
             return Ok(None);
         }
-        let request = FetchBatches {
-            node: source,
-            stream,
-            sequences: missing,
-        };
-        let (headers, body) = self.call_node(source, &request, Vec::new()).await?;
-        let size_bytes = body.len() as u64;
-        let batches = AppendBatches::split_body(headers, body)?;
-        ensure!(
-            !batches.is_empty(),
-            "node {source:016x} returned no batches of stream {stream}"
-        );
-        let batches = request.sequences.iter().zip(batches).collect();
+        let batches = self.fetch_batches(source, stream, missing.clone()).await?;
+        let size_bytes = batches.iter().map(|batch| batch.payload.len() as u64).sum();
+        let batches = missing.iter().zip(batches).collect();
         self.store_batches(
             Append {
                 stream,

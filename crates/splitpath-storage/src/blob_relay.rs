@@ -57,9 +57,18 @@ pub(crate) fn start_relay(storage: &Storage, router: &Router) {
 
 impl Storage {
     /// Returns the verified content of `blob`, through the leader if no node that has it is reachable.
+    /// A blob without holders is in the object store.
     pub async fn get_blob(&self, blob: &BlobRef) -> Result<Bytes> {
+        if blob.holders.is_empty() && self.object_store.is_some() {
+            return self.read_evicted_blob(blob.digest).await;
+        }
         let has_unreachable_node = AtomicBool::default();
         let result = self.read_or_request_blob(blob, &has_unreachable_node).await;
+        if result.is_err()
+            && let Some(content) = self.find_evicted_blob(blob.digest).await
+        {
+            return Ok(content);
+        }
         if result.is_err()
             && has_unreachable_node.into_inner()
             && let Some(leader) = self.find_relay_node()

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// Above this share of the capacity, the coordinator shortens retention.
 const RETENTION_PERCENT: u64 = 70;
+/// From this share on, retention no longer waits for uploads to the object store.
+const UNSTORED_PERCENT: u64 = 80;
 /// Above this share, the node refuses [`WritePriority::Ordinary`] batches.
 pub(crate) const ORDINARY_PERCENT: u64 = 85;
 /// Above this share, the node refuses all batches for as long as processing can free space without them.
@@ -57,6 +59,11 @@ impl DiskUsage {
     pub fn get_excess_bytes(&self) -> u64 {
         self.get_committed_bytes()
             .saturating_sub(take_percent(self.capacity_bytes, RETENTION_PERCENT))
+    }
+
+    /// Whether the node must soon refuse batches unless it deletes some.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_committed_bytes() >= take_percent(self.capacity_bytes, UNSTORED_PERCENT)
     }
 
     /// Whether the node refuses the batches that processing does not wait for.

@@ -39,6 +39,7 @@ impl Storage {
         loop {
             let state = states.borrow_and_update().clone();
             self.record_checkpoint_size(&state);
+            self.object_cache.remove_unused_entries();
             let mut result = self.measure_file_system().await;
             let compacts_all =
                 (self.config.compaction_interval).is_some_and(|interval| compacted_at.elapsed() >= interval);
@@ -118,6 +119,7 @@ impl Storage {
         };
         for stream_id in self.log.describe_streams().into_keys() {
             let expired = state.processing.get_expired_sequences(stream_id);
+            let expired = expired.union(&state.object_store.get_evicted(stream_id));
             let sequences = match state.streams.streams.get(&stream_id) {
                 Some(stream) if stream.status == StreamStatus::Sealed => {
                     expired.union(&(stream.saved_prefix.batch_count..u64::MAX).into())
@@ -146,7 +148,7 @@ impl Storage {
 
 /// Returns the batches of `stream` that are retained only for their blocks from the floor on, and the blocks from
 /// `future_from_ms` on whose withdrawal cannot be cancelled, if there are any.
-fn find_expired_blocks(state: &ClusterState, stream: StreamId, future_from_ms: u64) -> Option<BlockExpiry> {
+pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future_from_ms: u64) -> Option<BlockExpiry> {
     let (floor_ms, floor) = state.processing.live.get_floor();
     let saved_count = state.streams.streams.get(&stream)?.saved_prefix.batch_count;
     let uncounted = state.processing.get_uncounted_sequences(stream);

@@ -179,7 +179,7 @@ impl Storage {
         let mut blocks = Vec::new();
         let slices_ms = filter.get_slices_ms();
         if !needed.is_empty() {
-            let missing = needed.difference(&self.log.find_held(stream, &needed));
+            let missing = needed.difference(&self.find_held(stream, &needed));
             let held = needed.take_before(missing.iter().next().unwrap_or(u64::MAX));
             ensure!(
                 !held.is_empty(),
@@ -187,8 +187,8 @@ impl Storage {
                 missing.get_bounds().start
             );
             let listed = self
-                .log
-                .limit_block_count(stream, &held, &(0..u64::MAX), MAX_LISTED_BLOCK_COUNT);
+                .limit_block_count(stream, &held, &slices_ms.get_bounds(), MAX_LISTED_BLOCK_COUNT)
+                .await?;
             page.end_sequence = listed.get_bounds().end;
             blocks = self.list_blocks(stream, &listed, slices_ms.get_bounds()).await?;
         }
@@ -240,7 +240,7 @@ impl Storage {
         blocks: Vec<StoredBlock>,
         filter: PieceFilter,
     ) -> Result<Vec<BatchPieces>> {
-        let contents = self.log.read_blocks(&blocks).await?;
+        let contents = self.read_blocks(&blocks).await?;
         let select_pieces = move || {
             let mut contents = contents.iter();
             let batches = blocks

@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod batch_reads;
 mod batch_transfer;
 mod blob_broadcast;
 mod blob_relay;
@@ -14,6 +15,7 @@ mod disk_probe;
 mod forwarded_input;
 mod ledger_service;
 mod manifests;
+mod object_store;
 pub mod protocol;
 mod repair;
 mod saved_prefixes;
@@ -27,6 +29,7 @@ mod stream_service;
 pub use budget::DiskUsage;
 pub use config::StorageConfig;
 pub use ledger_service::copy_ledger_blobs;
+pub use object_store::{LostObjects, fetch_lost_objects};
 #[doc(hidden)]
 pub use repair::benchmark::prepare_repair_round;
 pub use repair::loss::BlockingLoss;

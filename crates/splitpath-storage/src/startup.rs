@@ -26,6 +26,7 @@ impl Storage {
         blobs::register_handlers(&storage, router);
         blob_broadcast::register_handler(&storage, router);
         repair::register_handlers(&storage, router);
+        crate::object_store::start_tasks(&storage, router);
         tokio::spawn(storage.clone().run_cleanup());
         tokio::spawn(storage.clone().run_manifest_indexing());
         tokio::spawn(storage.clone().run_manifest_writer());

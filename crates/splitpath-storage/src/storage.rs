@@ -1,20 +1,21 @@
 //! A node's handle to its log and to the cluster's blobs.
 
 use crate::budget::{DiskUsage, WritePriority};
+use crate::object_store::ObjectCache;
 use crate::{ReplicationStatus, StorageConfig};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_control::Control;
-use splitpath_log::{Append, BlobStore, DiskDurations, Log, StoredBlock, StreamInventory, validate_batch};
-use splitpath_objects::EncryptedStore;
-use splitpath_record::{CoverageEvidence, DatedQuality, Digest, NodeId, SequenceSet, StreamId};
+use splitpath_log::{Append, BlobStore, DiskDurations, Log, StreamInventory, validate_batch};
+use splitpath_objects::{EncryptedStore, Prefixes};
+use splitpath_record::{Digest, NodeId, StreamId};
 use splitpath_runtime::{Environment, Rpc};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::BlobPurpose;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -70,6 +71,12 @@ pub struct SharedStorage {
     pub(crate) config: StorageConfig,
     pub(crate) control: Control,
     pub(crate) object_store: Option<EncryptedStore>,
+    pub(crate) object_cache: ObjectCache,
+    /// The prefixes whose marker this node has read.
+    pub(crate) checked_prefixes: Mutex<Option<Prefixes>>,
+    pub(crate) upload_timeout: crate::object_store::UploadTimeout,
+    /// Held during the upload of an object, which takes twice its size in memory.
+    pub(crate) upload_lock: tokio::sync::Mutex<()>,
     pub(crate) log: Log,
     pub(crate) blob_store: BlobStore,
     /// The commits that may yet refer to each local blob.
@@ -121,6 +128,10 @@ impl Storage {
             config,
             control,
             object_store,
+            object_cache: ObjectCache::default(),
+            checked_prefixes: Mutex::default(),
+            upload_timeout: Default::default(),
+            upload_lock: tokio::sync::Mutex::default(),
             blob_purposes: Mutex::default(),
             broadcast_blobs: Mutex::default(),
             manifest_indexes: watch::Sender::default(),
@@ -257,58 +268,6 @@ impl Storage {
     /// See [`Log::subscribe`].
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.log.subscribe()
-    }
-
-    /// See [`Log::find_held`].
-    pub fn find_held(&self, stream: StreamId, sequences: &SequenceSet) -> SequenceSet {
-        self.log.find_held(stream, sequences)
-    }
-
-    /// See [`Log::limit_block_count`].
-    pub fn limit_block_count(
-        &self,
-        stream: StreamId,
-        sequences: &SequenceSet,
-        time_ms: &Range<u64>,
-        max_block_count: u64,
-    ) -> SequenceSet {
-        self.log.limit_block_count(stream, sequences, time_ms, max_block_count)
-    }
-
-    /// See [`Log::list_blocks`]. Omits the expired blocks that a forced quorum has put after the floor. They have a mark.
-    pub async fn list_blocks(
-        &self,
-        stream: StreamId,
-        sequences: &SequenceSet,
-        time_ms: Range<u64>,
-    ) -> Result<Vec<StoredBlock>> {
-        let mut blocks = self.log.list_blocks(stream, sequences, time_ms).await?;
-        let is_lost = |block: &StoredBlock, floor_ms| block.is_expired() && block.info.slice_start_ms >= floor_ms;
-        let known_floor_ms = self.control.get_state().processing.live.get_floor().0;
-        if blocks.iter().any(|block| is_lost(block, known_floor_ms)) {
-            let floor_ms = self.control.fetch_state().await?.processing.live.get_floor().0;
-            blocks.retain(|block| !is_lost(block, floor_ms));
-        }
-        Ok(blocks)
-    }
-
-    /// See [`Log::list_quality`].
-    pub async fn list_quality(&self, stream: StreamId, sequences: &SequenceSet) -> Result<Vec<(u64, DatedQuality)>> {
-        self.log.list_quality(stream, sequences).await
-    }
-
-    /// See [`Log::list_evidence`].
-    pub async fn list_evidence(
-        &self,
-        stream: StreamId,
-        sequences: &SequenceSet,
-    ) -> Result<Vec<(u64, CoverageEvidence)>> {
-        self.log.list_evidence(stream, sequences).await
-    }
-
-    /// See [`Log::read_blocks`].
-    pub async fn read_blocks(&self, blocks: &[StoredBlock]) -> Result<Vec<Bytes>> {
-        self.log.read_blocks(blocks).await
     }
 
     /// See [`Log::get_read_delay`].

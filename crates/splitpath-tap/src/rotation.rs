@@ -31,7 +31,7 @@ impl Rotation {
         if std::mem::replace(&mut self.checked_index, now_ms / MIN_PERIOD_MS) != self.checked_index
             && let Ok(state) = client.fetch_state().await
         {
-            let floor_ms = state.processing.live.find_local_floor_wall_time_ms();
+            let floor_ms = state.processing.find_local_floor_wall_time_ms();
             self.retained_ms = floor_ms.map_or(0, |floor_ms| now_ms.saturating_sub(floor_ms));
         }
         (now_ms / compute_period_ms(self.retained_ms)) as usize

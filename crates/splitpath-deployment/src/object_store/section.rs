@@ -39,10 +39,11 @@ pub struct ObjectStoreSection {
     pub ca_certificate: Option<PathBuf>,
     /// Default: [`KEY_FILE_NAME`].
     pub key_file: Option<PathBuf>,
-    /// See [`ObjectStoreConfig`] for these durations.
+    /// See [`ObjectStoreConfig`] for the remaining keys.
     pub retention: Option<String>,
     pub backup_interval: Option<String>,
     pub upload_interval: Option<String>,
+    pub verify_uploads: Option<bool>,
 }
 
 fn parse_duration(key: &str, text: &Option<String>, default: Duration) -> Result<Duration> {
@@ -97,6 +98,7 @@ impl ObjectStoreSection {
             retention_ms: parse_duration("retention", &self.retention, retention)?.as_millis() as u64,
             backup_interval: parse_duration("backup_interval", &self.backup_interval, defaults.backup_interval)?,
             upload_interval: parse_duration("upload_interval", &self.upload_interval, defaults.upload_interval)?,
+            verifies_uploads: self.verify_uploads.unwrap_or(defaults.verifies_uploads),
             ..defaults
         })
     }
@@ -157,6 +159,8 @@ impl ObjectStoreSection {
             .with_access_key_id(credentials.access_key_id)
             .with_secret_access_key(credentials.secret_access_key)
             .with_client_options(options)
+            // The copy that is read back shows the same damage as the digest of a request.
+            .with_unsigned_payload(self.verify_uploads != Some(false))
             // The callers repeat their work, and raise an alarm meanwhile.
             .with_retry(RetryConfig {
                 max_retries: 2,

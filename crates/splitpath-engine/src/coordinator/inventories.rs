@@ -275,7 +275,12 @@ impl Inventories {
         copies
             .min_by_key(|(node, held)| (Reverse(rank_copy(held, sequences)), loads.get(node)))
             .map(|(node, _)| node)
-            .or_else(|| state.membership.select_nodes(Member::serves_data).next())
+            .or_else(|| {
+                state
+                    .membership
+                    .select_nodes(Member::serves_data)
+                    .min_by_key(|node| loads.get(node))
+            })
             .unwrap_or_default()
     }
 

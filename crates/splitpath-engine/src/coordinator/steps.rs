@@ -236,8 +236,9 @@ impl StepBuilder {
             >= Duration::from_millis(context.config.checkpoint_interval_ms)
             || unstored_bytes >= context.get_checkpoint_bytes(is_before_close) * context.count_owners();
         // While the floor is the only checkpoint, a full node exceeds its budget for the slowest tap.
-        let protects_small_disk =
-            unstored_bytes > 0 && track.checkpoints.len() == 1 && context.inventories.has_dispensable_excess();
+        let protects_small_disk = unstored_bytes > 0
+            && context.state.processing.has_one_local_checkpoint()
+            && context.inventories.has_dispensable_excess();
         (is_justified || protects_small_disk) && has_checkpoint_space(context)
     }
 

@@ -131,18 +131,20 @@ impl Holder {
             time_ms,
         } = request.selection;
         let storage = &self.services.storage;
-        let mut held = storage.limit_block_count(
-            stream,
-            &self.find_held_prefix(stream, &sequences)?,
-            &time_ms,
-            MAX_PAGE_BLOCK_COUNT,
-        );
+        let mut held = storage
+            .limit_block_count(
+                stream,
+                &self.find_held_prefix(stream, &sequences)?,
+                &time_ms,
+                MAX_PAGE_BLOCK_COUNT,
+            )
+            .await?;
         let mut end_sequence = held.get_bounds().end;
         let mut batches = BTreeMap::<u64, (Vec<BlockInfo>, Vec<DatedQuality>)>::new();
         for block in storage.list_blocks(stream, &held, time_ms.clone()).await? {
             batches.entry(block.sequence).or_default().0.push(block.info);
         }
-        for (sequence, row) in storage.list_quality(stream, &held).await? {
+        for (sequence, row) in storage.list_quality(stream, &held, &time_ms).await? {
             batches.entry(sequence).or_default().1.push(row);
         }
         let mut builder = IndexBuilder {

@@ -14,6 +14,7 @@ use splitpath_record::{BlobRef, Digest};
 use splitpath_state::object_store::ObjectStoreCommand;
 use splitpath_state::{ClusterState, Command, PublicationId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,11 +24,13 @@ const MIN_BACKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// A restore beside the running cluster has this many backup intervals to read the blobs of the backup that it chose.
 const KEPT_BACKUP_COUNT: usize = 20;
 /// In backup intervals: how often the store is listed again, and an unchanged state is written again.
-pub(super) const LISTING_INTERVAL_FACTOR: u32 = 40;
+const LISTING_INTERVAL_FACTOR: u32 = 40;
 /// In backup intervals: how often one stored publication is read back.
 const SCRUB_INTERVAL_FACTOR: u32 = 4;
 /// A backup does not wait longer for its blobs, since it must not lack an operator's change for a minute.
 const BLOB_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for the upload of the log.
+const LOG_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_UPLOAD_COUNT: usize = 4;
 
 /// The names in the store, by the last listing and the uploads since.
@@ -96,10 +99,7 @@ impl StoreServices {
         if !state.object_store.is_writable() {
             let prefixes = Prefixes::from_ids(state.settings.cluster_id, [id].into_iter()).expect("there is an id");
             // The other nodes look for the marker once they see the generation.
-            (self
-                .store
-                .write_verified(&prefixes.format_name(MARKER_NAME), Default::default()))
-            .await?;
+            (self.store.write_object(&prefixes.format_name(MARKER_NAME), Vec::new())).await?;
             let index = state.object_store.generations.len();
             let command = ObjectStoreCommand::StartGeneration { index, id };
             self.control.propose(Command::ObjectStore(command)).await?;
@@ -112,7 +112,7 @@ impl StoreServices {
         let marker_name = prefixes.format_name(MARKER_NAME);
         match self.store.read_object(&marker_name).await {
             Err(error) if is_damaged_or_missing(&error) => {
-                self.store.write_verified(&marker_name, Default::default()).await?;
+                self.store.write_object(&marker_name, Vec::new()).await?;
                 self.store.alarms.report_replacement(&error);
             }
             result => drop(result?),
@@ -138,7 +138,7 @@ impl StoreServices {
     async fn upload_publication(&self, prefixes: &Prefixes, id: PublicationId) -> Result<()> {
         let name = prefixes.format_name(&format!("{REPORTS_DIRECTORY}/{}", format_publication_name(id)));
         let content = self.archive.read_whole_publication(id).await?;
-        self.store.write_verified(&name, content).await
+        self.store.write_object(&name, vec![content]).await
     }
 
     /// Returns `None` if no node serves `blob`. A restored cluster treats it like any other lost one.
@@ -147,7 +147,7 @@ impl StoreServices {
             return Ok(None);
         };
         let name = prefixes.format_name(&format!("{CONTROL_BLOBS_DIRECTORY}/{}", blob.digest));
-        self.store.write_verified(&name, content).await?;
+        self.store.write_object(&name, vec![content]).await?;
         Ok(Some(blob.digest))
     }
 }
@@ -164,9 +164,17 @@ impl BackupWriter<'_> {
             Some(names) => names,
             None => names.insert(services.list_names(prefixes).await?),
         };
-        let state = services.control.get_state();
-        if names.complete_version != Some(state.version) {
-            self.write_backup(names, &state).await?;
+        if names.complete_version != Some(services.control.get_state().version) {
+            // A restore that lacks a batch of a published hour cannot correct any of them.
+            let has_published_batches = |state: &Arc<ClusterState>| {
+                state.has_stored_batches(|stream| state.processing.get_published_batch_count(stream))
+            };
+            _ = timeout(
+                LOG_TIMEOUT,
+                services.control.subscribe().wait_for(has_published_batches),
+            )
+            .await;
+            self.write_backup(names, &services.control.get_state()).await?;
             self.delete_old_backups(names).await?;
         }
         if self.scrubbed_at.elapsed() >= interval * SCRUB_INTERVAL_FACTOR {
@@ -198,7 +206,7 @@ impl BackupWriter<'_> {
         let name = format_backup_name(earlier_state.version);
         names.backups.insert(name.clone());
         let full_name = names.prefixes.format_name(&format!("{CONTROL_DIRECTORY}/{name}"));
-        services.store.write_verified(&full_name, backup.encode()?).await?;
+        services.store.write_object(&full_name, vec![backup.encode()?]).await?;
         tracing::debug!(name = full_name, "wrote a backup");
         names.complete_version = has_all_blobs.then_some(earlier_state.version);
         self.recent_backups.push_back((name, backup.blobs));

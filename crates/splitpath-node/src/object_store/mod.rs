@@ -10,9 +10,10 @@ pub use restore::{StoredBackup, find_backup};
 use splitpath_archive::Archive;
 use splitpath_control::{Control, ControlClient};
 use splitpath_objects::EncryptedStore;
-use splitpath_state::Command;
 use splitpath_state::object_store::ObjectStoreCommand;
+use splitpath_state::{ClusterState, Command};
 use splitpath_storage::Storage;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The pause after a failed attempt.
@@ -42,10 +43,12 @@ impl StoreServices {
 pub(crate) async fn announce_retention(control: Control, retention_ms: Option<u64>) {
     let announce = || async {
         let mut states = control.subscribe();
-        while (states.wait_for(|state| state.cluster_version >= 5 && state.object_store.retention_ms != retention_ms))
-            .await
-            .is_ok()
-        {
+        let is_outdated = |state: &Arc<ClusterState>| {
+            state.cluster_version >= 5
+                && state.object_store.retention_ms != retention_ms
+                && (retention_ms.is_some() || !state.has_evicted_data())
+        };
+        while states.wait_for(is_outdated).await.is_ok() {
             let command = ObjectStoreCommand::SetRetention(retention_ms);
             _ = control.propose(Command::ObjectStore(command)).await;
             tokio::time::sleep(RETRY_INTERVAL).await;

@@ -50,7 +50,12 @@ impl StoreServices {
         );
         if let Some(prefixes) = Prefixes::find_writable(&state) {
             let marker = self.store.read_object(&prefixes.format_name(MARKER_NAME)).await;
-            marker.context("all nodes need the same `url` and key")?;
+            match marker {
+                Err(error) if error.is::<std::io::Error>() && !splitpath_objects::is_missing(&error) => {
+                    return Err(error);
+                }
+                marker => drop(marker.context("all nodes need the same `url` and key")?),
+            }
         }
         Ok(())
     }

@@ -11,7 +11,8 @@ use std::path::Path;
 pub struct StoredBackup {
     /// `PREFIX/VERSION`.
     pub name: String,
-    state_version: u64,
+    /// The backup has at least this version of the control state.
+    pub state_version: u64,
     content: ControlStateBackup,
 }
 

@@ -70,6 +70,11 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         "object_store/backup_format.rs#FORMAT_VERSION;",
         &["object_store/backup_format.rs"],
     ),
+    (
+        "log-object",
+        "object_store/log_format.rs#FORMAT_VERSION;",
+        &["object_store/log_format.rs"],
+    ),
     ("raft-file", "raft/record.rs#MAGIC;", &["raft/record.rs"]),
     (
         "report",

@@ -136,8 +136,20 @@ impl LostData {
             return RecoveryPlan::Recompute { floor_ms, start_ms };
         }
         let start = list_floors().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
+        let (start_ms, start) = start.unwrap_or(live.get_floor());
+        // The object store has the log, but only some checkpoints. One of them is better than a newer, incomplete one,
+        // unless that has counted a lost batch.
+        let has_sums = !(start.open_hours.is_empty() && live.closed_hours.is_empty());
+        let get_counted_count = |stream| start.position.get(&stream).map_or(0, |read| read.batch_count);
+        let complete = list_floors()
+            .filter(|_| state.object_store.retention_ms.is_some())
+            .rfind(|&(time_ms, checkpoint)| {
+                !(self.contains_any(checkpoint.list_blobs())
+                    || self.affects_published_hours(state, time_ms)
+                    || has_sums && time_ms < start_ms && self.has_read_batches(checkpoint, get_counted_count))
+            });
         RecoveryPlan::Release {
-            start_ms: start.unwrap_or(live.get_floor()).0,
+            start_ms: complete.map_or(start_ms, |(time_ms, _)| time_ms),
         }
     }
 }

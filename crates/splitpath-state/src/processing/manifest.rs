@@ -39,6 +39,14 @@ impl Manifest {
             .chain(&self.totals)
     }
 
+    /// Makes all blobs refer to the object store.
+    pub fn remove_holders(&mut self) {
+        let patches = self.patches.iter_mut().map(Arc::make_mut);
+        let parts =
+            (patches.flat_map(|patch| patch.keys.iter_mut().chain(&mut patch.flows))).chain(&mut self.live_flows);
+        (parts.map(|part| &mut part.blob).chain(&mut self.totals)).for_each(|blob| blob.holders.clear());
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_with_version(MANIFEST_VERSION, self)
     }

@@ -50,7 +50,7 @@ pub enum ManifestCommand {
     },
     /// Sets `is_uploaded` of the manifests with these digests.
     MarkUploaded(BTreeSet<Digest>),
-    /// Evicts the uploaded checkpoints before `until_ms` that precede the recovery checkpoint.
+    /// Applies [`ClusterState::plan_eviction`].
     Evict { until_ms: u64 },
     /// Like [`TrackChange::AdvanceFloor`](super::TrackChange::AdvanceFloor), for an evicted checkpoint. `position` is from its manifest.
     AdvanceFloor {
@@ -72,12 +72,15 @@ impl ManifestPlan {
     }
 }
 
-/// Returns the indexes of the last patches of `checkpoint`, unless they are one manifest. A large one is not rewritten.
+/// Returns the indexes of the last patches of `checkpoint`, unless they are one manifest. A large one is not rewritten,
+/// and nor is an uploaded one, whose blobs the nodes may lack.
 fn find_mergeable_patches(checkpoint: &Checkpoint) -> Option<Range<usize>> {
-    let is_large = |manifest: &ManifestRef| manifest.blob.length >= get_limits().target_page_bytes as u64 / 8;
+    let is_final = |manifest: &ManifestRef| {
+        manifest.is_uploaded || manifest.blob.length >= get_limits().target_page_bytes as u64 / 8
+    };
     let patches = &checkpoint.patches;
-    let last_large_index = patches.iter().rposition(|patch| patch.manifest.iter().any(is_large));
-    let indexes = last_large_index.map_or(0, |index| index + 1)..patches.len();
+    let last_final_index = patches.iter().rposition(|patch| patch.manifest.iter().any(is_final));
+    let indexes = last_final_index.map_or(0, |index| index + 1)..patches.len();
     (indexes.len() > 1 || patches.get(indexes.start)?.manifest.is_none()).then_some(indexes)
 }
 
@@ -144,7 +147,7 @@ impl ProcessingState {
         })
     }
 
-    /// Returns `None`, and changes nothing, if `target` does not exist or is already a manifest.
+    /// Returns `None`, and changes nothing, if `target` does not exist, is already a manifest, or has been uploaded.
     fn add_manifest(&mut self, revision: Revision, target: ManifestTarget, manifest: ManifestRef) -> Option<()> {
         let create_patch = |manifest| {
             Arc::new(Patch {
@@ -157,7 +160,12 @@ impl ProcessingState {
                 self.find_track(revision)?;
                 let checkpoint = Arc::make_mut(self.live.checkpoints.get_mut(&time_ms)?);
                 if let ManifestTarget::CheckpointPatches { indexes, .. } = target {
-                    checkpoint.patches.get(indexes.clone())?;
+                    let mut replaced = checkpoint
+                        .patches
+                        .get(indexes.clone())?
+                        .iter()
+                        .flat_map(|patch| &patch.manifest);
+                    replaced.all(|manifest| !manifest.is_uploaded).then_some(())?;
                     checkpoint.patches.splice(indexes, [create_patch(manifest)]);
                 } else {
                     checkpoint.live_flows.parts.first()?;
@@ -180,21 +188,6 @@ impl ProcessingState {
             }
         }
         Some(())
-    }
-
-    fn mark_uploaded(&mut self, digests: &BTreeSet<Digest>) {
-        let is_selected = |manifest: &ManifestRef| digests.contains(&manifest.blob.digest);
-        let checkpoints = self.live.checkpoints.values_mut();
-        for checkpoint in checkpoints.filter(|checkpoint| checkpoint.list_manifests().any(is_selected)) {
-            let Checkpoint { manifest, patches, .. } = Arc::make_mut(checkpoint);
-            let patches = patches.iter_mut().filter(|patch| patch.manifest.is_some());
-            for manifest in patches
-                .flat_map(|patch| &mut Arc::make_mut(patch).manifest)
-                .chain(manifest)
-            {
-                manifest.is_uploaded |= is_selected(manifest);
-            }
-        }
     }
 }
 
@@ -232,15 +225,11 @@ pub(super) fn apply_command(state: &mut ClusterState, command: ManifestCommand) 
             processing.add_manifest(revision, target, manifest);
             processing.manifest_count += 1;
         }
-        ManifestCommand::MarkUploaded(digests) => processing.mark_uploaded(&digests),
-        ManifestCommand::Evict { until_ms } => {
-            let live = &mut processing.live;
-            let checkpoints = live.checkpoints.range(..until_ms.min(live.get_recovery_checkpoint().0));
-            let uploaded = checkpoints.filter(|(_, checkpoint)| checkpoint.is_uploaded() && !checkpoint.is_evicted);
-            for time_ms in Vec::from_iter(uploaded.map(|(&time_ms, _)| time_ms)) {
-                live.release_checkpoint(time_ms);
-            }
-        }
+        ManifestCommand::MarkUploaded(digests) => processing.change_manifests(
+            |manifest| digests.contains(&manifest.blob.digest),
+            |manifest| manifest.is_uploaded = true,
+        ),
+        ManifestCommand::Evict { until_ms } => state.evict_until(until_ms)?,
         ManifestCommand::AdvanceFloor {
             revision,
             floor_ms,

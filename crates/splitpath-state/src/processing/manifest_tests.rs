@@ -3,7 +3,6 @@ use super::*;
 use crate::{Conflict, Rejection};
 use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::time::SLICE_MS;
-use std::collections::BTreeSet;
 
 fn create_fixture(hour_count: u64) -> StateFixture {
     let mut fixture = StateFixture::with_hours(hour_count);
@@ -114,11 +113,11 @@ fn evicted_checkpoint_becomes_the_floor_only_with_its_position() {
         .unwrap()
         .blob
         .digest;
-    apply_manifest_command(&mut fixture, ManifestCommand::MarkUploaded(BTreeSet::from([digest]))).unwrap();
+    fixture.upload_all();
     apply_manifest_command(&mut fixture, ManifestCommand::Evict { until_ms: u64::MAX }).unwrap();
     let live = &fixture.state.processing.live;
     assert_eq!(live.find_checkpoint(floor_ms).0, floor_ms);
-    assert_eq!(live.find_restart_checkpoint(floor_ms).0, get_close_ms(1));
+    assert_eq!(live.find_restart_checkpoint(floor_ms).0, 0);
     assert!(fixture.state.list_blobs().all(|blob| blob.digest != digest));
 
     let command = ManifestCommand::AdvanceFloor {

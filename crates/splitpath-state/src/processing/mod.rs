@@ -10,6 +10,9 @@ mod correction;
 mod correction_progress;
 mod correction_start;
 mod coverage;
+mod eviction;
+#[cfg(test)]
+mod eviction_tests;
 mod input;
 mod late_blocks;
 mod late_queue;
@@ -48,6 +51,7 @@ pub use correction::{
 pub use correction_progress::{CorrectedSums, CorrectionChange, SumsLocation, is_correction_publishable};
 pub use correction_start::{CorrectionScope, list_stale_policies};
 pub use coverage::{Part, PartitionCommits, Patch};
+pub use eviction::Eviction;
 pub use input::BlockStatuses;
 pub use late_blocks::LateBlocks;
 pub use loss::{LostData, RecoveryPlan};

@@ -3,6 +3,7 @@
 //! The floor is the oldest checkpoint. Nothing can be joined before it, so a late block of an earlier slice never meets
 //! the log. Such blocks are joined only with each other.
 
+use super::manifest::ManifestRef;
 use super::plan::LogPosition;
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Track, get_closed_until_ms};
@@ -26,20 +27,16 @@ impl Track {
         (time_ms, checkpoint)
     }
 
-    /// Returns about when the oldest log on the nodes' disks was saved. A leader of 0.4.0 does not tell its clients.
-    pub fn find_local_floor_wall_time_ms(&self) -> Option<u64> {
-        let checkpoint = self.checkpoints.values().find(|checkpoint| !checkpoint.is_evicted)?;
-        Some(checkpoint.wall_time_ms).filter(|&time_ms| time_ms > 0)
-    }
-
     /// Frees the disk space of the checkpoint at `time_ms`: evicts it if it is uploaded, and otherwise drops it.
     pub(super) fn release_checkpoint(&mut self, time_ms: u64) {
         let is_floor = time_ms == self.get_floor().0;
+        let is_restore_point = self.find_restore_point_ms() == Some(time_ms);
         match self.checkpoints.get_mut(&time_ms) {
             Some(checkpoint) if checkpoint.is_uploaded() => {
                 let checkpoint = Arc::make_mut(checkpoint);
-                checkpoint.is_evicted = true;
-                if !is_floor {
+                checkpoint.list_manifests_mut().for_each(ManifestRef::evict_if_uploaded);
+                checkpoint.is_evicted = !is_restore_point;
+                if !is_floor && !is_restore_point {
                     checkpoint.position = Arc::default();
                 }
             }
@@ -51,7 +48,7 @@ impl Track {
     pub(super) fn prune_checkpoints(&mut self, cluster_version: splitpath_record::ClusterVersion) {
         let usable = Vec::from_iter(
             self.list_usable_checkpoints()
-                .filter(|(_, checkpoint)| !checkpoint.is_evicted),
+                .filter(|(_, checkpoint)| !checkpoint.has_evicted_flows()),
         );
         if usable.len() > MAX_CHECKPOINT_COUNT {
             let windows = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3);
@@ -70,9 +67,9 @@ impl Track {
 }
 
 impl ProcessingState {
-    /// Whether no work is outstanding and the floor is the newest checkpoint, so that only new input can free space.
+    /// Whether no work is outstanding and the local floor is the newest checkpoint, so that only new input can free space.
     pub fn is_drained(&self) -> bool {
-        self.live.checkpoints.len() == 1
+        self.has_one_local_checkpoint()
             && self.live.spans.iter().all(|span| !span.is_ended)
             && self.list_uncounted_blocks().next().is_none()
     }
@@ -129,7 +126,7 @@ impl ProcessingState {
             .range(..self.live.get_recovery_checkpoint().0)
             .skip(1);
         times_ms
-            .filter(|(_, checkpoint)| !checkpoint.is_evicted)
+            .filter(|(_, checkpoint)| !checkpoint.has_evicted_flows())
             .map(|(&time_ms, _)| time_ms)
             .filter(|&time_ms| time_ms > pinned_from_ms && !is_needed(time_ms))
             .collect()

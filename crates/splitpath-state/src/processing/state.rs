@@ -40,6 +40,9 @@ pub struct ProcessingState {
     /// The number of manifests that were ever added.
     #[serde(with = "splitpath_record::since_v5")]
     pub(crate) manifest_count: u64,
+    /// With an object store, nodes have evicted the log before this time. It only rises.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub local_floor_ms: u64,
 }
 
 /// The counted records that arrived after their event time had left retention.
@@ -126,7 +129,6 @@ impl ProcessingState {
         self.live.checkpoints.values_mut().for_each(|checkpoint| {
             *checkpoint = Arc::new(Checkpoint {
                 wall_time_ms: checkpoint.wall_time_ms,
-                is_evicted: checkpoint.is_evicted,
                 ..Checkpoint::default()
             });
         });

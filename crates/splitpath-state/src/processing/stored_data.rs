@@ -32,8 +32,7 @@ impl Checkpoint {
     }
 
     fn list_local_manifests(&self) -> impl Iterator<Item = &ManifestRef> {
-        self.list_manifests()
-            .filter(|manifest| !(self.is_evicted && manifest.is_uploaded))
+        self.list_manifests().filter(|manifest| !manifest.is_evicted())
     }
 
     /// Whether the object store has the live flows.

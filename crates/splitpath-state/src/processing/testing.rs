@@ -4,7 +4,8 @@
 use super::*;
 use crate::archive::ArchiveCommand;
 use crate::archive::ArchiveState;
-use crate::streams::{StreamKind, StreamsCommand};
+use crate::object_store::ObjectStoreCommand;
+use crate::streams::{SavedPrefix, StreamKind, StreamsCommand};
 use crate::{ClusterState, Rejection};
 use crate::{Command, Initialization, NodeDescriptor};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
@@ -199,6 +200,29 @@ impl StateFixture {
             self.apply_processing(ProcessingCommand::Manifest(command)).unwrap();
             manifests.insert(digest, plan.content);
         }
+    }
+
+    /// Uploads all planned batches, and then the manifests that are due.
+    pub fn upload_all(&mut self) {
+        let batch_count = self.state.processing.get_planned_batch_count(STREAM);
+        let prefix = SavedPrefix {
+            batch_count,
+            ..SavedPrefix::default()
+        };
+        self.apply_command(Command::Streams(StreamsCommand::ExtendSavedPrefixes(
+            [(STREAM, prefix)].into(),
+        )))
+        .unwrap();
+        let uploads = ObjectStoreCommand::RecordUploads([(STREAM, (0..batch_count).into())].into());
+        self.apply_command(Command::ObjectStore(uploads)).unwrap();
+        let digests = self
+            .state
+            .list_pending_uploads()
+            .iter()
+            .map(|manifest| manifest.blob.digest)
+            .collect();
+        self.apply_processing(ProcessingCommand::Manifest(ManifestCommand::MarkUploaded(digests)))
+            .unwrap();
     }
 
     fn create_publication(&self, published_until_ms: u64) -> ArchiveCommand {

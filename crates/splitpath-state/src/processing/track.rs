@@ -53,7 +53,7 @@ pub struct Checkpoint {
     /// Has the live flows and the position. It is written once a later checkpoint is usable.
     #[serde(with = "splitpath_record::since_v5")]
     pub manifest: Option<ManifestRef>,
-    /// Only the object store has its uploaded manifests and their blobs. `position` is empty, except at the floor.
+    /// Its manifest is evicted, and `position` is empty, except at the floor.
     #[serde(with = "splitpath_record::since_v5")]
     pub is_evicted: bool,
 }

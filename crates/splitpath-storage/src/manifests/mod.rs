@@ -31,7 +31,12 @@ pub(crate) type IndexTable = BTreeMap<Digest, Option<Arc<ManifestIndex>>>;
 impl Storage {
     pub async fn read_manifest(&self, manifest: &ManifestRef) -> Result<Manifest> {
         let content = self.get_blob(&manifest.blob).await?;
-        Manifest::decode(&content).with_context(|| format!("cannot decode manifest {}", manifest.blob.digest))
+        let decoded = Manifest::decode(&content);
+        let mut decoded = decoded.with_context(|| format!("cannot decode manifest {}", manifest.blob.digest))?;
+        if manifest.is_evicted() {
+            decoded.remove_holders();
+        }
+        Ok(decoded)
     }
 
     /// Returns the parts of the live flows of `checkpoint`, without its patches.

@@ -21,7 +21,8 @@ pub(crate) struct SavedData {
 }
 
 impl SavedData {
-    pub fn new(state: &ClusterState, manifests: ManifestIndexes, earlier_inventories: &NodeInventories) -> Self {
+    /// Returns the length of the longest saved prefix of each stream.
+    pub fn count_batches(state: &ClusterState, inventories: &NodeInventories) -> BTreeMap<StreamId, u64> {
         let streams = &state.streams.streams;
         let mut batch_counts = BTreeMap::new();
         for (&stream_id, stream) in streams {
@@ -33,10 +34,7 @@ impl SavedData {
                     .max(state.processing.get_planned_batch_count(stream_id)),
             );
         }
-        for (stream_id, inventory) in earlier_inventories
-            .values()
-            .flat_map(|inventory| &inventory.log.streams)
-        {
+        for (stream_id, inventory) in inventories.values().flat_map(|inventory| &inventory.log.streams) {
             if streams
                 .get(stream_id)
                 .is_some_and(|stream| stream.status != StreamStatus::Sealed)
@@ -46,6 +44,12 @@ impl SavedData {
                     .and_modify(|count| *count = inventory.saved_count.max(*count));
             }
         }
+        batch_counts
+    }
+
+    pub fn new(state: &ClusterState, manifests: ManifestIndexes, earlier_inventories: &NodeInventories) -> Self {
+        let streams = &state.streams.streams;
+        let batch_counts = Self::count_batches(state, earlier_inventories);
         let mut tails = BTreeMap::<_, SequenceSet>::new();
         for inventory in earlier_inventories.values() {
             for (stream_id, copy) in &inventory.log.streams {
@@ -130,6 +134,7 @@ pub(crate) fn find_deficits(
             }
         }
         let retained = retained.difference(&state.processing.get_expired_sequences(stream));
+        let retained = retained.difference(&state.object_store.get_evicted(stream));
         let mut groups = vec![(retained, Vec::new())];
         for (node, held) in copies.remove(&stream).unwrap_or_default() {
             let split_group = |(sequences, holders): (SequenceSet, Vec<NodeId>)| {

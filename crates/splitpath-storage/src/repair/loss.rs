@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{SavedPrefix, StreamId};
 use splitpath_state::ClusterState;
+use splitpath_state::object_store::StoredObjects;
 use splitpath_state::processing::{LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
 
 /// A loss that blocks reports, and the release that the operator can confirm.
@@ -85,6 +86,37 @@ pub(super) fn find_replaceable_results(
     (!lost.blobs.is_empty() && lost.plan_recovery(state) == cheap_plan).then_some(lost)
 }
 
+/// Returns the uploaded data of which no responding node has a copy.
+pub(super) fn find_adoptable_objects(
+    state: &ClusterState,
+    manifests: &ManifestIndexes,
+    deficits: &[Deficit],
+) -> StoredObjects {
+    let LostData { blobs, batches, .. } = list_unavailable_data(state, manifests, deficits);
+    let [uploaded, _] = state.divide_by_eviction(StoredObjects {
+        batches,
+        manifests: blobs,
+    });
+    uploaded
+}
+
+fn list_unavailable_data(state: &ClusterState, manifests: &ManifestIndexes, deficits: &[Deficit]) -> LostData {
+    let mut lost = LostData {
+        revision: state.processing.live.revision,
+        ..LostData::default()
+    };
+    for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
+        match &deficit.data {
+            StoredData::Blob(blob) => (lost.blobs).extend(manifests.find_manifests(blob.digest).chain([blob.digest])),
+            StoredData::Batches { stream, sequences } => {
+                let known = lost.batches.entry(*stream).or_default();
+                *known = known.union(sequences);
+            }
+        }
+    }
+    lost
+}
+
 /// Describes the lost blobs that processing would need to resume from `start_ms`.
 fn describe_lost_blobs(
     state: &ClusterState,
@@ -133,7 +165,7 @@ fn describe_lost_blobs(
 }
 
 impl Storage {
-    /// Returns the data without any copy. Nothing counts as lost while a member has not responded.
+    /// Returns the data without any copy, even in the object store. Nothing counts as lost while a member has not responded.
     pub(crate) async fn find_lost_data(
         &self,
         state: &ClusterState,
@@ -153,18 +185,13 @@ impl Storage {
             revision: state.processing.live.revision,
             ..LostData::default()
         };
-        let mut lost = no_loss.clone();
-        for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
-            match &deficit.data {
-                StoredData::Blob(blob) => lost
-                    .blobs
-                    .extend(manifests.find_manifests(blob.digest).chain([blob.digest])),
-                StoredData::Batches { stream, sequences } => {
-                    let known = lost.batches.entry(*stream).or_default();
-                    *known = known.union(sequences);
-                }
-            }
-        }
+        let mut lost = list_unavailable_data(state, manifests, deficits);
+        let stored = find_adoptable_objects(state, manifests, deficits);
+        lost.blobs.retain(|digest| !stored.manifests.contains(digest));
+        lost.batches.retain(|&stream, sequences| {
+            *sequences = sequences.difference(&state.object_store.get_uploaded(stream));
+            !sequences.is_empty()
+        });
         for &stream in state.streams.streams.keys() {
             let saved_count = saved.batch_counts.get(&stream).copied().unwrap_or(0);
             let batch_count = saved_count.min(state.processing.get_planned_batch_count(stream));

@@ -17,6 +17,8 @@ use std::ops::Range;
 const WINDOW_BATCH_COUNT: u64 = 4096;
 /// Further ranges of lost batches of one stream are described as one.
 const MAX_RANGE_COUNT: usize = 32;
+/// `status` and repair do not wait longer for the object store.
+const STORE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// Returns the sum of the tap's byte counters of the selected blocks.
 #[derive(Serialize, Deserialize)]
@@ -382,7 +384,7 @@ impl Storage {
         })
     }
 
-    /// Returns `None` if no node holds the batch.
+    /// Returns `None` if neither a node nor the object store has the batch.
     async fn fetch_header(
         &self,
         inventories: &NodeInventories,
@@ -396,7 +398,11 @@ impl Storage {
                 .get(&stream)
                 .is_some_and(|inventory| inventory.held.contains(sequence))
         });
-        let Some((&node, _)) = holder else { return Ok(None) };
+        let Some((&node, _)) = holder else {
+            // Without the header, the marks are wider.
+            let header = tokio::time::timeout(STORE_TIMEOUT, self.find_stored_header(stream, sequence)).await;
+            return Ok(header.ok().and_then(Result::ok).flatten());
+        };
         Ok(Some(
             self.call_node(node, &ReadBatchHeader { stream, sequence }, Vec::new())
                 .await?
@@ -435,6 +441,14 @@ impl Storage {
                 });
                 byte_count += self.call_node(node, &request, Vec::new()).await?.0;
             }
+            let stored = uncounted.intersection(&self.control.get_state().get_stored_sequences(stream));
+            let count_bytes = |_, header: &BatchHeader| {
+                let blocks = header.blocks.iter().filter(|block| block.slice_start_ms >= from_ms);
+                vec![blocks.map(|block| block.counters.bytes).sum::<u128>()]
+            };
+            // Without these, the note overstates the loss.
+            let counts = tokio::time::timeout(STORE_TIMEOUT, self.list_stored_rows(stream, &stored, None, count_bytes));
+            byte_count += counts.await.into_iter().flatten().flatten().sum::<u128>();
         }
         Ok(byte_count)
     }

@@ -20,6 +20,7 @@ use inventories::{NodeInventories, fetch_inventories};
 use slow_nodes::SlowNodes;
 use splitpath_record::NodeId;
 use splitpath_runtime::Router;
+use splitpath_state::object_store::ObjectStoreCommand;
 use splitpath_state::processing::{ProcessingCommand, RecoveryPlan};
 use splitpath_state::{ClusterState, Command, Member};
 use std::collections::BTreeMap;
@@ -49,6 +50,8 @@ struct Repair {
     slow_nodes: SlowNodes,
     under_replicated_since: Option<Instant>,
     lost_since: Option<Instant>,
+    /// Since when no node has had some of the uploaded data.
+    unheld_since: Option<Instant>,
     /// When a transfer to or from each node last failed.
     failed_at: BTreeMap<NodeId, Instant>,
 }
@@ -128,6 +131,30 @@ impl Repair {
         *storage.replication_status.lock() = Some(status);
         let lost = lost?.filter(|lost| loss::list_unreadable_nodes(&state, &self.inventories, lost).is_empty());
         let lost = lost.or_else(|| loss::find_replaceable_results(&state, &manifests, &self.inventories, &deficits));
+        let stored = loss::find_adoptable_objects(&state, &manifests, &deficits);
+        let stored = Some(stored).filter(|stored| has_every_inventory && !stored.is_empty());
+        self.unheld_since = stored.as_ref().map(|_| self.unheld_since.unwrap_or_else(Instant::now));
+        if let Some(stored) = stored.filter(|_| {
+            self.unheld_since
+                .is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
+        }) {
+            tracing::warn!("no node has {stored}, so they are now read from the object store");
+            let command = ObjectStoreCommand::AdoptObjects(stored);
+            storage.control.propose(Command::ObjectStore(command)).await?;
+            return Ok(true);
+        }
+        if let Some(lost) = lost
+            .as_ref()
+            .filter(|_| has_every_inventory && storage.object_store.is_some())
+        {
+            let backup_blobs = state.list_backup_blobs().map(|blob| blob.digest);
+            let digests = Vec::from_iter(backup_blobs.filter(|digest| lost.blobs.contains(digest)));
+            if storage.recover_backup_blobs(digests).await {
+                return Ok(true);
+            }
+        }
+        // Work that is repeated must find what the store has.
+        let lost = lost.filter(|_| self.unheld_since.is_none());
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self

@@ -1,10 +1,11 @@
 //! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
 
 use anyhow::{Result, ensure};
+use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_state::Command;
 use splitpath_state::processing::ProcessingCommand;
-use splitpath_storage::{BlockingLoss, fetch_storage_status};
+use splitpath_storage::{BlockingLoss, LostObjects, fetch_lost_objects, fetch_storage_status};
 use std::io::{self, Write};
 
 #[derive(clap::Args)]
@@ -14,10 +15,16 @@ pub struct Arguments {
     /// Publish the affected hours without the lost data. This cannot be undone. Without it, only describe the loss
     #[arg(long)]
     confirm: bool,
+    /// Release what the object store has lost instead, which shortens retention. This lists the whole store
+    #[arg(long)]
+    objects: bool,
 }
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.cluster.connect()?;
+    if arguments.objects {
+        return release_objects(&client, arguments.confirm).await;
+    }
     let (status, loss) = fetch_storage_status(&client).await?;
     ensure!(
         status.unreachable_nodes.is_empty(),
@@ -53,4 +60,20 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         io::stdout(),
         "Released. The reports of the affected hours record the loss."
     )?)
+}
+
+async fn release_objects(client: &ControlClient, is_confirmed: bool) -> Result<()> {
+    let Some(LostObjects { description, command }) = fetch_lost_objects(client).await? else {
+        return Ok(writeln!(
+            io::stdout(),
+            "Nothing to release: the store has every object that no node has."
+        )?);
+    };
+    writeln!(io::stdout(), "{description}")?;
+    ensure!(
+        is_confirmed,
+        "nothing was released; add --confirm to continue without these objects"
+    );
+    client.propose_once(Command::ObjectStore(command)).await?;
+    Ok(writeln!(io::stdout(), "Released.")?)
 }

@@ -209,6 +209,9 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         "Log retained from: {}",
         status.retained_from.as_deref().unwrap_or("the first record")
     )?;
+    if let Some(time) = &status.local_from {
+        writeln!(output, "Log only in the object store until: {time}")?;
+    }
     for period in &status.rules {
         writeln!(
             output,

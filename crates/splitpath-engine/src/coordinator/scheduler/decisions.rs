@@ -1,5 +1,6 @@
 //! Decides when a correction starts, and when event time leaves retention. No I/O and no clock.
 
+use super::eviction::{UploadWait, choose_local_floor};
 use crate::EngineConfig;
 use crate::coordinator::late_arrival::{has_sender_finished, has_stopped_arriving};
 use crate::coordinator::throttle::Throttle;
@@ -7,8 +8,8 @@ use splitpath_record::time::HOUR_MS;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     CANCELLATION_TIMEOUT, Cancellation, CancellationStep, Correction, CorrectionKind, CorrectionPhase, CorrectionScope,
-    LateBlocks, ProcessingCommand, TrackChange, TrackState, find_hour_awaiting_withdrawal, get_closed_until_ms,
-    list_stale_policies,
+    LateBlocks, ManifestCommand, ProcessingCommand, TrackChange, TrackState, find_hour_awaiting_withdrawal,
+    get_closed_until_ms, list_stale_policies,
 };
 use splitpath_state::streams::COPY_COUNT;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,9 @@ pub(super) struct Conditions {
     /// How much the fullest node needs to delete.
     pub excess_bytes: u64,
     pub has_full_disk: bool,
+    pub has_nearly_full_disk: bool,
+    /// The position of an evicted checkpoint is being read from the object store, to make it the floor.
+    pub is_loading_floor: bool,
     pub max_watermark_ms: u64,
 }
 
@@ -67,6 +71,7 @@ pub(super) struct Scheduler {
     dry_run_unfinished_at: Instant,
     /// The last prepared cancellation, and the time of its last renewal.
     renewal: Option<(Cancellation, Instant)>,
+    upload_wait: UploadWait,
 }
 
 fn list_queued(state: &ClusterState, is_expired: bool) -> impl Iterator<Item = &LateBlocks> {
@@ -90,7 +95,14 @@ fn list_running(state: &ClusterState) -> impl Iterator<Item = &Correction> {
 /// Returns the scope of the queued blocks within retention that `is_selected`, if there are any.
 fn select_late_blocks(state: &ClusterState, is_selected: impl Fn(&LateBlocks) -> bool) -> Option<CorrectionScope> {
     let selected = list_queued(state, false).filter(|late| is_selected(late));
-    let starts_ms: BTreeSet<_> = selected.map(|late| late.blocks.time_ms.start).collect();
+    let mut starts_ms: BTreeSet<_> = selected.map(|late| late.blocks.time_ms.start).collect();
+    // Evicted time gets a correction of its own, which may wait for the object store.
+    let evicted = list_queued(state, false)
+        .filter(|late| late.slices_ms.start < state.processing.local_floor_ms && late.withheld_hour_ms.is_none());
+    let evicted_starts_ms = BTreeSet::from_iter(evicted.map(|late| late.blocks.time_ms.start));
+    if !starts_ms.is_subset(&evicted_starts_ms) {
+        starts_ms.retain(|start_ms| !evicted_starts_ms.contains(start_ms));
+    }
     (!starts_ms.is_empty()).then_some(CorrectionScope::LateRecords(starts_ms))
 }
 
@@ -130,6 +142,18 @@ fn find_stream_excess_until_ms(state: &ClusterState) -> u64 {
         .map_or(0, |(time_ms, _)| time_ms)
 }
 
+/// Returns the newest checkpoint that is older than `retention_ms` in both wall time and event time.
+///
+/// Event time alone would expire everything at a final watermark years ahead, and wall time alone at a clock step.
+fn find_expired_until_ms(state: &ClusterState, conditions: &Conditions, retention_ms: u64) -> u64 {
+    let live = &state.processing.live;
+    let expired = live.list_usable_checkpoints().rfind(|(time_ms, checkpoint)| {
+        checkpoint.wall_time_ms + retention_ms <= conditions.expiry_time_ms
+            && time_ms + retention_ms <= live.ready_until_ms
+    });
+    expired.map_or(0, |(time_ms, _)| time_ms)
+}
+
 impl Scheduler {
     pub fn new(config: EngineConfig, now: Instant) -> Self {
         let create_throttle = || Throttle::new(Duration::from_millis(config.correction_interval_ms), now);
@@ -142,6 +166,7 @@ impl Scheduler {
             has_floor_waited: false,
             dry_run_unfinished_at: now,
             renewal: None,
+            upload_wait: UploadWait::default(),
         }
     }
 
@@ -157,10 +182,28 @@ impl Scheduler {
         if let Some(command) = self.abort_abandoned_cancellation(state, conditions.now) {
             return Some(command);
         }
-        let target_ms = self
-            .find_expired_until_ms(state, conditions)
-            .max(self.find_excess_until_ms(state, conditions))
-            .max(find_stream_excess_until_ms(state));
+        let excess_until_ms = self
+            .find_excess_until_ms(state, conditions)
+            .min(conditions.max_watermark_ms);
+        let expired_until_ms = find_expired_until_ms(state, conditions, self.config.retention_ms);
+        let target_ms = match state.object_store.retention_ms {
+            None => expired_until_ms.max(excess_until_ms),
+            Some(retention_ms) => {
+                // Version 1 of an hour waits for its late records, so their correction must not need the store.
+                let local_target_ms = expired_until_ms
+                    .min(state.archive.published_until_ms)
+                    .max(excess_until_ms);
+                if let Some(until_ms) = choose_local_floor(state, local_target_ms) {
+                    self.last_advance = Some((conditions.now, processing.live.get_recovery_checkpoint().0));
+                    return Some(ProcessingCommand::Manifest(ManifestCommand::Evict { until_ms }));
+                }
+                let forced_ms = self
+                    .upload_wait
+                    .find_forced_floor_ms(state, conditions, excess_until_ms);
+                find_expired_until_ms(state, conditions, retention_ms).max(forced_ms)
+            }
+        };
+        let target_ms = target_ms.max(find_stream_excess_until_ms(state));
         // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
         let target_ms = target_ms.min(conditions.max_watermark_ms);
         if let Some(floor_ms) = self.choose_floor(state, conditions, target_ms) {
@@ -231,7 +274,9 @@ impl Scheduler {
         let (floor_ms, _) = state
             .processing
             .list_floor_candidates()
-            .rfind(|&(time_ms, _)| time_ms <= limit_ms)?;
+            .rfind(|&(time_ms, checkpoint)| {
+                time_ms <= limit_ms && !(checkpoint.is_evicted && conditions.is_loading_floor)
+            })?;
         self.last_advance = Some((conditions.now, state.processing.live.get_recovery_checkpoint().0));
         self.has_floor_waited = false;
         Some(floor_ms)
@@ -272,14 +317,22 @@ impl Scheduler {
             });
         }
         let is_idle = list_running(state).next().is_none();
+        let local_floor_ms = state.processing.local_floor_ms;
         let requested = find_requested_change(state).map(|(_, scope)| scope);
         // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
         if requested == Some(CorrectionScope::Withdrawals) {
             // Like urgent late records, a withdrawal that delays a report interrupts a reclassification.
             let delays_report = find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
             let can_start = list_running(state).all(|running| {
-                matches!(*running.kind, CorrectionKind::Policies(_))
-                    && (delays_report || state.processing.is_preemptible(running))
+                match *running.kind {
+                    CorrectionKind::Policies(_) => delays_report || state.processing.is_preemptible(running),
+                    // It may wait for the object store, and has none of the withdrawn time.
+                    CorrectionKind::LateRecords(_) => {
+                        running.time_ms.end <= local_floor_ms
+                            && state.processing.withdrawals.find_pending_from_ms() >= Some(local_floor_ms)
+                    }
+                    _ => false,
+                }
             });
             return requested.filter(|_| can_start);
         }
@@ -290,9 +343,16 @@ impl Scheduler {
                     .get_stage()
                     .map_or(running.get_joined_until_ms(), |stage| stage.plan.time_ms.end)
             });
-        if running_late.is_empty()
+        // Recent hours do not wait for a correction that reads the object store.
+        let min_start_ms = match running_late[..] {
+            [] => Some(0),
+            [running] if running.get_joined_until_ms() < local_floor_ms => Some(local_floor_ms),
+            _ => None,
+        };
+        if let Some(min_start_ms) = min_start_ms
             && conditions.now >= self.late_throttle.get_deadline()
-            && let Some(scope) = self.select_complete_hours(state, conditions, read_until_ms.max().unwrap_or(0))
+            && let Some(scope) =
+                self.select_complete_hours(state, conditions, read_until_ms.fold(min_start_ms, u64::max))
         {
             self.late_throttle.record_event(conditions.now);
             return Some(scope);
@@ -383,19 +443,6 @@ impl Scheduler {
             .or(has_masks.then_some(CorrectionScope::Masks))
     }
 
-    /// Returns the newest checkpoint that is older than the retention period in both wall time and event time.
-    ///
-    /// Event time alone would expire everything at a final watermark years ahead, and wall time alone at a clock step.
-    fn find_expired_until_ms(&self, state: &ClusterState, conditions: &Conditions) -> u64 {
-        let live = &state.processing.live;
-        let retention_ms = self.config.retention_ms;
-        let expired = live.list_usable_checkpoints().rfind(|(time_ms, checkpoint)| {
-            checkpoint.wall_time_ms + retention_ms <= conditions.expiry_time_ms
-                && time_ms + retention_ms <= live.ready_until_ms
-        });
-        expired.map_or(0, |(time_ms, _)| time_ms)
-    }
-
     /// Returns the oldest checkpoint that releases enough of the log to bring every node within its disk budget.
     fn find_excess_until_ms(&self, state: &ClusterState, conditions: &Conditions) -> u64 {
         let live = &state.processing.live;
@@ -408,9 +455,9 @@ impl Scheduler {
         }
         let released_bytes =
             (conditions.excess_bytes * state.membership.assignment.len() as u64).div_ceil(COPY_COUNT as u64);
-        let required_bytes = live.get_floor().1.planned_bytes + released_bytes;
+        let required_bytes = state.processing.get_local_floor().1.planned_bytes + released_bytes;
         let sufficient = live
-            .list_usable_checkpoints()
+            .list_restart_checkpoints()
             .find(|(_, checkpoint)| checkpoint.planned_bytes >= required_bytes);
         sufficient.map_or(recovery_ms, |(time_ms, _)| time_ms)
     }

@@ -1,13 +1,13 @@
 //! Proposes what the scheduling decisions call for.
 
 mod decisions;
+mod eviction;
 mod quorum_period;
 #[cfg(test)]
 mod tests;
 
 use super::Coordinator;
-use crate::services::Retry;
-use anyhow::Result;
+use crate::services::{Retry, spawn_task};
 use decisions::{Conditions, Scheduler};
 use quorum_period::QuorumPeriod;
 use splitpath_record::time::format_time;
@@ -15,10 +15,12 @@ use splitpath_state::ClusterState;
 use splitpath_state::processing::{ManifestCommand, ProcessingCommand, TrackChange};
 use std::time::Duration;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the floor waits for the proofs to store the evidence of its batches. One that is unavailable leaves a gap.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const FLOOR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Coordinator {
     pub(super) async fn run_scheduler(&self) {
@@ -26,9 +28,11 @@ impl Coordinator {
         let mut quorum_period = QuorumPeriod::new(Instant::now());
         let mut states = self.services.control.subscribe();
         let mut retry = Retry::new(&self.services, "scheduling corrections and retention".to_owned());
+        let mut floor_task: Option<AbortOnDropHandle<()>> = None;
         loop {
             let state = states.borrow_and_update().clone();
-            let conditions = self.observe_conditions(&state, &mut quorum_period);
+            floor_task.take_if(|task| task.is_finished());
+            let conditions = self.observe_conditions(&state, &mut quorum_period, floor_task.is_some());
             let command = scheduler.choose_command(&state, &conditions);
             if let Some(command) = command {
                 match &command {
@@ -43,12 +47,24 @@ impl Coordinator {
                         );
                         _ = tokio::time::timeout(EVIDENCE_TIMEOUT, self.save_proofs(Default::default())).await;
                     }
+                    ProcessingCommand::Manifest(ManifestCommand::Evict { until_ms }) => {
+                        tracing::info!(
+                            until = format_time(*until_ms),
+                            conditions.excess_bytes,
+                            "evicting the log"
+                        );
+                    }
                     ProcessingCommand::StartCorrection(scope) => tracing::info!(?scope, "starting a correction"),
                     _ => {}
                 }
-                let result = self.propose_decision(&state, command).await;
+                let task = self.spawn_floor_change(&state, &command);
                 drop(state);
-                retry.check_result(result).await;
+                if task.is_some() {
+                    floor_task = task;
+                    continue;
+                }
+                let outcome = self.services.propose_command(command).await;
+                retry.check_result(outcome.and_then(|outcome| Ok(outcome?))).await;
             } else {
                 drop(state);
                 retry.check_result(Ok(())).await;
@@ -60,25 +76,40 @@ impl Coordinator {
         }
     }
 
-    /// Proposes `command`, which was chosen for `state`. A new floor that is evicted gets its position back.
-    async fn propose_decision(&self, state: &ClusterState, mut command: ProcessingCommand) -> Result<()> {
-        if let ProcessingCommand::Track {
+    /// Starts a task that proposes `command`, if that makes an evicted checkpoint the floor. Its position must be read from
+    /// the object store first, and no other decision may wait for that.
+    fn spawn_floor_change(&self, state: &ClusterState, command: &ProcessingCommand) -> Option<AbortOnDropHandle<()>> {
+        let &ProcessingCommand::Track {
             revision,
             change: TrackChange::AdvanceFloor { floor_ms },
         } = command
-            && let checkpoint = &state.processing.live.checkpoints[&floor_ms]
-            && let Some(manifest) = checkpoint.manifest.as_ref().filter(|_| checkpoint.is_evicted)
-        {
-            command = ProcessingCommand::Manifest(ManifestCommand::AdvanceFloor {
-                revision,
-                floor_ms,
-                position: self.services.storage.read_manifest(manifest).await?.position,
-            });
-        }
-        Ok(self.services.propose_command(command).await??)
+        else {
+            return None;
+        };
+        let checkpoint = Some(state.processing.live.checkpoints[&floor_ms].clone()).filter(|floor| floor.is_evicted)?;
+        let services = self.services.clone();
+        Some(spawn_task(async move {
+            let change_floor = async {
+                let command = ManifestCommand::AdvanceFloor {
+                    revision,
+                    floor_ms,
+                    position: services.storage.read_position(&checkpoint).await?,
+                };
+                anyhow::Ok(services.propose_command(ProcessingCommand::Manifest(command)).await??)
+            };
+            if let Err(error) = change_floor.await {
+                tracing::info!("cannot advance the retention floor: {error:#}");
+                tokio::time::sleep(FLOOR_RETRY_INTERVAL).await;
+            }
+        }))
     }
 
-    fn observe_conditions(&self, state: &ClusterState, quorum_period: &mut QuorumPeriod) -> Conditions {
+    fn observe_conditions(
+        &self,
+        state: &ClusterState,
+        quorum_period: &mut QuorumPeriod,
+        is_loading_floor: bool,
+    ) -> Conditions {
         let inventories = self.inventories.borrow();
         let now = Instant::now();
         Conditions {
@@ -88,6 +119,8 @@ impl Coordinator {
             expiry_time_ms: self.get_expiry_time_ms(),
             excess_bytes: inventories.get_sustained_excess_bytes(),
             has_full_disk: inventories.has_full_disk(),
+            has_nearly_full_disk: inventories.list_disk_usages().any(|usage| usage.is_nearly_full()),
+            is_loading_floor,
             max_watermark_ms: inventories
                 .get_saved_input(state)
                 .watermarks_ms

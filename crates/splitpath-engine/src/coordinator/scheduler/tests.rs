@@ -21,6 +21,8 @@ impl SchedulerFixture {
             expiry_time_ms: 0,
             excess_bytes: 0,
             has_full_disk: false,
+            has_nearly_full_disk: false,
+            is_loading_floor: false,
             max_watermark_ms: u64::MAX,
         };
         Self {
@@ -195,4 +197,51 @@ fn withdrawal_interrupts_a_reclassification_once_its_hour_closes() {
     fixture.cluster.process_until(get_close_ms(4));
     assert_eq!(fixture.apply_next_command(0), Some(Withdrawals));
     assert_eq!(fixture.apply_next_command(0), None);
+}
+
+/// Gives the cluster a store that has its first three hours, and publishes `hour_count` in all.
+fn add_store(fixture: &mut SchedulerFixture, hour_count: u64) {
+    let cluster = &mut fixture.cluster;
+    cluster.state.cluster_version = 5;
+    cluster.state.object_store.retention_ms = Some(45 * 24 * HOUR_MS);
+    cluster.write_manifests();
+    cluster.upload_all();
+    (4..=hour_count).for_each(|hour_index| cluster.process_until(get_close_ms(hour_index)));
+    cluster.write_manifests();
+}
+
+#[test]
+fn floor_passes_time_that_is_not_uploaded_only_after_a_nearly_full_disk_has_waited() {
+    let mut fixture = SchedulerFixture::new();
+    add_store(&mut fixture, 6);
+    fixture.conditions.excess_bytes = 10 * STEP_BYTES;
+    let mut apply_commands = |seconds, has_nearly_full_disk| {
+        fixture.conditions.has_nearly_full_disk = has_nearly_full_disk;
+        (0..seconds).for_each(|_| _ = fixture.apply_next_command(1));
+        (fixture.get_floor_ms(), fixture.cluster.state.processing.local_floor_ms)
+    };
+    assert_eq!(apply_commands(30, true), (0, get_close_ms(3)));
+    assert_eq!(apply_commands(3600, false), (0, get_close_ms(3)));
+    assert_eq!(apply_commands(1, true).0, get_close_ms(6));
+}
+
+#[test]
+fn correction_of_evicted_time_neither_includes_nor_delays_recent_changes() {
+    let mut fixture = SchedulerFixture::new();
+    add_store(&mut fixture, 3);
+    let eviction = ManifestCommand::Evict {
+        until_ms: get_close_ms(1),
+    };
+    fixture
+        .cluster
+        .apply_processing(ProcessingCommand::Manifest(eviction))
+        .unwrap();
+    let recent = Some(LateRecords([2 * HOUR_MS].into()));
+    fixture.cluster.add_late_slice(SLICE_MS);
+    fixture.cluster.add_late_slice(2 * HOUR_MS);
+    assert_eq!(fixture.apply_next_command(60), recent);
+    fixture.finish_last_correction();
+    assert_eq!(fixture.apply_next_command(60), Some(LateRecords([0].into())));
+    fixture.cluster.add_late_slice(2 * HOUR_MS);
+    assert_eq!(fixture.apply_next_command(60), recent);
 }

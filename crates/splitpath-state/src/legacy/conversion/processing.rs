@@ -50,6 +50,7 @@ pub(super) fn convert_processing(
     };
     let mut state = ProcessingState {
         manifest_count: 0,
+        local_floor_ms: 0,
         planned_prefixes: Default::default(),
         counted_until_ms: old.live.planned_until_ms,
         live: old.live.into(),

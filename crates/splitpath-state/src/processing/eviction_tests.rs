@@ -1,0 +1,105 @@
+use super::testing::{STREAM, StateFixture, get_close_ms};
+use super::*;
+use crate::object_store::{ObjectStoreCommand, StoredObjects};
+use crate::{Command, Conflict, Rejection};
+use splitpath_record::SequenceSet;
+use splitpath_record::time::{DAY_MS, HOUR_MS, SLICE_MS};
+
+/// Each hour has one batch, and a checkpoint at its close.
+fn create_fixture(hour_count: u64) -> StateFixture {
+    let mut fixture = StateFixture::with_hours(hour_count);
+    fixture.state.cluster_version = 5;
+    apply_store_command(&mut fixture, ObjectStoreCommand::SetRetention(Some(45 * DAY_MS)));
+    fixture.write_manifests();
+    fixture
+}
+
+fn apply_store_command(fixture: &mut StateFixture, command: ObjectStoreCommand) {
+    fixture.apply_command(Command::ObjectStore(command)).unwrap();
+}
+
+fn evict_until(fixture: &mut StateFixture, until_ms: u64) -> Result<(), Rejection> {
+    fixture.apply_processing(ProcessingCommand::Manifest(ManifestCommand::Evict { until_ms }))
+}
+
+fn select_batches(sequences: std::ops::Range<u64>) -> StoredObjects {
+    StoredObjects {
+        batches: [(STREAM, sequences.into())].into(),
+        ..StoredObjects::default()
+    }
+}
+
+#[test]
+fn nothing_is_evicted_until_the_store_has_it() {
+    let mut fixture = create_fixture(4);
+    assert!(fixture.state.list_pending_uploads().is_empty());
+    assert_eq!(evict_until(&mut fixture, get_close_ms(2)), Err(Conflict::Floor.into()));
+    fixture.upload_all();
+    apply_store_command(&mut fixture, ObjectStoreCommand::RepeatUploads(select_batches(1..2)));
+    assert_eq!(evict_until(&mut fixture, get_close_ms(2)), Err(Conflict::Floor.into()));
+    fixture.upload_all();
+    evict_until(&mut fixture, get_close_ms(2)).unwrap();
+    assert_eq!(fixture.state.get_evicted_sequences(STREAM), (0..2).into());
+    assert!(fixture.state.plan_eviction(get_close_ms(2)).unwrap().is_empty());
+}
+
+#[test]
+fn one_checkpoint_of_each_hour_stays_and_the_newest_keeps_its_position() {
+    let mut fixture = create_fixture(1);
+    (1..=9).for_each(|index| fixture.process_until(get_close_ms(1) + index * HOUR_MS / 3));
+    fixture.write_manifests();
+    fixture.upload_all();
+    evict_until(&mut fixture, u64::MAX).unwrap();
+    let processing = &fixture.state.processing;
+    let times_ms = processing.live.checkpoints.keys().copied();
+    assert!(times_ms.eq([0].into_iter().chain([1, 2, 3, 4].map(get_close_ms))));
+    let restart_times_ms = processing.live.list_restart_checkpoints().map(|(time_ms, _)| time_ms);
+    assert!(restart_times_ms.eq([0, get_close_ms(3), get_close_ms(4)]));
+    assert!(processing.is_drained() && processing.list_local_manifests().next().is_none());
+}
+
+#[test]
+fn late_batch_stays_on_the_nodes_until_it_is_counted() {
+    let mut fixture = create_fixture(2);
+    fixture.add_late_slice(SLICE_MS);
+    fixture.process_until(get_close_ms(3));
+    fixture.write_manifests();
+    fixture.upload_all();
+    evict_until(&mut fixture, u64::MAX).unwrap();
+    assert_eq!(
+        fixture.state.get_evicted_sequences(STREAM),
+        SequenceSet::from_iter([0..2, 3..4])
+    );
+}
+
+#[test]
+fn only_adopted_batches_are_read_from_the_store_for_recent_time() {
+    let mut fixture = create_fixture(4);
+    fixture.upload_all();
+    evict_until(&mut fixture, get_close_ms(2)).unwrap();
+    apply_store_command(&mut fixture, ObjectStoreCommand::AdoptObjects(select_batches(3..9)));
+    let state = &fixture.state;
+    let select_from = |start_ms| state.select_evicted_from(STREAM, state.get_evicted_sequences(STREAM), start_ms);
+    assert_eq!(select_from(get_close_ms(2) - 1), SequenceSet::from_iter([0..2, 3..4]));
+    assert_eq!(select_from(get_close_ms(2)), (3..4).into());
+}
+
+#[test]
+fn leader_without_a_store_forgets_no_evicted_data() {
+    let mut fixture = create_fixture(3);
+    fixture.upload_all();
+    let mut evicted = StateFixture {
+        state: fixture.state.clone(),
+        ..fixture
+    };
+    evict_until(&mut evicted, get_close_ms(2)).unwrap();
+    for (fixture, expected) in [(&mut fixture, false), (&mut evicted, true)] {
+        apply_store_command(fixture, ObjectStoreCommand::SetRetention(None));
+        let state = &fixture.state;
+        assert_eq!(state.object_store.retention_ms.is_some(), expected);
+        assert_eq!(
+            state.processing.list_manifests().any(|manifest| manifest.is_uploaded),
+            expected
+        );
+    }
+}
