@@ -4,7 +4,7 @@ import pytest
 
 from cluster_driver import Cluster
 from flow_encoding import START, Exporter, build_key, build_record, encode_csv
-from interval_checker import assert_exact_and_complete, encode_messages
+from interval_checker import assert_exact_and_complete, encode_messages, list_samples
 
 
 @pytest.mark.parametrize("case", ["control", "numbered-from-zero", "csv-remainder", "two-files", "newest-first"])
@@ -37,4 +37,5 @@ def test_lost_burst_after_file_from_zero_is_marked(cluster: Cluster) -> None:
     cluster.export_datagrams(live_messages)
     cluster.send_file("flows.ipfix", b"".join(file_messages))
     cluster.publish_hours()
-    assert cluster.get_defects() == {"sequence_gaps": 1, "loss_marks": 1}
+    assert len(cluster.list_unproven("gap")) == 1 and not cluster.get_defects()
+    assert [minute for minute, coverage, _ in list_samples(cluster) if coverage != "measured"] == [20]

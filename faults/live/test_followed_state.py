@@ -84,6 +84,8 @@ def test_standby_downtime_beside_previous_release_is_no_meter_pause(cluster):
     stop_when_saved(cluster, active)
     send_datagrams(sender, datagrams[231:], standby)
     stop_when_saved(cluster, standby)
+    cluster.run_command("nodes", "finish-upgrade")
+    cluster.declare_exporter(meter="either")
     assert_exact_and_complete(cluster)
 
 

@@ -91,5 +91,4 @@ unless `template_ids = "shared"` is declared. The design gave the data up after 
 
 ## Open
 
-- The tap's own gap marks remain beside the function. They are in N681, N738, N756, N682, N774 and K65, and depend on the order of files.
 - Files of two `--exporter` names with one domain id share a decoder session, and so its rates and running totals.

@@ -4,10 +4,10 @@ use crate::interim::InterimTable;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage};
 use crate::sampling::MAX_OPTIONS_INTERVAL_MS;
 use crate::sequence::{MessageSummary, SequenceTracker};
+use crate::session::report_displaced_bytes;
 use crate::session_table::{SessionEntry, SessionKey};
 use crate::template::TemplateDefinition;
 use crate::{Collector, Exporter, FileFindings, Output};
-use splitpath_record::SequenceSet;
 
 /// Identifies the export of an observation domain without its address, which files lack.
 #[derive(Clone)]
@@ -71,7 +71,7 @@ impl Collector {
         let entry = &self.sessions.entries[index];
         entry.transport.is_none()
             && entry.session.sequence.measure_distance(message) > Some(0)
-            && (self.file_gaps.find_range_end(message).is_some()
+            && (self.file_messages.find_range_end(message).is_some()
                 || (entry.session.sequence.get_newest())
                     .is_some_and(|newest| self.file_announcements.is_in_other_sequence(message, newest)))
     }
@@ -80,7 +80,7 @@ impl Collector {
     /// templates and options of that file, so that both give the same records.
     pub(crate) fn begin_file_session(&mut self, message: &ExportMessage) -> SessionKey {
         let local_address = self.settings.options.local_address;
-        let original = self.file_gaps.find_range_end(message).and_then(|last| {
+        let original = self.file_messages.find_range_end(message).and_then(|last| {
             let measure_distance = |(key, entry): (&SessionKey, &SessionEntry)| {
                 let newest = entry
                     .session
@@ -107,7 +107,9 @@ impl Collector {
             session.metadata = original_session.metadata;
             session.has_wait_timed_out = original_session.has_wait_timed_out;
             self.sessions.processes.insert(key.process_id, original_process);
-        } else if self.file_gaps.find_range_end(message).is_none() && self.file_gaps.has_concurrent_sequence(message) {
+        } else if self.file_messages.find_range_end(message).is_none()
+            && self.file_messages.has_concurrent_sequence(message)
+        {
             // The sampling rate of another router says nothing about this one.
             let index = self.sessions.open_entry(key);
             self.sessions.entries[index].session.metadata = <_>::default();
@@ -145,9 +147,9 @@ impl Collector {
     /// Returns the findings since the previous call.
     pub fn take_file_findings(&mut self) -> FileFindings {
         let findings = std::mem::take(&mut self.interim_table.file_findings);
-        (self.interim_table.file_findings.earlier_messages).copy_messages(&self.file_gaps);
+        (self.interim_table.file_findings.earlier_messages).copy_messages(&self.file_messages);
         FileFindings {
-            sequence_id: self.file_gaps.compute_sequence_id(&findings.messages),
+            sequence_id: self.file_messages.compute_sequence_id(&findings.messages),
             is_continuation: self.get_unknown_until_ms() == 0
                 && findings.earlier_messages.is_continued_by(&findings.messages),
             ..findings
@@ -169,19 +171,11 @@ impl Collector {
     /// sent again. The collector that has found them must have had its last messages, or later ones.
     pub fn awaits_late_file(&self, findings: &FileFindings) -> bool {
         findings.earlier_messages.reaches_messages(&findings.messages)
-            && self.file_gaps.is_continued_by(&findings.messages)
+            && self.file_messages.is_continued_by(&findings.messages)
     }
 
     pub fn extend_unknown_time(&mut self, until_ms: u64) {
         self.interim_table.unknown_until_ms = self.get_unknown_until_ms().max(until_ms);
-    }
-
-    /// Takes the times of a file that repeats records of other input, possibly under other sequence numbers.
-    pub fn add_repeated_times(&mut self, time_ms: &SequenceSet) {
-        // The state of other formats stays empty.
-        if !self.sessions.entries.is_empty() {
-            self.file_gaps.add_repeated_times(time_ms);
-        }
     }
 
     pub fn count_totals_bytes(&self) -> usize {
@@ -211,12 +205,10 @@ impl Collector {
         has_other_options: bool,
         output: &mut dyn Output,
     ) {
-        if findings.has_displaced_totals {
-            self.file_gaps.copy_final_marks(&later.file_gaps);
+        if let Some(time_ms) = findings.displaced_ms.clone() {
+            report_displaced_bytes(time_ms, output);
         }
-        self.file_gaps.copy_restored_marks(&later.file_gaps, output);
-        self.file_gaps.copy_messages(&later.file_gaps);
-        self.retract_file_gaps(&later, output);
+        self.file_messages.copy_messages(&later.file_messages);
         let get_time_ms = |entry: &SessionEntry| entry.session.profile.last_received_ms;
         let get_number = |entry: &SessionEntry| entry.session.sequence.get_newest().map(|newest| newest.sequence);
         let latest_ms = self.sessions.entries.values().map(get_time_ms).max();
@@ -273,32 +265,13 @@ impl Collector {
         });
     }
 
+    /// Keeps the marks of `previous`, of which this collector is a copy that has decoded one more file without reporting its own.
+    pub fn keep_reported_marks(&mut self, previous: Self) {
+        self.file_messages.undecoded_files = previous.file_messages.undecoded_files;
+    }
+
     /// Returns whether the interim deltas of an exporter have repeated the starts of their flows.
     pub fn has_repeated_starts(&self) -> bool {
         (self.sessions.entries.values()).any(|entry| entry.session.profile.has_repeated_starts)
-    }
-
-    /// Keeps the gaps of `previous`, of which this collector is a copy that has decoded one more file without reporting
-    /// its marks. Retracts those that the file has filled.
-    pub fn keep_reported_gaps(&mut self, mut previous: Self, output: &mut dyn Output) {
-        previous.file_gaps.copy_messages(&self.file_gaps);
-        previous.retract_file_gaps(self, output);
-        self.file_gaps = previous.file_gaps;
-    }
-
-    /// Retracts the marks of the gaps that are filled by the file which `other` has just decoded.
-    pub fn fill_gaps_from(&mut self, other: &Self, output: &mut dyn Output) {
-        self.file_gaps
-            .add_missing_messages(&other.interim_table.file_findings.messages);
-        self.retract_file_gaps(other, output);
-    }
-
-    /// Retracts the marks of the filled gaps. The sessions of `later` tell how each domain numbers its messages.
-    fn retract_file_gaps(&mut self, later: &Self, output: &mut dyn Output) {
-        let sessions = later.sessions.entries.iter().filter(|(key, _)| key.address.is_none());
-        for (key, entry) in sessions {
-            self.file_gaps
-                .retract_filled_gaps(key.domain, &entry.session.sequence, output);
-        }
     }
 }

@@ -1,15 +1,15 @@
-//! Lifts the mark of a sequence gap when its datagrams arrive after it was reported.
+//! Recognises the datagrams of a sequence gap that arrive after it was reported.
 
 use crate::message::ExportMessage;
 use crate::sampling::SamplingTable;
 use crate::sequence::MessageSummary;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{DatedQuality, SourceQuality};
+use splitpath_record::UntilV4;
 use std::collections::VecDeque;
 use std::ops::Range;
 use twox_hash::XxHash3_64;
 
-/// Every second datagram of 2 s at a link's peak. Older gaps keep their marks.
+/// Every second datagram of 2 s at a link's peak. The datagrams of older gaps may be repeated ones.
 const MAX_GAP_COUNT: usize = 8192;
 /// The maximum lifetime of a packet in the network (RFC 793).
 const MAX_DELAY_MS: u64 = 120_000;
@@ -19,33 +19,10 @@ pub(crate) struct ReportedGap {
     /// The messages on both sides.
     pub bounds: [MessageSummary; 2],
     pub reported_ms: u64,
-    time_ms: Range<u64>,
-    lost_messages: u64,
-    lost_records: u64,
-}
-
-impl ReportedGap {
-    pub fn new(bounds: [MessageSummary; 2], DatedQuality { time_ms, quality }: DatedQuality, reported_ms: u64) -> Self {
-        Self {
-            bounds,
-            reported_ms,
-            time_ms,
-            lost_messages: quality.lost_messages,
-            lost_records: quality.lost_records,
-        }
-    }
-
-    pub fn to_mark(&self) -> DatedQuality {
-        DatedQuality {
-            time_ms: self.time_ms.clone(),
-            quality: SourceQuality {
-                sequence_gaps: 1,
-                lost_messages: self.lost_messages,
-                lost_records: self.lost_records,
-                ..SourceQuality::new_mark()
-            },
-        }
-    }
+    /// The event times that the records of the missing messages can have.
+    pub time_ms: Range<u64>,
+    lost_messages: UntilV4<u64>,
+    lost_records: UntilV4<u64>,
 }
 
 /// Returns whether `message` belongs between the two `bounds`.
@@ -67,28 +44,25 @@ pub(crate) struct ReportedGaps {
 }
 
 impl ReportedGaps {
-    /// Returns the retractable form of `quality`, which describes the gap between `bounds`.
-    pub fn add_gap(&mut self, bounds: [MessageSummary; 2], loss: DatedQuality, now_ms: u64) -> SourceQuality {
-        let gap = ReportedGap::new(bounds, loss, now_ms);
-        let mark = gap.to_mark();
-        self.gaps.push_back(gap);
+    pub fn add_gap(&mut self, bounds: [MessageSummary; 2], time_ms: Range<u64>, reported_ms: u64) {
+        self.gaps.push_back(ReportedGap {
+            bounds,
+            reported_ms,
+            time_ms,
+            lost_messages: <_>::default(),
+            lost_records: <_>::default(),
+        });
         self.gaps.drain(..self.gaps.len().saturating_sub(MAX_GAP_COUNT));
-        mark.quality
+    }
+
+    /// Removes the gaps for which no datagram is expected at `now_ms`.
+    pub fn discard_gaps(&mut self, now_ms: u64) {
+        let old_count = (self.gaps).partition_point(|gap| gap.reported_ms + MAX_DELAY_MS < now_ms);
+        self.gaps.drain(..old_count);
     }
 
     pub fn iter_report_times(&mut self) -> impl Iterator<Item = &mut u64> {
         self.gaps.iter_mut().map(|gap| &mut gap.reported_ms)
-    }
-
-    pub fn has_old_gap(&self, now_ms: u64) -> bool {
-        self.gaps
-            .front()
-            .is_some_and(|gap| gap.reported_ms + MAX_DELAY_MS < now_ms)
-    }
-
-    /// Removes a gap for which no datagram is expected at `now_ms`.
-    pub fn take_old_gap(&mut self, now_ms: u64) -> Option<ReportedGap> {
-        self.has_old_gap(now_ms).then(|| self.gaps.pop_front())?
     }
 
     pub fn find_gap_index(&self, message: &ExportMessage) -> Option<usize> {

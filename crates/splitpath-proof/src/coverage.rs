@@ -179,7 +179,8 @@ impl<'a> Evaluation<'a> {
                 align_to_intervals(start_run.first_ms.saturating_sub(reach_ms)..last_ms + silence_ms + 1)
             }
             (Succession::Gap, None) => {
-                self.mark_after_end(end, self.find_clock_set_ms(start, end_run.max_silence_ms) + 1)
+                let start_ms = self.find_clock_set_ms(start, end_run.max_silence_ms);
+                self.mark_after_end(end, start_ms + end_run.continuation_ms + 1)
             }
             (Succession::Gap, Some(silence_ms)) => {
                 let reach_ms = silence_ms.saturating_add(self.get_max_age_ms(end));

@@ -278,6 +278,20 @@ impl LinkProof {
                 replace_endings(Ending::Open, Ending::Unknown);
                 replace_endings(Ending::Live, Ending::Unknown);
             }
+            Closure::Interrupted {
+                address,
+                domain,
+                export_ms,
+            } => {
+                let pattern = StreamPattern {
+                    address,
+                    domain: Some(domain),
+                };
+                (self.runs.iter_mut())
+                    .filter(|run| pattern.matches_stream(run.stream) && run.last_ms == export_ms)
+                    .filter(|run| matches!(run.ending, Ending::Open | Ending::Live))
+                    .for_each(|run| run.ending = Ending::Unknown);
+            }
             Closure::Until => {
                 replace_endings(Ending::Open, Ending::Closed);
                 self.closed_until_ms = self.closed_until_ms.max(watermark_ms);

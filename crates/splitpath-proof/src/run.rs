@@ -23,6 +23,7 @@ pub(crate) struct Run {
     pub last_ms: u64,
     pub record_time_ms: Option<Range<u64>>,
     pub max_age_ms: u64,
+    pub continuation_ms: u64,
     /// The longest time between two of its ranges.
     pub max_silence_ms: u64,
     /// The silences in which a wrong clock can have been set: each is longer than the run before it, and than a range.
@@ -55,7 +56,7 @@ pub(crate) enum Ending {
     /// The input has since reached `--until`.
     Closed,
     Retired,
-    /// A lost batch can have had further messages.
+    /// A lost batch, or a time in which no tap listened, can have had further messages.
     Unknown,
 }
 
@@ -69,6 +70,7 @@ impl From<&MessageRange> for Run {
             last_ms: *range.export_time_ms.end(),
             record_time_ms: range.record_time_ms.clone(),
             max_age_ms: range.max_age_ms,
+            continuation_ms: range.continuation_ms,
             clock_step_silence_ms: range.clock_step_silence_ms,
             is_resent: range.is_resent,
             ending: if range.is_live { Ending::Live } else { Ending::Open },
@@ -137,6 +139,7 @@ impl Run {
         self.last_ms = self.last_ms.max(other.last_ms);
         self.record_time_ms = cover_times(self.record_time_ms.take(), other.record_time_ms);
         self.copy_time_ms = cover_times(self.copy_time_ms.take(), other.copy_time_ms);
+        self.continuation_ms = self.continuation_ms.max(other.continuation_ms);
         self.max_age_ms = combine_ages_ms(self.max_age_ms, other.max_age_ms);
         self.max_silence_ms = self.max_silence_ms.max(other.max_silence_ms);
         self.is_resent &= other.is_resent;

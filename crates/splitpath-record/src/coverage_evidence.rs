@@ -59,6 +59,12 @@ pub enum Closure {
     },
     /// A live tap has stopped in order, so this and its earlier batches have all that it has received.
     Stop,
+    /// No tap has listened for a while after the message of `export_ms`, so a later `Stop` does not end its stream.
+    Interrupted {
+        address: Option<IpAddr>,
+        domain: u32,
+        export_ms: u64,
+    },
     /// The input without ranges has ended at this time, although the cluster version has risen later.
     Upgrade { ranges_from_ms: u64 },
     /// The batch ends within a message that has records in this withdrawn time. Its range may never follow.
@@ -101,7 +107,7 @@ impl CoverageEvidence {
 
 /// The evidence of the batch under construction.
 #[derive(Default)]
-pub(crate) struct EvidenceBuilder {
+pub struct EvidenceBuilder {
     /// In the order of their messages' arrival.
     ranges: BTreeMap<ExportStream, Vec<MessageRange>>,
     assumptions: BTreeMap<(ExportStream, Assumption), Vec<StatedAssumption>>,

@@ -41,6 +41,9 @@ pub struct MessageRange {
     pub record_time_ms: Option<Range<u64>>,
     /// The greatest time from the start of such a record to its export.
     pub max_age_ms: u64,
+    /// The greatest time between two records of a flow, if the bytes of the second are derived from the first. Records
+    /// up to this long after a gap can have the bytes of the missing messages.
+    pub continuation_ms: u64,
     /// Other ranges can have the same messages: the tap has left out saved records, or restores withdrawn ones.
     pub is_resent: bool,
     /// The tap has left out saved records of these messages, or of their neighbours. Running totals that it has
@@ -63,6 +66,7 @@ impl MessageRange {
             digests: [digest; 2],
             record_time_ms: None,
             max_age_ms: 0,
+            continuation_ms: 0,
             is_resent: false,
             has_saved_records: false,
             is_live: false,
@@ -86,6 +90,7 @@ impl MessageRange {
         self.export_time_ms = *self.export_time_ms.start()..=*next.export_time_ms.end();
         self.digests[1] = next.digests[1];
         self.record_time_ms = cover_times(self.record_time_ms.take(), next.record_time_ms.clone());
+        self.continuation_ms = self.continuation_ms.max(next.continuation_ms);
         self.max_age_ms = combine_ages_ms(self.max_age_ms, next.max_age_ms);
     }
 

@@ -53,6 +53,7 @@ pub struct SourceQuality {
     pub rejected_records: u64,
     /// The `bytes` values of the rejected records, where readable.
     pub rejected_bytes: u128,
+    /// Gaps in the sequence numbers, also those that were filled later.
     pub sequence_gaps: u64,
     pub undecodable_sets: u64,
     pub socket_drops: u64,
@@ -77,7 +78,7 @@ pub struct SourceQuality {
     /// The bytes of those records.
     pub impossible_bytes: u128,
     /// Each loss adds 1 in every interval that the lost input can belong to. A source sets this to 1 if it may retract
-    /// the loss, or if no other counter describes it.
+    /// the loss, if no other counter describes it, or if the proof cannot find the sequence or listening gap.
     pub loss_marks: u64,
 }
 
@@ -116,6 +117,25 @@ impl SourceQuality {
     /// Returns a sum without the retractions whose losses a withdrawal has removed.
     pub fn without_retractions(self) -> Self {
         combine_counters!(self, self, |count, _| count.cast_signed().max(0).cast_unsigned())
+    }
+
+    /// Whether this only counts sequence or listening gaps. The proof decides whether their intervals are partial.
+    pub fn is_gap_count(&self) -> bool {
+        (self.sequence_gaps > 0 || self.listening_gaps > 0) && self.loss_marks == 0
+    }
+
+    /// Returns the sum of an interval without the counters of its gaps, unless it has a mark.
+    pub fn without_unmarked_gaps(self) -> Self {
+        match self.is_gap_count() {
+            true => Self {
+                sequence_gaps: 0,
+                listening_gaps: 0,
+                lost_messages: 0,
+                lost_records: 0,
+                ..self
+            },
+            false => self,
+        }
     }
 
     /// Whether input was lost or rejected.
@@ -258,6 +278,8 @@ pub(crate) struct BatchQuality {
     /// By the start and end of the time range, and whether they are retractable. The others of a range share one mark.
     dated: BTreeMap<(u64, u64, bool), SourceQuality>,
     pub retractions: Vec<DatedQuality>,
+    /// See `SourceQuality::is_gap_count`. By the end of their slice.
+    gap_counts: BTreeMap<u64, SourceQuality>,
     /// Waits for a batch with a watermark or a record, which gives it a time.
     undated: SourceQuality,
     /// The slices of the latest batch that has records, until the watermark passes them.
@@ -299,6 +321,9 @@ impl BatchQuality {
             self.cumulative += quality;
         }
         let time_ms = align_to_slices(time_ms);
+        if quality.is_gap_count() {
+            return *self.gap_counts.entry(time_ms.end).or_default() += quality;
+        }
         let mut row = DatedQuality { time_ms, quality };
         while let Some(prefix) = row.split_off_prefix() {
             self.add_row(prefix);
@@ -387,7 +412,24 @@ impl BatchQuality {
             quality,
         };
         let entries = std::mem::take(&mut self.dated).into_iter().map(create_entry);
-        entries.chain(self.retractions.drain(..)).collect()
+        // Each row with a loss adds a mark, so a second row cancels that.
+        let mark = SourceQuality::new_mark();
+        let gap_entries = std::mem::take(&mut self.gap_counts)
+            .into_iter()
+            .flat_map(|(end_ms, quality)| {
+                [
+                    SourceQuality {
+                        loss_marks: 1,
+                        ..quality
+                    },
+                    mark.to_retraction(),
+                ]
+                .map(|quality| DatedQuality {
+                    time_ms: end_ms - SLICE_MS..end_ms,
+                    quality,
+                })
+            });
+        entries.chain(gap_entries).chain(self.retractions.drain(..)).collect()
     }
 }
 

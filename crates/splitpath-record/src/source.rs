@@ -143,11 +143,6 @@ pub trait Source: Send {
     /// Takes the concatenated results of a standby's `take_missed_input`, which can repeat earlier ones.
     fn add_forwarded_input(&mut self, _input: &[u8]) {}
 
-    /// Returns the encoded last sequence numbers of the link's files, if a file has ended since the previous call.
-    fn take_file_ends(&mut self) -> Option<Vec<u8>> {
-        None
-    }
-
     /// Called after the last read, once all its records are saved, unless a method has failed.
     fn finish_run(&mut self) -> Result<()> {
         Ok(())

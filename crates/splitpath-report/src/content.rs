@@ -164,17 +164,21 @@ impl HourContent {
 
     /// Returns the entries of `source_quality` that a version states.
     pub(crate) fn list_defects(&self) -> BTreeMap<(Interval, TapId), SourceQuality> {
-        let entries = self.source_quality.iter();
-        let mut defects = drop_defaults(&entries.map(|(key, sum)| (*key, sum.without_retractions())).collect());
+        let mut defects =
+            BTreeMap::from_iter((self.source_quality.iter()).map(|(key, sum)| (*key, sum.without_retractions())));
         for key in self.list_added_marks() {
             defects.entry(key).or_default().loss_marks = 1;
         }
-        defects
+        (defects.values_mut()).for_each(|sum| *sum = sum.without_unmarked_gaps());
+        drop_defaults(&defects)
     }
 
     /// Returns the derived marks of the intervals that have no other loss.
     pub(crate) fn list_added_marks(&self) -> BTreeSet<(Interval, TapId)> {
-        let has_loss = |key| (self.source_quality.get(key)).is_some_and(|sum| sum.without_retractions().has_loss());
+        let has_loss = |key| {
+            (self.source_quality.get(key))
+                .is_some_and(|sum| sum.without_retractions().without_unmarked_gaps().has_loss())
+        };
         self.derived_marks
             .iter()
             .filter(|key| !has_loss(*key))

@@ -21,7 +21,7 @@ const REGRESSION_SEEDS: [u64; 36] = [
     105466, 105625, 106227, 106724, 106727, 109806, 110200, 110660, 112029, 112051, 112375, 112775, 200633, 200659,
     205000, 209266, 302065, 305691, 309250, 309460, 313541, 405074,
 ];
-/// Each line has the selection, a seed and one of its failures. These are the known issues I1 to I3.
+/// Each line has the selection, a seed and one of its failures. These are the known issues I1 and I3.
 const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");
 
 const EXPECTED_FEATURES: [&str; 22] = [

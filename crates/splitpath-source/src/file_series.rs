@@ -7,8 +7,9 @@ use crate::input::InputWindow;
 use crate::record_file::RecordFile;
 use anyhow::{Context, Result, bail, ensure};
 use splitpath_netflow::{Collector, FileFindings};
-use splitpath_record::Record;
-use splitpath_record::time::INTERVAL_MS;
+use splitpath_proof::{BatchContext, Cause, Conditions, LinkProof, RangeHistory};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
+use splitpath_record::{Closure, CoverageEvidence, EvidenceBuilder, LinkExporters, Record};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,7 @@ struct FilePass {
     collector: Collector,
     findings: FileFindings,
     defects: Defects,
+    evidence: CoverageEvidence,
     ends_ms: RangeInclusive<u64>,
     byte_count: u128,
     first_export_ms: Option<u64>,
@@ -35,6 +37,7 @@ impl FilePass {
         let mut file = RecordFile::new(input, options).with_context(format_path)?;
         file.swap_collector(&mut collector);
         let mut result = Ok(());
+        let mut evidence = EvidenceBuilder::default();
         let (mut min_end_ms, mut max_end_ms, mut byte_count) = (u64::MAX, 0, 0_u128);
         while result.is_ok() {
             let mut emit_record = |record: &Record| {
@@ -44,7 +47,11 @@ impl FilePass {
                     result = visit_record(record);
                 }
             };
-            if !file.read_unit(&mut emit_record).with_context(format_path)? {
+            let has_unit = file.read_unit(&mut emit_record).with_context(format_path)?;
+            if let Some(added) = file.get_evidence() {
+                evidence.add_evidence(added);
+            }
+            if !has_unit {
                 break;
             }
         }
@@ -55,6 +62,7 @@ impl FilePass {
             findings: collector.take_file_findings(),
             collector,
             defects,
+            evidence: evidence.take_evidence(),
             ends_ms: min_end_ms..=max_end_ms,
             byte_count,
             first_export_ms: version.read_first_export_ms(),
@@ -86,6 +94,10 @@ struct ExportSeries {
     has_parallel_files: bool,
     /// The sum of the loss marks of all intervals.
     mark_count: i128,
+    proof: LinkProof,
+    history: RangeHistory,
+    /// A file has continued the numbers of an earlier one, so they are not numbered separately.
+    has_continued_numbers: bool,
     /// A file whose bytes depend on an earlier one that it does not continue.
     dependent_path: Option<PathBuf>,
 }
@@ -96,7 +108,13 @@ impl ExportSeries {
             return;
         }
         self.collector = Some(pass.collector.clone());
-        for dated in &pass.defects.dated_quality {
+        let context = BatchContext {
+            withdrawal_count: 0,
+            watermark_ms: 0,
+        };
+        self.proof.add_evidence(&pass.evidence, context, &mut self.history);
+        self.has_continued_numbers |= pass.is_same_export();
+        for dated in (pass.defects.dated_quality.iter()).filter(|dated| !dated.quality.is_gap_count()) {
             let interval_count = dated.time_ms.end.div_ceil(INTERVAL_MS) - dated.time_ms.start / INTERVAL_MS;
             let mark_count = dated.quality.loss_marks.max(dated.quality.has_loss().into());
             self.mark_count += i128::from(mark_count.cast_signed()) * i128::from(interval_count);
@@ -111,6 +129,23 @@ impl ExportSeries {
             self.has_parallel_files |= !pass.is_same_export() && self.file_ends_ms.iter().any(is_parallel);
             self.file_ends_ms.push(own_ms);
         }
+    }
+
+    /// Returns whether the proof finds missing messages, once the input has ended as with `--until`.
+    fn lacks_messages(&self) -> bool {
+        let mut proof = self.proof.clone();
+        proof.apply_closure(Closure::Until, MAX_TIME_MS);
+        let findings = proof.find_unproven(Conditions {
+            exporters: &LinkExporters::default(),
+            watermark_ms: MAX_TIME_MS,
+            ranges_from_ms: 0,
+            disabled_rules: &[],
+        });
+        findings.iter().any(|finding| match finding.cause {
+            Cause::Gap | Cause::Silence => true,
+            Cause::Restart => self.has_continued_numbers,
+            _ => false,
+        })
     }
 }
 
@@ -149,7 +184,7 @@ impl FlowHistory {
             );
         }
         ensure!(
-            series.mark_count <= 0,
+            series.mark_count <= 0 && !series.lacks_messages(),
             "messages are missing between the files, or one of their exporters falls silent; {REMEDY}"
         );
         Ok(())
@@ -175,11 +210,7 @@ pub fn read_continuing_records(
         record_counts[usize::from(record.end_ms > history.max_end_ms)] += 1;
         visit_record(record)
     })?;
-    // The rest of a gap that the file fills is also a defect, so `check_series` decides on its dated ones.
-    let fills_gap = (pass.defects.dated_quality.iter()).any(|dated| dated.quality.is_retraction());
-    if !fills_gap || !pass.is_same_export() || pass.defects.quality.has_loss() {
-        pass.check_defects(path)?;
-    }
+    pass.check_defects(path)?;
     let is_later = *pass.ends_ms.start() > history.middle_ms || record_counts[1] > record_counts[0];
     // The file may be that of another link, and then the history must have had no effect.
     let may_be_other_link = has_earlier_totals && !pass.is_same_export() && !is_later;

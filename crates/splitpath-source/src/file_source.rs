@@ -162,10 +162,6 @@ impl Source for FileSource {
         Err(anyhow!(std::mem::take(&mut self.refusals).join("\n")))
     }
 
-    fn take_file_ends(&mut self) -> Option<Vec<u8>> {
-        self.sender.file_ends.take()
-    }
-
     fn take_file_state(&mut self) -> Option<bytes::Bytes> {
         self.sender.file_state.take()
     }

@@ -26,7 +26,6 @@ mod tally;
 pub mod testing;
 mod text;
 mod trace;
-mod transitions;
 mod unsupported_format;
 
 pub use decoder::{DecodeOptions, DecodeResult, Decoder, MAX_UNIT_BYTES};

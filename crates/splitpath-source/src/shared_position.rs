@@ -25,7 +25,7 @@ pub enum SourceKind {
     LiveSample,
     /// What files have left for the next run of `Spool`.
     FileState,
-    /// Relates the sequence numbers of `Spool` to those of files.
+    /// Only 0.4.0 writes it.
     Transitions,
 }
 

@@ -1,10 +1,9 @@
 //! Lets successive runs of one tap use different kinds of source.
 
 use crate::files::{AbandonedCheck, LiveCheck, add_live_marks, cancel_live_retractions};
-use crate::live::spool_position::apply_file_state;
+use crate::live::spool_position::{apply_file_state, decode_progress};
 use crate::live::{mark_unsent_input, take_open_losses};
 use crate::shared_position::{SourceKind, decode_shared_position, encode_shared_position};
-use crate::transitions::update_transitions;
 use anyhow::Result;
 use bytes::Bytes;
 use splitpath_record::{
@@ -34,8 +33,6 @@ pub struct SharedPositionSource {
     unapplied_status: Option<LedgerStatus>,
     /// The spool that another kind of source leaves unread, until its unsaved input is reported.
     unread_spool: Option<PathBuf>,
-    /// The position may have ends of files that no live input has followed.
-    has_file_ends: bool,
 }
 
 impl SharedPositionSource {
@@ -52,7 +49,6 @@ impl SharedPositionSource {
             abandoned_check: None,
             unapplied_status: None,
             unread_spool: None,
-            has_file_ends: false,
         }
     }
 
@@ -66,41 +62,17 @@ impl SharedPositionSource {
         Self { unread_spool, ..self }
     }
 
-    /// Records where the files end, and marks a sequence gap between them and the first live input.
-    fn follow_transitions(&mut self, builder: &mut BatchBuilder, has_records: bool) -> Result<()> {
-        if let Some(encoded) = self.source.take_file_ends()
-            && self.store.is_some()
-        {
-            let ends = postcard::from_bytes(&encoded)?;
-            update_transitions(&mut self.positions, |transitions, live| {
-                transitions.set_file_ends(ends, live)
-            })?;
-        }
-        if let Some(check) = self.live_check.as_ref().filter(|_| self.has_file_ends && has_records) {
-            self.has_file_ends = update_transitions(&mut self.positions, |transitions, live| {
-                // The position lacks the ends of those files.
-                if check.has_supplements() {
-                    transitions.set_file_ends(<_>::default(), live);
-                }
-                for mark in transitions.mark_gaps(live) {
-                    tracing::warn!(
-                        "messages are missing between the files and the live input; their intervals are partial"
-                    );
-                    builder.add_quality(mark.time_ms, mark.quality);
-                }
-                transitions.has_file_ends()
-            })?;
-        }
-        Ok(())
-    }
-
     /// A live run holds its watermark while it waits for a template, or for sequence numbers that disprove a gap.
     /// Another kind of source cannot read those, so it reports a loss in the intervals that it may close.
     fn report_open_losses(&mut self, builder: &mut BatchBuilder) -> Result<()> {
         let Some(position) = self.positions.get_mut(&SourceKind::Spool) else {
             return Ok(());
         };
+        let interruptions = decode_progress(position)?.list_interruptions(true);
         let losses = take_open_losses(position)?;
+        if !losses.dated_quality.is_empty() {
+            (interruptions.into_iter()).for_each(|closure| builder.add_closure(closure));
+        }
         if let Some(path) = self.unread_spool.take() {
             let times_ms = mark_unsent_input(&path, position)?;
             if !times_ms.is_empty()
@@ -197,7 +169,7 @@ impl Source for SharedPositionSource {
     fn resume_from(&mut self, position: &[u8], watermark_ms: u64) -> Result<()> {
         self.positions = decode_shared_position(position)?;
         self.resumed_watermark_ms = watermark_ms;
-        self.has_file_ends = self.positions.contains_key(&SourceKind::Transitions);
+        self.positions.remove(&SourceKind::Transitions);
         match (self.store.clone(), self.kind) {
             (None, _) => {}
             (Some(store), SourceKind::Spool) => {
@@ -256,7 +228,6 @@ impl Source for SharedPositionSource {
             self.positions.insert(SourceKind::FileState, file_state);
         }
         self.positions.insert(self.kind, progress.position);
-        self.follow_transitions(builder, progress.record_count > 0)?;
         Ok(SourceProgress {
             position: encode_shared_position(&self.positions),
             ..progress

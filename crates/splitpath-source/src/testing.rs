@@ -5,11 +5,14 @@ pub use crate::live::spool_position::convert_position_to_version_2;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use splitpath_proof::{BatchContext, Cause, Conditions, LinkProof, RangeHistory, unite_marks};
+use splitpath_record::time::MAX_TIME_MS;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{
     Batch, BatchPieces, BlobRef, Digest, Ledger, LedgerContent, LedgerRequest, LedgerStatus, LedgerStore, PieceQuery,
     RunStart, SavedPieces, SequenceSet, Source, TimeReservation,
 };
+use splitpath_record::{Closure, CoverageEvidence};
 use std::collections::BTreeMap;
 use std::future::ready;
 use std::ops::Range;
@@ -17,6 +20,7 @@ use std::sync::Arc;
 
 #[derive(Default)]
 struct StoredLedger {
+    proof: MemoryProof,
     ledger: Ledger,
     version: u64,
     run_start: RunStart,
@@ -53,6 +57,47 @@ impl StoredLedger {
 #[derive(Clone, Default)]
 pub struct MemoryLedger(Arc<Mutex<StoredLedger>>);
 
+/// Stands in for the coordinator's proof of one link without declarations.
+#[derive(Clone, Default)]
+pub struct MemoryProof {
+    proof: LinkProof,
+    history: RangeHistory,
+    withdrawal_count: u64,
+}
+
+impl MemoryProof {
+    pub fn add_evidence(&mut self, evidence: &CoverageEvidence, watermark_ms: u64) {
+        let context = BatchContext {
+            withdrawal_count: self.withdrawal_count,
+            watermark_ms,
+        };
+        self.proof.add_evidence(evidence, context, &mut self.history);
+    }
+
+    fn withdraw_records(&mut self, time_ms: Range<u64>) {
+        self.history.join_parts();
+        self.proof
+            .withdraw_records(self.withdrawal_count, time_ms, &self.history);
+        self.proof.confirm_withdrawal(self.withdrawal_count);
+        self.withdrawal_count += 1;
+    }
+
+    /// Returns the intervals that lack messages if the input ends here, with `--until`.
+    pub fn find_unproven_ms(&self) -> SequenceSet {
+        let mut proof = self.proof.clone();
+        proof.apply_closure(Closure::Stop, MAX_TIME_MS);
+        proof.apply_closure(Closure::Until, MAX_TIME_MS);
+        let mut findings = proof.find_unproven(Conditions {
+            exporters: &<_>::default(),
+            watermark_ms: MAX_TIME_MS,
+            ranges_from_ms: 0,
+            disabled_rules: &[],
+        });
+        findings.retain(|finding| !matches!(finding.cause, Cause::Assumption(_)));
+        unite_marks(&findings)
+    }
+}
+
 impl MemoryLedger {
     /// Starts `source` after a run that was sealed at `position` and `watermark_ms`.
     pub fn resume_source(&self, source: &mut dyn Source, position: &Bytes, watermark_ms: u64) -> Result<()> {
@@ -88,12 +133,21 @@ impl MemoryLedger {
             stored.record_batch_numbers.push((epoch, stored.batch_count));
         }
         stored.batch_count += 1;
+        stored
+            .proof
+            .add_evidence(&batch.header.evidence, batch.header.watermark_ms);
     }
 
     pub fn withdraw_records(&self, time_ms: Range<u64>) {
         let mut stored = self.0.lock();
         stored.blocks.retain(|(_, slice_ms, _)| !time_ms.contains(slice_ms));
+        stored.proof.withdraw_records(time_ms.clone());
         stored.ledger.add_withdrawal(time_ms, u64::MAX);
+    }
+
+    /// See [`MemoryProof::find_unproven_ms`].
+    pub fn find_unproven_ms(&self) -> SequenceSet {
+        self.0.lock().proof.find_unproven_ms()
     }
 
     /// Loses the records from `start_ms` on, as the restore of a backup does.

@@ -4,8 +4,9 @@ use splitpath_netflow::testing::{TestExporter, encode_set};
 use splitpath_netflow::{Collector, LinkOptions};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{Direction, Record, SourceQuality};
+use splitpath_source::testing::MemoryProof;
 use splitpath_source::{DecodeOptions, SubscriberPrefixes, create_decoder};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -59,6 +60,9 @@ struct LinkFixture {
     /// By the number of the interval since `START_MS`.
     qualities: BTreeMap<i64, SourceQuality>,
     outbound_bytes: u64,
+    proof: MemoryProof,
+    records_until_ms: u64,
+    sent_files: BTreeSet<Vec<u8>>,
 }
 
 impl LinkFixture {
@@ -69,18 +73,25 @@ impl LinkFixture {
     }
 
     fn send_file(&mut self, mut content: &[u8]) {
+        let is_resent = !self.sent_files.insert(content.to_vec());
         let mut decoder = create_decoder(content, &self.options);
         decoder.swap_collector(&mut self.collector);
         let mut add_record = |record: &Record| {
             self.outbound_bytes += record.byte_count * u64::from(record.direction == Direction::Out);
+            self.records_until_ms = self.records_until_ms.max(record.end_ms);
         };
         while let length @ 1.. = decoder.decode_unit(content, true, &mut add_record).unwrap() {
             content = &content[length..];
+            if let Some(evidence) = decoder.get_evidence() {
+                evidence.ranges.iter_mut().for_each(|range| range.is_resent = is_resent);
+                self.proof.add_evidence(evidence, 0);
+            }
         }
         for (slice_ms, quality) in decoder
             .take_defects()
             .dated_quality
             .iter()
+            .filter(|dated| !dated.quality.is_gap_count())
             .flat_map(|dated| dated.iter_slices())
         {
             *self
@@ -92,13 +103,21 @@ impl LinkFixture {
         self.collector = Collector::decode(&self.collector.encode()).unwrap();
     }
 
+    /// Returns the intervals that the tap or the proof marks, up to that of the last record.
+    fn list_marked_intervals(&self) -> Vec<i64> {
+        let unproven_ms = self.proof.find_unproven_ms();
+        let intervals = -1..self.records_until_ms.saturating_sub(START_MS).div_ceil(INTERVAL_MS) as i64;
+        let unproven =
+            intervals.filter(|index| unproven_ms.contains(START_MS.saturating_add_signed(index * INTERVAL_MS as i64)));
+        let marked = self.qualities.iter().filter(|(_, quality)| quality.has_loss());
+        Vec::from_iter(BTreeSet::from_iter(
+            marked.map(|(&interval, _)| interval).chain(unproven),
+        ))
+    }
+
     #[track_caller]
     fn assert_marks(&self, expected_intervals: Range<i64>, expected_alarm: Option<&str>) {
-        let marked = self.qualities.iter().filter(|(_, quality)| quality.has_loss());
-        assert_eq!(
-            Vec::from_iter(marked.map(|(&interval, _)| interval)),
-            Vec::from_iter(expected_intervals)
-        );
+        assert_eq!(self.list_marked_intervals(), Vec::from_iter(expected_intervals));
         let alarms = self.collector.list_alarms();
         assert_eq!(alarms.len(), expected_alarm.iter().len(), "{alarms:?}");
         assert!(
@@ -114,13 +133,13 @@ fn silent_domain_marks_the_link_until_it_returns_without_a_gap_or_is_retired() {
         ("idle", 0..0),
         ("delayed", 0..0),
         ("retired", 0..0),
-        ("restarted", 4..13),
+        ("restarted", 5..13),
     ] {
         let mut fixture = LinkFixture::new("11");
         let [mut first, mut second] = [1, 2].map(create_router);
         fixture.send_file(&encode_minutes(&mut second, 0..30, &[INBOUND_FLOW]));
         fixture.send_file(&encode_minutes(&mut first, 0..60, &[INBOUND_FLOW]));
-        fixture.assert_marks(4..12, Some("--retired-exporter /2"));
+        fixture.assert_marks(5..12, None);
         match ending {
             "retired" => fixture
                 .options
@@ -138,12 +157,12 @@ fn silent_domain_marks_the_link_until_it_returns_without_a_gap_or_is_retired() {
 }
 
 #[test]
-fn silence_of_a_sporadic_small_unrelated_or_replaced_domain_is_no_loss() {
-    for (step_minutes, flow, first_peer_minute) in [
-        (11, INBOUND_FLOW, 0),
-        (1, [5, 11, 1, FORWARDED], 0),
-        (1, [1000, 2, 1, FORWARDED], 0),
-        (1, INBOUND_FLOW, 28),
+fn silence_marks_the_link_unless_the_domain_has_had_none_of_its_records() {
+    for (step_minutes, flow, first_peer_minute, expected_intervals) in [
+        (11, INBOUND_FLOW, 0, 4..18),
+        (1, [5, 11, 1, FORWARDED], 0, 5..18),
+        (1, [1000, 2, 1, FORWARDED], 0, 0..0),
+        (1, INBOUND_FLOW, 28, 5..18),
     ] {
         let mut fixture = LinkFixture::new("11");
         fixture.send_file(&encode_minutes(
@@ -156,7 +175,8 @@ fn silence_of_a_sporadic_small_unrelated_or_replaced_domain_is_no_loss() {
             first_peer_minute..90,
             &[INBOUND_FLOW],
         ));
-        fixture.assert_marks(0..0, None);
+        assert!(!fixture.qualities.values().any(SourceQuality::has_loss));
+        fixture.assert_marks(expected_intervals, None);
     }
 }
 
@@ -232,7 +252,7 @@ fn files_in_any_order_leave_marks_only_while_one_is_missing() {
             let index = random.usize(..files.len());
             fixture.send_file(&files[index]);
             sent_indexes.insert_range(index as u64..index as u64 + 1);
-            let has_marks = fixture.qualities.values().any(SourceQuality::has_loss);
+            let has_marks = !fixture.list_marked_intervals().is_empty();
             assert_eq!(
                 has_marks,
                 sent_indexes.ranges().len() > 1,

@@ -107,8 +107,9 @@ impl PendingEvidence {
     fn take_batch_evidence(&mut self, builder: &mut BatchBuilder) {
         let added = builder.take_evidence();
         if !added.ranges.is_empty() {
-            // These closures apply to all ranges of their batch, so they must not reach the later ones.
-            (self.evidence.closures).retain(|closure| matches!(closure, Closure::Retired { .. }));
+            // The other closures apply to all ranges of their batch, so they must not reach the later ones.
+            (self.evidence.closures)
+                .retain(|closure| matches!(closure, Closure::Retired { .. } | Closure::Interrupted { .. }));
         }
         self.evidence.ranges.extend(added.ranges);
         self.evidence.assumptions.extend(added.assumptions);

@@ -5,3 +5,5 @@
 - **Cause.** Not established. Probably the state of resent files reports the gap again.
 - **Still open.** No fix was attempted, for lack of time.
 - **Test.** `faults/files/test_late_file_before_withdrawal.py`.
+
+Closed by [the deletion of the gap marks](../../design/deleted-gap-marks.md).

@@ -6,3 +6,5 @@
 - **Fix.** None; there was no time to build one. Dropping the defects of a file without new records would also hide a real restart that only the merged file shows.
 - **Cost.** None.
 - **Test.** `faults/files/test_merged_files_numbered_from_zero.py`, which fails.
+
+Closed by [the deletion of the gap marks](../../design/deleted-gap-marks.md).

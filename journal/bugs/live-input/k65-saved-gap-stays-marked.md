@@ -12,3 +12,5 @@
 - **Test.** The cases `gap-partly-withdrawn` and `300-gaps` in `faults/known/test_known_marks.py`; the seeded test in `crates/splitpath-source/tests/files/marks.rs`.
 - **Examined, not run.** Merging the live gaps beyond 32 that mark the same intervals, as for files, is unsound. Only the ledger knows which listed gaps a file has retracted, by the digests
   of their bounds. A merged gap has other bounds, so its parts would be retracted again, which cancels the marks of real losses. A higher limit only moves the fault.
+
+Closed by [the deletion of the gap marks](../../design/deleted-gap-marks.md).

@@ -7,3 +7,5 @@
   Both cannot retract it: a file's retraction is recorded in the ledger, and a takeover's in the position, and a second retraction would cancel the mark of a real loss.
 - **Cost.** None. Withdraw the range, and send it again.
 - **Test.** `faults/live/test_filled_downtime.py`, which fails.
+
+Closed by [the deletion of the gap marks](../../design/deleted-gap-marks.md).

@@ -6,3 +6,5 @@
 - **Fix.** Not tried. The fix of N735 stays, because that bug was an unmarked loss.
 - **Cost.** None.
 - **Test.** `faults/live/test_export_moves_beside_other_router.py`, which fails.
+
+Closed by [the deletion of the gap marks](../../design/deleted-gap-marks.md).

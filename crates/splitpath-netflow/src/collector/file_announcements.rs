@@ -339,11 +339,6 @@ impl FileAnnouncements {
         self.open_sessions.get_or_insert_default();
     }
 
-    /// Returns the domain of each session of the current file, with its first and last message.
-    pub fn iter_file_bounds(&self) -> impl Iterator<Item = (u32, [MessageSummary; 2])> {
-        (self.open_sessions.iter().flatten()).map(|(key, open)| (key.domain, [open.first, open.last]))
-    }
-
     /// Prepares the segments for a link that has counted none of their records.
     pub fn adopt_segments(&mut self) {
         for segment in self.segments.values_mut().flatten() {

@@ -1,11 +1,11 @@
-//! Continues the marks of silent domains and renamed interfaces when a link changes between live input and files.
+//! Continues the marks of renamed interfaces when a link changes between live input and files, and those of silent domains
+//! if one of the two has another collector's rows.
 
 use super::findings::AnnouncedName;
 use super::mark_set::MarkSet;
 use super::monitor::{DomainCoverage, MIN_INITIAL_STEADY_COUNT, MIN_SILENT_COUNT, MIN_STEADY_COUNT};
 use super::options::CoverageOptions;
 use crate::ExportDomain;
-use crate::file_gaps::FileGaps;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_record::{AlarmKind, DatedQuality, SequenceSet};
@@ -111,6 +111,10 @@ impl<'a> DomainMatcher<'a> {
             }),
             domains,
         }
+    }
+
+    fn has_rows(&self) -> bool {
+        self.domains.iter().any(|(key, domain)| domain.may_have_rows(*key))
     }
 
     fn may_be_equal(&self, previous: ExportDomain, current: ExportDomain) -> bool {
@@ -266,6 +270,12 @@ impl InheritedFaults {
                 let key = fault.domain;
                 let iter_unique = || (matcher.iter_matches(key)).filter(|(key, _)| matcher.count_origins(*key) == 1);
                 let intervals = match fault.cause {
+                    // The proof follows a stream from one input with messages to the next.
+                    FaultCause::Silence { .. }
+                        if key.id != 0 && fault.marks.intervals.is_empty() && !matcher.has_rows() =>
+                    {
+                        link_intervals.is_empty().then(SequenceSet::default)
+                    }
                     FaultCause::Silence { since_interval } => fault
                         .find_silence_marks(since_interval, &matcher, &link_intervals)
                         .filter(|_| fault.return_interval.is_some() || !options.is_retired(key)),
@@ -283,20 +293,6 @@ impl InheritedFaults {
             });
             !faults.is_empty()
         });
-    }
-
-    /// Ends the silence of a router that shares its domain id, once the files of `gaps` have a sequence for each router.
-    pub fn apply_sequences(&mut self, gaps: &FileGaps) {
-        for (previous, faults) in &mut self.0 {
-            for fault in faults.iter_mut().filter(|fault| !fault.is_unconfirmed) {
-                let id = fault.domain.id;
-                if let sequence_count @ 2.. = previous.domains.iter().filter(|key| key.id == id).count() {
-                    let time_ms = gaps.find_concurrency_start(id, sequence_count, previous.next_interval * INTERVAL_MS);
-                    let interval = time_ms.map(|time_ms| time_ms / INTERVAL_MS);
-                    fault.return_interval = interval.into_iter().chain(fault.return_interval).min();
-                }
-            }
-        }
     }
 
     pub fn remove_intervals(&mut self, withdrawn: &SequenceSet) {

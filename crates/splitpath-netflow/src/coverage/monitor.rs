@@ -1,4 +1,5 @@
-//! Marks a link's intervals for silent exporters, unknown interfaces and renamed interfaces, and lifts those marks.
+//! Marks a link's intervals for unknown interfaces, renamed interfaces and the silent exporters of another collector's rows,
+//! and lifts those marks. The proof marks the silence of IPFIX and NetFlow.
 //!
 //! It compares sets of intervals and has no clock, so a backlog, or files in any order, give the same marks as live
 //! input. See journal/design/silent-exporters.md for the thresholds.
@@ -10,7 +11,7 @@ use super::missing_directions::MissingDirections;
 use super::options::CoverageOptions;
 use super::record_spans::RecordSpans;
 use super::withdrawn_silences::WithdrawnSilences;
-use crate::{Collector, ExportDomain};
+use crate::ExportDomain;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{AlarmKind, DatedQuality, ExportStream, SequenceSet, SourceQuality};
@@ -75,6 +76,9 @@ pub(super) struct DomainCoverage {
     interfaces: BTreeMap<u32, InterfaceIdentity>,
     #[serde(with = "splitpath_record::since_v4")]
     pub record_spans: RecordSpans,
+    /// Its latest records have come in messages with sequence numbers.
+    #[serde(with = "splitpath_record::since_v5")]
+    has_messages: bool,
 }
 
 /// The state of one link. It must be saved together with the marks that `apply_findings` returns.
@@ -131,11 +135,11 @@ impl CoverageMonitor {
             let names = findings.0.get(key)?.interface_names.values().flatten();
             names.map(|name| name.interval).max()
         });
-        // `exporters retire` could not lift a mark of this tap, so it adds none where the proof has one.
-        let adds_silences = findings.0.values().any(|domain| domain.has_rows);
+        let has_rows = findings.0.values().any(|domain| domain.has_rows);
         for key in keys {
             let (mut intervals, silent_since) = self.find_silences(key, &link_intervals, options.is_retired(key));
-            if !adds_silences {
+            // Only the marks of an earlier release remain to be lifted.
+            if !has_rows || !self.domains[&key].may_have_rows(key) {
                 intervals = intervals.intersection(&self.domains[&key].silence_marks.intervals);
             }
             let own_findings = findings.0.remove(&key).unwrap_or_default();
@@ -335,6 +339,9 @@ impl CoverageMonitor {
             self.withdrawn_silences
                 .add_received_intervals(key.id, &received_intervals);
             domain.record_spans.merge_with(&findings.record_spans);
+            if !findings.traffic.is_empty() {
+                domain.has_messages = !findings.has_rows;
+            }
             let directions = &mut self.missing_directions;
             domain.add_traffic(&findings.traffic, &mut directions.unstated_intervals, changes);
             for (known, added) in directions
@@ -451,34 +458,12 @@ impl CoverageMonitor {
     }
 }
 
-impl Collector {
-    /// Tells the monitor which routers with equal domain ids the sequence numbers of the files show.
-    pub fn apply_file_sequences(&mut self) {
-        self.coverage_monitor.inherited_faults.apply_sequences(&self.file_gaps);
-        // Files name no router, so a second process stands for the time in which both have sent files.
-        let domains = &mut self.coverage_monitor.domains;
-        for key in Vec::from_iter(
-            domains
-                .keys()
-                .copied()
-                .filter(|key| (key.exporter, key.process_index) == (None, 0)),
-        ) {
-            let [possible, certain] = self.file_gaps.find_shared_intervals(key.id);
-            let carried = certain.intersection(&domains[&key].carried_intervals);
-            let second_key = ExportDomain {
-                process_index: 1,
-                ..key
-            };
-            if !carried.is_empty() || domains.contains_key(&second_key) {
-                let second = domains.entry(second_key).or_default();
-                second.received_intervals = second.received_intervals.union(&possible);
-                second.carried_intervals = second.carried_intervals.union(&carried);
-            }
-        }
-    }
-}
-
 impl DomainCoverage {
+    /// Rows have the domain id 0. The state of 0.4.0 does not tell more.
+    pub fn may_have_rows(&self, key: ExportDomain) -> bool {
+        key.id == 0 && !self.has_messages
+    }
+
     pub fn has_name_since(&self, index: u32, interval: u64) -> bool {
         (self.interfaces.get(&index)).is_some_and(|identity| identity.current.interval >= interval)
     }

@@ -127,7 +127,7 @@ fn is_unmatched_session<'a>(
 pub fn report_unseen_message(collector: &Collector, exporter: Exporter, bytes: &[u8], output: &mut dyn Output) {
     let quality = SourceQuality {
         listening_gaps: 1,
-        ..SourceQuality::default()
+        ..SourceQuality::new_mark()
     };
     let cause = format!("messages of {exporter} reached only the standby");
     let time_ms = ExportMessage::parse(bytes).ok().and_then(|message| {

@@ -3,11 +3,9 @@
 //! [`ExportProgress`] is saved with every batch, and says how far each exporter's messages are read. A process with
 //! another spool builds a [`Handover`] from it, which tells the saved messages in that spool from the new ones.
 
-mod address_change;
 mod checkpoint;
 mod final_options;
 mod forwarding;
-mod input_transitions;
 mod last_messages;
 mod message_status;
 mod overlap;
@@ -18,16 +16,14 @@ mod resumption;
 mod running_totals;
 mod session_progress;
 mod session_state;
-mod succession;
 mod text_gaps;
 mod text_stream;
+mod unscaled_predecessors;
 
 pub use checkpoint::DecoderCheckpoint;
 pub use final_options::FinalOptions;
 pub(crate) use final_options::SequenceOptions;
 pub use forwarding::MissedMessageFinder;
-pub(crate) use input_transitions::MAX_TRANSITION_MS;
-pub use input_transitions::{FileEnds, InputTransitions};
 pub use message_status::{MessageStatus, report_unseen_message};
 pub use overlap::{AnchorSearch, Handover, HandoverBounds};
 pub use piped_streams::PipedStreams;

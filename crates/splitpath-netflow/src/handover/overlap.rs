@@ -8,15 +8,14 @@ use super::checkpoint::{DecoderCheckpoint, FlowAddresses};
 use super::message_status::{MessageStatus, find_message_status, report_unseen_message};
 use super::pending_data::DetachedSets;
 use super::progress::ExportProgress;
-use super::resumption::MessageNumber;
 use super::running_totals::{discard_flows, has_totals, mark_flows_unknown, mark_totals_unknown};
 use super::session_progress::{
     MAX_ARRIVAL_DIFFERENCE_MS, MessageDigest, SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
 use super::session_state::{adopt_newer_announcements, complete_session_state, has_newer_names, restore_session_state};
-use super::succession::retract_marks;
 use crate::evidence::ApplicationNames;
 use crate::message::ExportMessage;
+use crate::output::report_mark;
 use crate::sequence::{MessageSummary, SequenceTracker};
 use crate::session_table::SessionKey;
 use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
@@ -37,7 +36,6 @@ struct DiscardingOutput<'a> {
     /// `records` only follows the message. Otherwise that is not, or not wholly, saved.
     is_saved: bool,
     has_gap: bool,
-    has_loss: bool,
 }
 
 impl RecordOutput for DiscardingOutput<'_> {
@@ -70,9 +68,7 @@ impl RecordOutput for DiscardingOutput<'_> {
 
 impl Output for DiscardingOutput<'_> {
     fn report_defect(&mut self, defect: &Defect) {
-        let quality = defect.to_quality();
-        self.has_gap |= quality.sequence_gaps > 0;
-        self.has_loss |= quality.has_loss();
+        self.has_gap |= defect.to_quality().sequence_gaps > 0;
     }
 }
 
@@ -524,7 +520,7 @@ impl Handover {
     /// Removes the data that waits in `collector` from before the handover. Another process may have saved it, and the
     /// saved templates would release it.
     pub fn detach_pending_sets(&mut self, collector: &mut Collector) {
-        collector.finalize_gaps();
+        collector.discard_gaps(u64::MAX);
         for key in collector.sessions.list_keys(|entry| entry.session.pending_bytes > 0) {
             let session = &mut collector.sessions.entries[&key].session;
             let mut sets = DetachedSets::default();
@@ -561,11 +557,10 @@ impl Handover {
         {
             self.detached_sets.remove(&key);
             sets.attach_to_session(&mut entry.session);
-            retract_marks(
-                saved.get_pending_loss().filter(|_| is_complete),
-                "this tap has the data that was waiting in the previous one",
-                output,
-            );
+            if let Some(loss) = saved.get_pending_loss().filter(|_| is_complete) {
+                let cause = "this tap has the data that was waiting in the previous one";
+                report_mark(loss.quality.to_retraction(), cause, loss.time_ms, output);
+            }
             saved.pending_summary = None;
             // The next takeover reports the loss again.
             if let Some(session) = progress.sessions.get_mut(&inherited.key) {
@@ -770,15 +765,7 @@ impl Handover {
             self.complete_inherited_state(index, collector, (exporter, &message, received_ms));
         }
         let records = (&mut *output as &mut dyn RecordOutput, !is_split && !is_missed);
-        let expected = self.follow_message(collector, (exporter, bytes, received_ms), &message, index, records);
-        if let Some(session) = index
-            .map(|index| &mut self.sessions[index])
-            .filter(|session| session.anchor.is_some())
-        {
-            for resumption in &mut session.saved.resumptions {
-                resumption.follow_message(&message, expected, output);
-            }
-        }
+        self.follow_message(collector, (exporter, bytes, received_ms), &message, index, records);
         let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
         if (self.bounds.is_standby || has_two_copies && matches!(exporter, Exporter::Tcp(_)))
             && !is_for_standby
@@ -793,7 +780,6 @@ impl Handover {
     }
 
     /// Decodes a message that precedes the new ones. Its gaps are no loss, and `records` only follows it if `is_saved`.
-    /// Returns the number after the previous message, unless input between the two is lost or invalid.
     fn follow_message(
         &mut self,
         collector: &mut Collector,
@@ -801,25 +787,25 @@ impl Handover {
         message: &ExportMessage,
         index: Option<usize>,
         (records, is_saved): (&mut dyn RecordOutput, bool),
-    ) -> Option<MessageNumber> {
+    ) {
         let inherited = index.map(|index| &self.sessions[index]);
         let has_successor = inherited.is_some_and(|session| session.successor.is_some());
         let pending_summary = inherited
             .and_then(|session| session.saved.pending_summary)
             .filter(|_| !has_successor && is_saved);
         let discarded = &mut DiscardingOutput::default();
-        let session_key = collector.select_session((exporter, message, received_ms), discarded)?;
+        let Some(session_key) = collector.select_session((exporter, message, received_ms), discarded) else {
+            return;
+        };
         let session = collector.open_session(session_key, discarded).0;
         if !has_successor {
             self.following_keys.insert(session_key);
         } else if session.pending_bytes > 0 {
             // The message could release new data, which would be discarded with its own.
-            return None;
+            return;
         }
         let continued_sequence = has_successor.then(|| session.sequence.clone());
         let is_first_message = session.sequence.get_newest().is_none();
-        let is_consecutive =
-            session.sequence.measure_distance(message) == Some(0) && session.sequence.get_oldest_gap_ms().is_none();
         let is_recent = |newest: MessageSummary| message.time.unix_ms < newest.time.unix_ms + RETAINED_OVERLAP_MS;
         let has_gap = match session.sequence.measure_distance(message) {
             Some(distance) => distance > 0,
@@ -828,7 +814,6 @@ impl Handover {
         if has_gap {
             records.follow_gap();
         }
-        let expected = MessageNumber::after_settled(&session.sequence).filter(|_| is_consecutive);
         let sets = self.detached_sets.remove(&session_key);
         if let Some(sets) = sets.filter(|_| pending_summary.is_some()) {
             sets.attach_to_session(session);
@@ -862,7 +847,6 @@ impl Handover {
         if let Some(table) = inherited_table {
             collector.interim_table = table;
         }
-        expected.filter(|_| !discarded.has_loss && !lacks_records)
     }
 
     fn decode_deferred_messages(
@@ -979,7 +963,9 @@ impl Handover {
         // a standby, is the same destination.
         let has_same_numbering = !self.bounds.is_standby && saved.sequence.measure_distance(message).is_some();
         let cause = if inherited.anchor.is_none() && !has_same_numbering {
-            return saved.report_listening_gap(&inherited.key, received_ms.min(self.end_ms), false, output);
+            // The numbers of another destination can continue the saved ones by chance, so the proof cannot judge them.
+            let is_marked = self.bounds.is_standby || !saved.has_counting_numbers(&inherited.key);
+            return saved.count_listening_gap(&inherited.key, received_ms.min(self.end_ms), is_marked, output);
         } else if !has_state {
             format!("the previous tap saved no options of {exporter}, so its sampling rate may be missing")
         } else if is_reordered && inherited.anchor.is_some() && has_totals(collector, session_key) {
@@ -989,7 +975,7 @@ impl Handover {
         };
         let quality = SourceQuality {
             listening_gaps: 1,
-            ..SourceQuality::default()
+            ..SourceQuality::new_mark()
         };
         saved.report_loss(quality, &cause, received_ms.min(saved.received_ms)..received_ms, output);
     }

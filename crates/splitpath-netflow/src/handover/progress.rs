@@ -1,24 +1,24 @@
 //! How far each exporter's messages are read, in terms that do not depend on one spool.
 
 use super::forwarding::{FillableGaps, list_fillable_gaps};
-use super::input_transitions::LiveSequences;
 use super::message_status::{MessageStatus, find_message_status};
 use super::pending_data::PendingSummary;
-use super::resumption::{MarkingOutput, MessageNumber};
 use super::running_totals::has_totals;
 use super::session_progress::{
-    MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, SenderKey, SessionProgress, compute_digest,
+    CLOSED_SESSION_LIFETIME_MS, MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, SESSION_LIFETIME_MS, SenderKey,
+    SessionProgress, compute_digest,
 };
 use super::session_state::encode_session_state;
-use super::succession::report_mark;
 use super::text_gaps::TextGaps;
 use super::text_stream::TEXT_STREAM_KEY;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage, is_other_protocol};
+use crate::output::report_mark;
 use crate::profile::ExporterProfile;
+use crate::removed_marks::LiveSequences;
 use crate::sequence::SequenceTracker;
 use crate::{ClockStep, Collector, Defect, DefectKind, Exporter, Output};
 use serde::{Deserialize, Serialize};
-use splitpath_record::SourceQuality;
+use splitpath_record::{Closure, SourceQuality, UntilV4};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
@@ -38,7 +38,7 @@ pub struct ExportProgress {
     pub(super) drained_ms: u64,
     /// The event times of the data that is read but waits for its template or options.
     pending_times_ms: Option<Range<u64>>,
-    /// The expired sessions that were neither closed nor replaced. Their origin's next message shows an outage.
+    /// Only 0.4.0 adds any: those that have expired without a successor. See `list_last_messages`.
     #[serde(with = "splitpath_record::since_v4")]
     pub(super) expired_sessions: Vec<(SenderKey, SessionProgress)>,
     /// Running totals were counted up to this export time, or up to this end if they came as text.
@@ -55,7 +55,7 @@ pub struct ExportProgress {
     #[serde(with = "splitpath_record::since_v4")]
     pub(super) fillable_gaps: FillableGaps,
     #[serde(with = "splitpath_record::since_v4")]
-    pub(super) live_sequences: LiveSequences,
+    live_sequences: UntilV4<LiveSequences>,
 }
 
 impl ExportProgress {
@@ -89,12 +89,6 @@ impl ExportProgress {
             let cause = "piped records precede counted ones of their flows, so they may count twice";
             report_mark(SourceQuality::new_mark(), cause, time_ms, output);
         }
-        if selection.is_new {
-            self.record_start(collector, selection.key);
-            self.restore_expired_sessions(&key);
-        } else if !self.sessions.contains_key(&key) {
-            self.expired_sessions.retain(|(other, _)| !other.has_same_origin(&key));
-        }
         // The entry follows its session to a new port or connection.
         if let Some(exporter) = selection.previous_transport.filter(|previous| *previous != exporter)
             && let Entry::Occupied(entry) = self.sessions.entry(SenderKey { exporter, ..key })
@@ -104,13 +98,13 @@ impl ExportProgress {
             self.sessions.insert(key, session);
         }
         if selection.is_new || !self.sessions.contains_key(&key) {
-            self.mark_predecessors(key, (&message, received_ms), collector, output);
-        }
-        if selection.is_new {
-            self.mark_address_change(key, &message, collector, output);
+            // The ranges of the new session show what the others lack, so the watermark need not wait for those.
+            (self.sessions.iter_mut())
+                .filter(|(other, session)| other.has_same_origin(&key) && session.has_counting_numbers(other))
+                .for_each(|(_, session)| session.unproven_until_ms = None);
         }
         if selection.has_new_rates {
-            self.mark_unscaled_predecessors(selection.key, exporter, &message, collector, output);
+            self.mark_unscaled_predecessors((selection.key, key), &message, collector, output);
         }
         self.report_unscaled_predecessors(&key, message.time.unix_ms, output);
         if self.sessions.len() >= MAX_SESSION_COUNT
@@ -120,23 +114,15 @@ impl ExportProgress {
             self.sessions.remove(&oldest_key);
         }
         let session = self.sessions.entry(key).or_default();
-        let is_unproven = if session.unproven_until_ms.is_some() && session.constant_sequence == Some(message.sequence)
+        // A reordered IPFIX message without records has the number of the first one with records.
+        if session.constant_sequence == Some(message.sequence)
+            && (selection.has_records || selection.is_new)
+            && (message.has_data() || message.time.unix_ms > session.get_newest_export_ms())
+            && session.unproven_until_ms.is_some()
         {
-            // A reordered IPFIX message without records has the number of the first one with records.
-            (selection.has_records || selection.is_new)
-                && (message.has_data() || message.time.unix_ms > session.get_newest_export_ms())
-        } else {
-            // The collector has not compared the message with the last one that this link has read.
-            (selection.is_new || session.is_omitted)
-                && !session.is_closed
-                && session.sequence.measure_distance(&message) != Some(0)
-        };
-        if is_unproven && session.sequence.get_newest().is_some() {
-            session.mark_until_message(&key, (&message, received_ms), output);
+            session.report_listening_gap(&key, received_ms, output);
         }
-        session.retract_succession(|succession| message.time.unix_ms >= succession.export_ms, output);
-        session.retract_listening_gaps(&message, output);
-        session.check_address_change(&message, output);
+        session.retract_unscaled_mark(message.time.unix_ms, output);
         session.add_message(&message, compute_digest(bytes), received_ms);
     }
 
@@ -146,12 +132,10 @@ impl ExportProgress {
     }
 
     /// Records that `exporter` has closed its connection. Must precede `Collector::close_exporter`.
-    pub fn close_exporter(&mut self, exporter: Exporter, collector: &Collector, output: &mut dyn Output) {
+    pub fn close_exporter(&mut self, exporter: Exporter, collector: &Collector) {
         self.update_sequences(collector);
-        self.record_ends(|key| key.exporter == exporter);
         for (_, session) in self.sessions.iter_mut().filter(|(key, _)| key.exporter == exporter) {
             session.is_closed = true;
-            session.retract_succession(|succession| succession.is_initial, output);
         }
     }
 
@@ -261,41 +245,27 @@ impl ExportProgress {
             .filter(|(_, session)| !session.is_inherited || started_ms > self.drained_ms);
         for key in Vec::from_iter(interrupted.map(|(key, _)| *key)) {
             self.require_proof(&key, started_ms);
-            // The collector reports an interrupted IPFIX stream, and the next session extends that mark.
+            // The collector reports an interrupted IPFIX stream.
             if key != TEXT_STREAM_KEY
                 && !matches!(key.exporter, Exporter::Udp(_))
                 && let Some(session) = self.sessions.get_mut(&key).filter(|session| !session.is_inherited)
             {
-                session.unproven_until_ms = None;
+                session.has_listening_gap |= session.unproven_until_ms.take().is_some();
             }
         }
     }
 
-    /// Reports the gaps before resumptions that are overdue at `now_ms`, so that another spool can retract them. Must
-    /// precede `Collector::expire_pending_sets`, which reports the other gaps.
-    pub fn report_missed_messages(&mut self, collector: &mut Collector, now_ms: u64, output: &mut dyn Output) {
-        self.mark_repeated_totals(collector, output);
-        for key in collector
-            .sessions
-            .list_keys(|entry| entry.session.sequence.get_oldest_gap_ms().is_some())
-        {
-            let entry = &collector.sessions.entries[&key];
-            let first_missed = MessageNumber::after_settled(&entry.session.sequence);
-            if let Some(sender_key) = SenderKey::from_entry(&key, entry)
-                && let Some(progress) = self.sessions.get_mut(&sender_key)
-                && let Some(resumption) = progress
-                    .resumptions
-                    .last_mut()
-                    .filter(|last| last.first_missed == first_missed)
-            {
-                let output = &mut MarkingOutput {
-                    mark: &mut resumption.mark,
-                    output,
-                };
-                let (session, mut context) = collector.open_session(key, output);
-                session.report_gaps(now_ms, 0, &mut context);
-            }
-        }
+    /// Returns a closure for each session that has had no message since a time in which no tap listened. Unless `is_final`,
+    /// it omits those for which the watermark still waits.
+    pub fn list_interruptions(&self, is_final: bool) -> Vec<Closure> {
+        let interrupted = self.sessions.iter().filter(|(key, session)| {
+            session.has_listening_gap || is_final && session.unproven_until_ms.is_some() && **key != TEXT_STREAM_KEY
+        });
+        Vec::from_iter(interrupted.map(|(key, session)| Closure::Interrupted {
+            address: key.exporter.get_address(),
+            domain: key.domain,
+            export_ms: session.get_newest_export_ms(),
+        }))
     }
 
     /// Records that all input before `drained_ms` is read, and reports the listening gaps that `watermark_ms` has
@@ -309,7 +279,7 @@ impl ExportProgress {
             let gap_start_ms = session.estimate_event_times(session.received_ms..until_ms).start;
             if watermark_ms > gap_start_ms && drained_ms >= until_ms + MIN_PROOF_TIMEOUT_MS {
                 session.unproven_until_ms = None;
-                session.report_listening_gap(key, until_ms, true, output);
+                session.report_listening_gap(key, until_ms, output);
             } else {
                 watermark_ms = watermark_ms.min(gap_start_ms);
             }
@@ -318,21 +288,30 @@ impl ExportProgress {
         watermark_ms
     }
 
-    /// Reports the listening gaps that are still not disproved when the input ends. `is_retractable` requires that a live
-    /// run saves the defects of `output`.
-    pub fn report_listening_gaps(&mut self, is_retractable: bool, output: &mut dyn Output) {
+    /// Removes the sessions whose lifetime has ended at `drained_ms`.
+    fn expire_sessions(&mut self, drained_ms: u64) {
+        self.expired_sessions.clear();
+        self.sessions.retain(|_, session| {
+            let lifetime_ms = if session.is_closed {
+                CLOSED_SESSION_LIFETIME_MS
+            } else {
+                SESSION_LIFETIME_MS
+            };
+            session.unproven_until_ms.is_some() || drained_ms < session.received_ms + lifetime_ms
+        });
+    }
+
+    /// Reports the listening gaps that are still not disproved when the input ends.
+    pub fn report_listening_gaps(&mut self, output: &mut dyn Output) {
         for (key, session) in &mut self.sessions {
             if let Some(until_ms) = session.unproven_until_ms.take() {
-                session.report_listening_gap(key, until_ms, is_retractable, output);
+                session.report_listening_gap(key, until_ms, output);
             }
         }
     }
 
     /// Declares that another spool's collector continues. The data that waited in the previous one is reported as lost.
     pub(super) fn inherit_sessions(&mut self, output: &mut dyn Output) {
-        for (_, session) in &mut self.expired_sessions {
-            session.is_inherited = true;
-        }
         for (SenderKey { exporter, .. }, session) in &mut self.sessions {
             session.is_inherited = true;
             // This spool saves what it has of the missed messages, so no third one may.
@@ -350,7 +329,7 @@ impl ExportProgress {
         if let Some(session) = self
             .sessions
             .get_mut(key)
-            .filter(|session| !session.is_closed && !session.is_replaced() && !has_successor)
+            .filter(|session| !session.is_closed && !has_successor)
         {
             session.unproven_until_ms = session.unproven_until_ms.max(Some(until_ms));
             session.interrupted_until_ms = session.unproven_until_ms;
@@ -385,7 +364,7 @@ impl ExportProgress {
 
     /// Reports all that a live tap still waits for, because another kind of source moves the watermark.
     pub fn report_open_losses(&mut self, output: &mut dyn Output) {
-        self.report_listening_gaps(false, output);
+        self.report_listening_gaps(output);
         self.report_sequence_gaps(|_| true, output);
         if let time_ms @ Some(_) = self.pending_times_ms.take() {
             output.report_defect(&Defect {
@@ -417,7 +396,6 @@ impl ExportProgress {
     pub fn merge_with(&mut self, other: &Self) -> bool {
         let encode_without_history = |mut progress: Self| {
             progress.expired_sessions.clear();
-            progress.live_sequences = LiveSequences::default();
             progress.text_gaps.remove_earlier_runs();
             (progress.totals_until_ms, progress.is_from_standby) = (0, false);
             for session in progress.sessions.values_mut() {
@@ -432,12 +410,6 @@ impl ExportProgress {
         }
         self.totals_until_ms = self.totals_until_ms.max(other.totals_until_ms);
         self.is_from_standby |= other.is_from_standby;
-        self.live_sequences.merge_with(&other.live_sequences);
-        for expired in &other.expired_sessions {
-            if self.expired_sessions.iter().all(|(key, _)| *key != expired.0) {
-                self.expired_sessions.push(expired.clone());
-            }
-        }
         for (session, other) in self.sessions.values_mut().zip(other.sessions.values()) {
             session.first_export_ms = session.first_export_ms.min(other.first_export_ms);
             for resumption in session
@@ -518,9 +490,7 @@ impl ExportProgress {
 
     pub fn apply_clock_step(&mut self, step: ClockStep) {
         step.shift_time(&mut self.drained_ms);
-        self.live_sequences.apply_clock_step(step);
-        let expired = self.expired_sessions.iter_mut().map(|(_, session)| session);
-        for session in self.sessions.values_mut().chain(expired) {
+        for session in self.sessions.values_mut() {
             // The messages of an inherited session have arrived by the clock of another host.
             if !session.is_inherited {
                 let times_ms = session.sequence.iter_gap_times().chain(&mut session.pending_since_ms);

@@ -1,11 +1,9 @@
 //! The messages that a process missed before it began to read a session, and that another spool may still save.
 
-use super::succession::retract_marks;
 use crate::message::ExportMessage;
 use crate::sequence::{MessageSummary, SequenceTracker};
-use crate::{Defect, DefectKind, Output, RecordOutput};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{DatedQuality, Record, SourceQuality};
+use splitpath_record::{DatedQuality, UntilV4};
 
 /// Orders the messages of a session. The time guards against numbers that wrap or restart.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,11 +18,6 @@ impl MessageNumber {
             sequence: message.sequence,
             export_ms: message.time.unix_ms,
         }
-    }
-
-    /// Returns the lowest number that can follow the messages of `sequence` before its first open gap.
-    pub fn after_settled(sequence: &SequenceTracker) -> Option<Self> {
-        Some(Self::after_message(sequence, sequence.get_settled()?))
     }
 
     pub fn after_message(sequence: &SequenceTracker, previous: MessageSummary) -> Self {
@@ -48,32 +41,21 @@ pub(super) struct Resumption {
     pub first_missed: Option<MessageNumber>,
     pub first_read: MessageNumber,
     pub received_ms: u64,
-    /// The report of the missed messages, for as long as it may be retracted.
-    pub mark: Option<DatedQuality>,
-    /// The spool that has taken over has saved the first of them.
-    pub is_being_saved: bool,
-    /// The listening gaps that were reported for the missed messages, before `first_read` arrived.
+    mark: UntilV4<Option<DatedQuality>>,
+    is_being_saved: UntilV4<bool>,
     #[serde(with = "splitpath_record::since_v4")]
-    pub listening_marks: Vec<DatedQuality>,
+    listening_marks: UntilV4<Vec<DatedQuality>>,
 }
 
 impl Resumption {
-    /// Follows a `message` of the spool that has taken over, and retracts the mark once all missed ones are saved.
-    /// `expected` is the number after the previous message, or `None` if input between the two is lost or invalid.
-    pub fn follow_message(
-        &mut self,
-        message: &ExportMessage,
-        expected: Option<MessageNumber>,
-        output: &mut dyn Output,
-    ) {
-        let number = MessageNumber::from_message(message);
-        if self.has_missed(number) {
-            self.is_being_saved = expected == self.first_missed || self.is_being_saved && expected.is_some();
-        } else if number.sequence == self.first_read.sequence {
-            let marks = self.listening_marks.drain(..).chain(self.mark.take());
-            if self.is_being_saved && expected.is_some() {
-                retract_marks(marks, "the messages that the previous tap missed are now saved", output);
-            }
+    pub fn new(first_missed: Option<MessageNumber>, first_read: MessageNumber, received_ms: u64) -> Self {
+        Self {
+            first_missed,
+            first_read,
+            received_ms,
+            mark: <_>::default(),
+            is_being_saved: <_>::default(),
+            listening_marks: <_>::default(),
         }
     }
 
@@ -81,34 +63,5 @@ impl Resumption {
         self.first_missed.is_some_and(|first| first.is_up_to(number))
             && number.is_up_to(self.first_read)
             && number.sequence != self.first_read.sequence
-    }
-}
-
-/// Passes gaps to `output`. Makes the first one retractable, and keeps it in `mark`.
-pub(super) struct MarkingOutput<'a> {
-    pub mark: &'a mut Option<DatedQuality>,
-    pub output: &'a mut dyn Output,
-}
-
-impl RecordOutput for MarkingOutput<'_> {
-    fn emit_record(&mut self, record: &Record) {
-        self.output.emit_record(record);
-    }
-}
-
-impl Output for MarkingOutput<'_> {
-    fn report_defect(&mut self, defect: &Defect) {
-        let Some(time_ms) = defect.time_ms.clone().filter(|_| self.mark.is_none()) else {
-            return self.output.report_defect(defect);
-        };
-        let quality = SourceQuality {
-            loss_marks: 1,
-            ..defect.to_quality()
-        };
-        *self.mark = Some(DatedQuality { time_ms, quality });
-        self.output.report_defect(&Defect {
-            kind: DefectKind::Loss(&quality),
-            ..defect.clone()
-        });
     }
 }

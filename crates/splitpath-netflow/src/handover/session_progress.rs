@@ -1,10 +1,11 @@
 //! How far the messages of one session are read, and which of them the reader never had.
 
-use super::address_change::AddressChange;
 use super::pending_data::PendingSummary;
 use super::resumption::{MessageNumber, Resumption};
-use super::succession::{Succession, report_mark, retract_marks};
+use super::text_stream::TEXT_STREAM_KEY;
+use super::unscaled_predecessors::UnscaledMark;
 use crate::message::ExportMessage;
+use crate::removed_marks::{AddressChange, Succession};
 use crate::sequence::SequenceTracker;
 use crate::session::Session;
 use crate::session_table::{SessionEntry, SessionKey};
@@ -12,7 +13,7 @@ use crate::{Defect, DefectKind, Exporter, Output};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{DatedQuality, SourceQuality};
+use splitpath_record::{DatedQuality, SourceQuality, UntilV4};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,8 +31,6 @@ const RECENT_MESSAGE_COUNT: usize = 8;
 /// The header and the first records identify a message.
 const DIGESTED_BYTES: usize = 128;
 const MAX_RESUMPTION_COUNT: usize = 4;
-/// Further listening gaps between two messages cannot be retracted.
-const MAX_LISTENING_MARK_COUNT: usize = 4;
 
 pub(super) type MessageDigest = [u8; 6];
 
@@ -110,12 +109,10 @@ pub(super) struct SessionProgress {
     /// From `encode_session_state`, or empty.
     #[serde(with = "super::session_state::versioned_state")]
     pub state: Bytes,
-    /// Present while a new session may have replaced this one.
     #[serde(with = "splitpath_record::since_v4")]
-    pub succession: Option<Succession>,
-    /// Present while a session at another address may have replaced this one.
+    succession: UntilV4<Option<Succession>>,
     #[serde(with = "splitpath_record::since_v4")]
-    pub address_change: Option<AddressChange>,
+    address_change: UntilV4<Option<AddressChange>>,
     /// The collector may have decoded later messages in a run without this link.
     #[serde(with = "splitpath_record::since_v4")]
     pub is_omitted: bool,
@@ -125,19 +122,19 @@ pub(super) struct SessionProgress {
     /// Identifies the data of `pending_since_ms`, while none of its records is emitted.
     #[serde(with = "splitpath_record::since_v4")]
     pub pending_summary: Option<PendingSummary>,
-    /// The retractable listening gaps that were reported since the latest message.
     #[serde(with = "splitpath_record::since_v4")]
-    pub listening_marks: Vec<DatedQuality>,
+    listening_marks: UntilV4<Vec<DatedQuality>>,
+    #[serde(with = "splitpath_record::since_v5")]
+    pub unscaled_mark: Option<UnscaledMark>,
+    /// No tap has listened for a while since the latest message. See `Closure::Interrupted`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub has_listening_gap: bool,
 }
 
 impl SessionProgress {
     /// Returns whether the collector's session has had the same messages.
     pub fn follows_collector(&self) -> bool {
         !self.is_inherited && !self.is_omitted
-    }
-
-    pub fn is_replaced(&self) -> bool {
-        self.succession.as_ref().is_some_and(|succession| succession.is_matched)
     }
 
     /// Returns 0 before the first `copy_sequence`.
@@ -171,19 +168,16 @@ impl SessionProgress {
             .filter(|resumption| resumption.has_missed(number))
         {
             resumption.first_read = number;
-            // The marks also cover the messages after it, which no spool may save any more.
-            resumption.mark = None;
-            resumption.listening_marks.clear();
         }
         self.first_export_ms = self.first_export_ms.min(number.export_ms);
         self.constant_sequence.take_if(|sequence| *sequence != message.sequence);
         self.recent_digests.copy_within(..RECENT_MESSAGE_COUNT - 1, 1);
         self.recent_digests[0] = digest;
         self.received_ms = received_ms;
-        self.listening_marks.clear();
         // From here on, the collector reports what the sequence numbers show.
         self.unproven_until_ms = None;
         self.interrupted_until_ms = None;
+        self.has_listening_gap = false;
         self.is_inherited = false;
         self.is_closed = false;
         self.is_omitted = false;
@@ -201,18 +195,7 @@ impl SessionProgress {
                 self.resumptions.remove(1);
             }
             let first_read = MessageNumber::from_message(message);
-            self.resumptions.push(Resumption {
-                first_missed,
-                first_read,
-                mark: None,
-                is_being_saved: false,
-                received_ms,
-                listening_marks: if has_gap {
-                    self.listening_marks.clone()
-                } else {
-                    Vec::new()
-                },
-            });
+            (self.resumptions).push(Resumption::new(first_missed, first_read, received_ms));
         }
     }
 
@@ -245,41 +228,27 @@ impl SessionProgress {
         });
     }
 
-    /// Reports that an unknown number of messages between the latest one and `until_ms` may be lost.
-    pub fn report_listening_gap(
-        &mut self,
-        key: &SenderKey,
-        until_ms: u64,
-        is_retractable: bool,
-        output: &mut dyn Output,
-    ) {
-        let is_retractable = is_retractable
-            && self.sequence.get_newest().is_some()
-            && self.listening_marks.len() < MAX_LISTENING_MARK_COUNT;
+    /// Returns whether the proof can tell from the numbers of the session `key` that messages are missing.
+    pub fn has_counting_numbers(&self, key: &SenderKey) -> bool {
+        *key != TEXT_STREAM_KEY && !self.sequence.has_constant_number()
+    }
+
+    /// Reports that input between the latest one and `until_ms` may be lost. Counting numbers leave that to the proof.
+    pub fn report_listening_gap(&mut self, key: &SenderKey, until_ms: u64, output: &mut dyn Output) {
+        self.has_listening_gap = self.has_counting_numbers(key);
+        self.count_listening_gap(key, until_ms, !self.has_listening_gap, output);
+    }
+
+    pub fn count_listening_gap(&self, key: &SenderKey, until_ms: u64, is_marked: bool, output: &mut dyn Output) {
         let SenderKey { exporter, domain, .. } = key;
         let cause =
             format!("no sequence number of {exporter}, domain {domain}, shows what was sent while no tap saved");
         let quality = SourceQuality {
             listening_gaps: 1,
-            loss_marks: is_retractable.into(),
+            loss_marks: is_marked.into(),
             ..SourceQuality::default()
         };
-        let time_ms = self.estimate_event_times(self.received_ms..until_ms);
-        report_mark(quality, &cause, time_ms.clone(), output);
-        self.listening_marks
-            .extend(is_retractable.then_some(DatedQuality { time_ms, quality }));
-    }
-
-    /// Retracts the listening gaps since the latest message, if the number of `message` directly follows that one's.
-    #[inline]
-    pub fn retract_listening_gaps(&mut self, message: &ExportMessage, output: &mut dyn Output) {
-        if !self.listening_marks.is_empty()
-            && self.constant_sequence.is_none()
-            && self.sequence.measure_distance(message) == Some(0)
-        {
-            let cause = "the sequence numbers continue after the listening gap";
-            retract_marks(self.listening_marks.drain(..), cause, output);
-        }
+        self.report_loss(quality, &cause, self.received_ms..until_ms, output);
     }
 
     pub fn estimate_event_times(&self, received_ms: Range<u64>) -> Range<u64> {

@@ -1,9 +1,9 @@
 //! The part of a session that the position carries: what an exporter announces only every few minutes.
 
 use super::session_progress::SessionProgress;
-use super::succession::report_mark;
 use crate::evidence::ApplicationNames;
 use crate::metadata::{Metadata, ProcessMetadata};
+use crate::output::report_mark;
 use crate::profile::ExporterProfile;
 use crate::sampling::{MAX_OPTIONS_INTERVAL_MS, SamplingTable};
 use crate::session::Session;

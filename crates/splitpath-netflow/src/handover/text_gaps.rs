@@ -1,8 +1,8 @@
 //! Marks the event times between the end of a piped text and the first later record of another run.
 
 use super::session_progress::{MessageDigest, compute_digest};
-use super::succession::report_mark;
 use crate::Output;
+use crate::output::report_mark;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{Assumption, ExportStream, LinkExporters, SourceQuality, StatedAssumption};

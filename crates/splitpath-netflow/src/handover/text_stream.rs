@@ -5,8 +5,8 @@
 
 use super::progress::ExportProgress;
 use super::session_progress::{MessageDigest, SenderKey};
-use super::succession::report_mark;
 use super::text_gaps::{IrregularEnd, RecordFields, TextGaps, digest_fields};
+use crate::output::report_mark;
 use crate::{Exporter, Output};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{LinkExporters, Record, SourceQuality};

@@ -1,6 +1,7 @@
 //! Knows the event times of missing files, whose counted records can still arrive. Their sequence gaps mark them until then.
 
 use crate::{Collector, ExportedRun};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 #[derive(Debug)]
@@ -16,15 +17,18 @@ pub(super) struct MissingFiles(Vec<MissingRange>);
 
 impl MissingFiles {
     pub fn from_collector(collector: &Collector) -> Self {
-        let gaps = collector.file_gaps.iter_marked_times();
-        Self(
-            gaps.map(|(domain_id, time_ms)| MissingRange {
+        let mut missing = Vec::new();
+        let entries = (collector.sessions.entries.iter()).filter(|(key, _)| key.address.is_none());
+        for (domain_id, session) in BTreeMap::from_iter(entries.map(|(key, entry)| (key.domain, &entry.session))) {
+            let gaps = collector.file_messages.iter_gaps(domain_id, &session.sequence);
+            let times_ms = gaps.filter_map(|bounds| session.estimate_gap_times(bounds));
+            missing.extend(times_ms.map(|time_ms| MissingRange {
                 domain_id,
                 time_ms,
                 read_ms: None,
-            })
-            .collect(),
-        )
+            }));
+        }
+        Self(missing)
     }
 
     pub fn add_run(&mut self, run: &ExportedRun) {

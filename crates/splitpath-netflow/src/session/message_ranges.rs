@@ -37,6 +37,7 @@ impl Session {
         waiting_set_count: usize,
         context: &mut SessionContext,
     ) {
+        self.has_ranges = true;
         let numbers = self.sequence.assign_numbers(message, start.common_number);
         let mut origin = SetOrigin {
             message,
@@ -60,6 +61,19 @@ impl Session {
             self.report_first_numbers(context);
         } else if start.has_first_flows && start.common_number.is_none() {
             self.first_flow_message = Some(message);
+        }
+    }
+
+    /// Lets the proof begin at the newest message, if a release without ranges has read it.
+    #[cold]
+    pub fn report_earlier_end(&mut self, context: &mut SessionContext) {
+        if let Some(newest) = self.sequence.get_newest()
+            && !std::mem::replace(&mut self.has_ranges, true)
+            && !newest.counts.is_incomplete
+        {
+            let (end, destination) = (self.sequence.compute_numbers(newest).end, &mut context.destination);
+            let range = MessageRange::from_message(destination.stream, end..end, newest.time.unix_ms, <_>::default());
+            destination.output.finish_message(&range, true);
         }
     }
 
@@ -140,6 +154,7 @@ impl Session {
         let range = MessageRange {
             clock_step_silence_ms: origin.clock_step_silence_ms,
             has_saved_records: std::mem::take(&mut destination.interim_table.has_repeated_total),
+            continuation_ms: self.profile.estimate_continuation_ms(),
             ..MessageRange::from_message(destination.stream, numbers, message.time.unix_ms, message.digest)
         };
         destination.output.finish_message(&range, is_complete);

@@ -72,6 +72,27 @@ fn check_refuses_each_inconsistency() {
 }
 
 #[test]
+fn version_counts_gaps_only_in_an_interval_that_the_proof_marks() {
+    for is_unproven in [true, false] {
+        let mut content = create_hour(START_MS, 100);
+        let key = (splitpath_report::Interval::from_time_ms(START_MS), 0);
+        let gaps = SourceQuality {
+            sequence_gaps: 3,
+            lost_records: 60,
+            ..SourceQuality::default()
+        };
+        content.source_quality.insert(key, gaps);
+        content.derived_marks.extend(is_unproven.then_some(key));
+        let version = ReportVersion::new(&content, "closed", None).unwrap();
+        let stated = version.get_header().source_quality;
+        assert_eq!(
+            (stated.lost_records, stated.loss_marks),
+            if is_unproven { (60, 1) } else { (0, 0) }
+        );
+    }
+}
+
+#[test]
 fn version_preserves_its_content() {
     let mut content = create_hour(START_MS, 100);
     content.totals.add_outcome(
@@ -88,7 +109,7 @@ fn version_preserves_its_content() {
         (splitpath_report::Interval::from_time_ms(content.hour_start_ms), 0),
         SourceQuality {
             sequence_gaps: 3,
-            ..SourceQuality::default()
+            ..SourceQuality::new_mark()
         },
     );
     content.tap_names.insert(1, "idle".to_owned());

@@ -101,7 +101,8 @@ impl LogSummary {
         let unproven_ms = unite_marks(&findings);
         let mut statement = self.bytes.clone();
         for (&start_ms, sample) in &mut statement {
-            let has_tap_mark = (self.qualities.get(&start_ms)).is_some_and(|sum| sum.without_retractions().has_loss());
+            let has_tap_mark = (self.qualities.get(&start_ms))
+                .is_some_and(|sum| sum.without_retractions().without_unmarked_gaps().has_loss());
             sample.is_partial = has_tap_mark || unproven_ms.contains(start_ms);
             sample.has_only_tap_marks = has_tap_mark && !unproven_ms.contains(start_ms);
         }

@@ -7,10 +7,10 @@ use super::live_history::LiveHistory;
 use super::pages::{Entries, PageStore};
 use crate::defects::{CollectorOutput, Defects};
 use crate::live::spool_position::decode_link_state;
+use crate::live::spool_position::decode_progress;
 use crate::position_encoding::{decode_position, encode_position};
 use crate::shared_position::{SourceKind, decode_shared_position, split_position};
 use crate::tally::get_digest_limit;
-use crate::transitions::decode_transitions;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -120,13 +120,11 @@ impl LedgerRound {
         loop {
             let (version, ledger) = store.lock_ledger().await?;
             let mut round = Box::new(Self::new(store.clone(), version, ledger.clone(), watermark_ms)?);
-            let mut is_state_lost = false;
             if let Some(blobs) = &ledger.content.exporter_state
                 && let Some(encoded) = store.read_value(blobs.clone()).await?
             {
                 round.exporter_states = ExporterStates::decode(&encoded).context("cannot decode the exporter state")?;
             } else {
-                is_state_lost = !ledger.content.pages.is_empty() || ledger.content.exporter_state.is_some();
                 let ends_ms = ledger.content.pages.iter().map(|page| page.time_ms.get_bounds().end);
                 round.exporter_states.current = Collector::without_history(ends_ms.fold(watermark_ms, u64::max));
             }
@@ -146,9 +144,6 @@ impl LedgerRound {
                 round.exporter_states.select_exporter(address);
             }
             round.apply_ledger()?;
-            if is_state_lost {
-                round.exporter_states.current.finalize_live_gaps();
-            }
             return Ok(round);
         }
     }
@@ -189,28 +184,13 @@ impl LedgerRound {
     fn apply_ledger(&mut self) -> Result<()> {
         let start = self.store.get_run_start();
         let mut positions = decode_shared_position(&start.position).unwrap_or_default();
-        let (transitions, progress) = decode_transitions(&positions)?;
-        let live_from_ms =
-            (self.live_history.entries.first()).map_or(0, |entry| entry.summary.time_ms.get_bounds().start);
-        let withdrawn_ms = self
-            .ledger
-            .get_all_withdrawn_ms()
-            .union(&self.ledger.get_doubtful_ms(0));
-        (self.exporter_states.current).follow_live_input(
-            &progress,
-            &transitions,
-            &withdrawn_ms,
-            live_from_ms,
-            start.is_supplement,
-        );
+        let live_position = positions.remove(&SourceKind::Spool).unwrap_or_default();
         // A running tap reports the growth of its loss totals itself.
         if !start.is_supplement {
-            self.exporter_states.current.inherited_options = progress.list_final_options();
+            self.exporter_states.current.inherited_options = decode_progress(&live_position)?.list_final_options();
         }
-        let live_position = positions.remove(&SourceKind::Spool);
         let live_monitor;
-        (live_monitor, self.live_meters, self.live_sampled_domains) =
-            decode_link_state(&live_position.unwrap_or_default())?;
+        (live_monitor, self.live_meters, self.live_sampled_domains) = decode_link_state(&live_position)?;
         let states = &mut self.exporter_states;
         with_store_version(&*self.store, || states.apply_withdrawals(&self.ledger, &live_monitor));
         Ok(())

@@ -207,11 +207,6 @@ impl LiveCheck {
         }
     }
 
-    /// Returns whether the log has files that were sent beside a live tap.
-    pub fn has_supplements(&self) -> bool {
-        !self.start.status.supplement_epochs.is_empty()
-    }
-
     fn get_compared_epochs(&self) -> SequenceSet {
         SequenceSet::from(0..u64::MAX).difference(&self.history.epochs.difference(&self.repeatable.epochs))
     }

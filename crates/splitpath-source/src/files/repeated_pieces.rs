@@ -33,10 +33,6 @@ impl RepeatedPieces {
         self.words[index / 64] &= !(1 << (index % 64));
     }
 
-    pub fn has_inserted_pieces(&self) -> bool {
-        self.words.iter().any(|&word| word != 0)
-    }
-
     fn contains_piece(&self, index: usize) -> bool {
         self.is_file_saved
             || self

@@ -166,8 +166,6 @@ pub(crate) struct FileSender {
     pub defects: Vec<Defects>,
     /// As of the last file that was read.
     pub diagnostics: TapDiagnostics,
-    /// For `Source::take_file_ends`.
-    pub file_ends: Option<Vec<u8>>,
     /// For `Source::take_file_state`.
     pub file_state: Option<bytes::Bytes>,
     /// The stored size of the files that are read.
@@ -204,7 +202,6 @@ impl FileSender {
             record_count: 0,
             defects: Vec::new(),
             diagnostics: TapDiagnostics::default(),
-            file_ends: None,
             file_state: None,
             read_bytes: 0,
         }
@@ -568,15 +565,7 @@ impl FileSender {
                 is_skippable,
             });
         }
-        let time_ms = self.get_scanned_time_ms(0);
         let round = self.round.as_mut().expect("a round has begun");
-        // A file that was sent before, also in part, repeats its own sequence numbers.
-        if plan.repeats.has_inserted_pieces() && !plan.repeats.is_file_saved && plan.reported_length == 0 {
-            round.exporter_states.current.add_repeated_times(&time_ms);
-            if let Some((_, resent)) = &mut round.exporter_states.resent {
-                resent.add_repeated_times(&time_ms);
-            }
-        }
         let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
         self.open_file = Some(OpenFile {
             reader: FileReader::open(version, &self.read_options, state, true)?,
@@ -665,7 +654,7 @@ impl FileSender {
         let previous_state = is_file_saved.then(|| state.clone());
         file.reader.records.swap_collector(state);
         if let Some(previous_state) = previous_state {
-            state.keep_reported_gaps(previous_state, output);
+            state.keep_reported_marks(previous_state);
         }
         // The sequence numbers show a second router only after the file, when its own marks have been made.
         if file.plan.resent_until_ms.is_some() {
@@ -679,9 +668,6 @@ impl FileSender {
             .list_exporters(&self.options.decode.link, &self.options.tap_name);
         self.diagnostics.alarms = state.list_alarms();
         let rows = std::mem::take(&mut state.file_rows);
-        if let (Some((_, resent)), None) = (&mut round.exporter_states.resent, file.plan.resent_until_ms) {
-            resent.fill_gaps_from(&round.exporter_states.current, output);
-        }
         if let Some((_, resent)) = round
             .exporter_states
             .resent
@@ -717,8 +703,6 @@ impl FileSender {
             file.has_marks = true;
             builder.add_quality(dated.time_ms, dated.quality);
         }
-        let file_ends = round.exporter_states.current.list_file_ends();
-        self.file_ends = file_ends.as_ref().map(postcard::to_vec).transpose()?;
         let final_options = FinalOptions::from_files(round.exporter_states.iter_current_states());
         self.file_state = Some(encode_file_state(&round.exporter_states.current, final_options));
         // Only the committed exporter state lists the marks.

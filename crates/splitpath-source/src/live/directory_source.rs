@@ -402,10 +402,6 @@ impl Source for DirectorySource {
         Ok(())
     }
 
-    fn take_file_ends(&mut self) -> Option<Vec<u8>> {
-        self.sender.file_ends.take()
-    }
-
     fn take_file_state(&mut self) -> Option<bytes::Bytes> {
         self.sender.file_state.take()
     }

@@ -269,7 +269,7 @@ impl SpoolDecoder {
                 collector.decode_forwarded_message(exporter, payload, output)
             }
             Some(SpoolEntry::Closed(exporter)) => {
-                progress.close_exporter(exporter, collector, output);
+                progress.close_exporter(exporter, collector);
                 collector.close_exporter(exporter, output);
             }
             Some(SpoolEntry::Interrupted(exporter)) => {
@@ -306,8 +306,7 @@ impl SpoolDecoder {
                     progress.limit_arrival_times(time_ms);
                 }
                 handover.take_if(|handover| !handover.advance_to(collector, progress, time_ms, output));
-                progress.report_missed_messages(collector, time_ms, output);
-                progress.move_final_gaps(collector, time_ms);
+                collector.discard_gaps(time_ms);
                 let pending_since_ms = handover.as_ref().and_then(Handover::get_oldest_pending_ms);
                 let decoded_until_ms = collector
                     .expire_pending_sets(time_ms, output)
@@ -327,10 +326,10 @@ impl SpoolDecoder {
             }
             Some(SpoolEntry::DatedDefects(qualities)) => output.defects.dated_quality.extend(qualities),
             Some(SpoolEntry::Stopped) => {
-                progress.report_missed_messages(collector, u64::MAX, output);
                 collector.report_open_gaps(output);
-                progress.end_sequences(collector, !is_in_overlap);
-                progress.report_listening_gaps(!is_in_overlap, output);
+                collector.discard_gaps(u64::MAX);
+                progress.update_sequences(collector);
+                progress.report_listening_gaps(output);
                 progress.stop_text_stream();
             }
             Some(SpoolEntry::End(final_watermark_ms)) => {

@@ -40,12 +40,17 @@ fn withdraw_intervals(fixture: &mut FileFixture, intervals: Range<u64>) {
     fixture.withdraw_records(time_ms);
 }
 
+/// Returns 1 for an interval that the tap or the proof marks, and -1 for one with a retraction without its mark.
 fn sum_marks(fixture: &FileFixture) -> [i64; 12] {
     let mut sums = [SourceQuality::default(); 12];
     for &(slice_ms, quality) in &fixture.qualities {
         sums[(slice_ms % HOUR_MS / INTERVAL_MS) as usize] += quality;
     }
-    sums.map(|sum| sum.loss_marks.cast_signed().signum())
+    let unproven_ms = fixture.ledger.find_unproven_ms();
+    std::array::from_fn(|index| match sums[index].loss_marks.cast_signed().signum() {
+        0 => unproven_ms.contains(HOUR_START_MS + index as u64 * INTERVAL_MS).into(),
+        sign => sign,
+    })
 }
 
 /// Also checks that no interval has a retraction without its mark, which would cancel another mark.
@@ -60,7 +65,7 @@ fn create_link_with_silent_domain() -> FileFixture {
     for (domain, minutes) in [(2, 0..20), (1, 0..40), (1, 40..50), (1, 50..60)] {
         fixture.send_file(encode_file(domain, minutes));
     }
-    assert_marks(&fixture, 2..12);
+    assert_marks(&fixture, 3..12);
     fixture
 }
 
@@ -70,7 +75,7 @@ fn resent_range_is_marked_until_the_silent_domain_is_sent() {
     for _ in 0..2 {
         withdraw_intervals(&mut fixture, 8..10);
         fixture.send_file(encode_file(1, 40..50));
-        assert_marks(&fixture, 2..12);
+        assert_marks(&fixture, 3..12);
     }
     fixture.send_file(encode_file(2, 20..60));
     assert_marks(&fixture, 0..0);
@@ -81,6 +86,8 @@ fn withdrawn_silence_mark_is_not_retracted() {
     let mut fixture = create_link_with_silent_domain();
     withdraw_intervals(&mut fixture, 8..10);
     fixture.send_file(encode_file(2, 20..60));
+    assert_marks(&fixture, 8..10);
+    fixture.send_file(encode_file(1, 40..50));
     assert_marks(&fixture, 0..0);
 }
 
@@ -134,7 +141,14 @@ fn only_a_missing_file_stays_marked_after_any_order_of_files_and_withdrawals() {
         fixture.run_command(&available_paths);
         let sums = sum_marks(&fixture);
         fixture.run_command(&paths);
-        if sums[missing_index] != 1 || sums.contains(&-1) || sum_marks(&fixture) != [0; 12] {
+        // A withdrawn interval without records is unmeasured.
+        let is_withdrawn =
+            (steps.iter()).any(|(is_withdrawal, indexes)| *is_withdrawal && indexes.contains(&missing_index));
+        if sums[missing_index] != 1 && !is_withdrawn
+            || sums[missing_index + 1] != 1
+            || sums.contains(&-1)
+            || sum_marks(&fixture) != [0; 12]
+        {
             failures.push(format!(
                 "seed {seed}: {missing_index} {steps:?} {sums:?} {:?}",
                 sum_marks(&fixture)

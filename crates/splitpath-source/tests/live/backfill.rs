@@ -286,13 +286,13 @@ fn a_file_that_replaces_live_input_is_marked_unless_it_has_the_silent_domain() {
         let stream = fixture.open_stream(encode_two_domains(0, 20));
         let source = fixture.resume_source(SharedPositionSource::new(SourceKind::Spool, stream));
         fixture.save_all(source);
-        assert!(std::mem::take(&mut fixture.quality).loss_marks > 0);
+        assert!(fixture.has_marks());
         fixture
             .ledger
             .withdraw_records(START_MS + u64::from(first_minute) * 60_000..START_MS + 12 * INTERVAL_MS);
         send_content(&mut fixture, &encode_two_domains(first_minute, second_count)).unwrap();
         assert_eq!(
-            fixture.quality.loss_marks > 0,
+            fixture.has_marks(),
             is_marked,
             "from minute {first_minute}: {:?}",
             fixture.quality

@@ -149,10 +149,13 @@ async fn every_unmarked_interval_is_exact() {
             saved_sum <= expected.values().sum(),
             "seed {seed}: some bytes count twice"
         );
+        let unproven_ms = fixture.ledger.find_unproven_ms();
         for (interval, expected_bytes) in expected {
             let (saved_bytes, quality) = fixture.intervals.get(&interval).copied().unwrap_or_default();
             assert!(
-                saved_bytes == expected_bytes || quality.has_loss(),
+                saved_bytes == expected_bytes
+                    || quality.without_unmarked_gaps().has_loss()
+                    || unproven_ms.contains(interval * INTERVAL_MS),
                 "seed {seed}: interval {interval} has {saved_bytes} of {expected_bytes} bytes, and {quality:?}"
             );
         }
@@ -171,5 +174,6 @@ async fn lossless_input_is_exact_and_unmarked() {
                 "seed {seed}, interval {interval}"
             );
         }
+        assert!(!fixture.has_marks(), "seed {seed}");
     }
 }

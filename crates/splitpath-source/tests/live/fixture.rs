@@ -219,6 +219,11 @@ impl LiveFixture {
         chains
     }
 
+    /// Returns whether the tap or the proof marks an interval.
+    pub fn has_marks(&self) -> bool {
+        self.quality.without_unmarked_gaps().has_loss() || !self.ledger.find_unproven_ms().is_empty()
+    }
+
     pub fn list_spool_files(&self, extension: &str) -> Vec<PathBuf> {
         let paths = self
             .options

@@ -121,6 +121,7 @@ fn connection_that_a_stop_interrupts_counts_as_a_gap() {
             ..SourceQuality::default()
         }
     );
+    assert!(fixture.has_marks());
 }
 
 #[test]

@@ -102,7 +102,6 @@ fn damaged_frame_and_torn_tail_are_counted_and_the_rest_is_read() {
             undecodable_sets: 2,
             sequence_gaps: 1,
             lost_records: 20,
-            loss_marks: 2,
             listening_gaps: 1,
             ..SourceQuality::default()
         }

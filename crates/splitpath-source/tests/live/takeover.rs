@@ -93,10 +93,6 @@ async fn takeovers_save_every_record_once_and_report_no_sequence_gap() {
         assert_eq!(
             SourceQuality {
                 listening_gaps: 0,
-                loss_marks: fixture
-                    .quality
-                    .loss_marks
-                    .saturating_sub(fixture.quality.listening_gaps),
                 ..fixture.quality
             },
             SourceQuality::default(),
@@ -302,6 +298,7 @@ async fn restart_tap(keeps_spool: bool, next_indexes: std::ops::Range<usize>) ->
         tap.save_after(&mut fixture, 300).await;
     }
     assert_eq!(fixture.saved_byte_counts.len(), expected_count);
+    assert_eq!(fixture.has_marks(), fixture.quality.has_loss());
     fixture.quality
 }
 
@@ -315,7 +312,6 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
             SourceQuality {
                 sequence_gaps: 1,
                 lost_records: 3,
-                loss_marks: 1,
                 ..none
             }
         );
@@ -323,7 +319,6 @@ async fn tap_that_stopped_listening_has_lost_input_unless_sequence_numbers_prove
             restart_tap(keeps_spool, 0..0).await,
             SourceQuality {
                 listening_gaps: 1,
-                loss_marks: 1,
                 ..none
             }
         );
@@ -385,8 +380,8 @@ async fn standby_that_receives_nothing_raises_an_alarm_and_marks_its_takeover() 
         fixture.quality,
         SourceQuality {
             listening_gaps: 1,
-            loss_marks: 1,
             ..SourceQuality::default()
         }
     );
+    assert!(fixture.has_marks());
 }

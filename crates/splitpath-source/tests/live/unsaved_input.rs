@@ -5,7 +5,7 @@ use crate::simulated_host::ManualClockHost;
 use crate::tap_host::{TapHost, create_sender};
 use splitpath_netflow::LinkOptions;
 use splitpath_netflow::testing::TestExporter;
-use splitpath_record::{AlarmKind, Source, SourceQuality};
+use splitpath_record::{AlarmKind, Source};
 use splitpath_runtime::memory::DiskFaults;
 use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind};
 use std::path::PathBuf;
@@ -64,14 +64,14 @@ async fn standby_reports_messages_that_never_reached_the_active_tap() {
 
 #[tokio::test(start_paused = true)]
 async fn returning_tap_sends_what_its_successor_missed_and_lifts_the_mark_if_it_has_all() {
-    assert_eq!(return_after_outage(0..0).await, SourceQuality::default());
+    assert!(!return_after_outage(0..0).await.has_marks());
     for lost_indexes in [20..21, 30..31, 49..50] {
-        assert_eq!(return_after_outage(lost_indexes).await.sequence_gaps, 1);
+        assert!(return_after_outage(lost_indexes).await.has_marks());
     }
 }
 
-/// Only the first tap receives the messages 20 to 49, except for `lost_indexes`. Returns the remaining defects.
-async fn return_after_outage(lost_indexes: std::ops::Range<u64>) -> SourceQuality {
+/// Only the first tap receives the messages 20 to 49, except for `lost_indexes`.
+async fn return_after_outage(lost_indexes: std::ops::Range<u64>) -> LiveFixture {
     let is_received = |index: &u64| !lost_indexes.contains(index);
     let messages = encode_export(90);
     let (mut fixture, [mut first, mut second]) = start_pair();
@@ -99,7 +99,7 @@ async fn return_after_outage(lost_indexes: std::ops::Range<u64>) -> SourceQualit
         tap.save_after(&mut fixture, 30).await;
         assert_eq!(fixture.saved_byte_counts, Vec::from_iter((1..=90).filter(is_received)));
     }
-    fixture.quality
+    fixture
 }
 
 #[tokio::test(start_paused = true)]
@@ -205,19 +205,18 @@ async fn snapshot_waits_for_space_on_a_full_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn listening_gap_is_retracted_only_if_the_sequence_continues() {
+async fn listening_gap_is_lifted_only_if_the_sequence_continues() {
     let messages = encode_export(20);
-    for (next_index, expected_count) in [(10, 0), (11, 1)] {
+    for (next_index, is_marked) in [(10, false), (11, true)] {
         let (mut fixture, [mut tap, _]) = start_pair();
         tap.receive_messages(0, &messages[..10]);
         tap = TapHost::start(&tap.host, &fixture);
         tap.take_over(&fixture);
         tap.save_after(&mut fixture, 3000).await;
-        assert_eq!(fixture.quality.listening_gaps, 1);
+        assert_eq!((fixture.quality.listening_gaps, fixture.has_marks()), (1, true));
         tap.receive_messages(0, &messages[next_index..]);
         tap.save_after(&mut fixture, 5).await;
-        assert_eq!(fixture.quality.listening_gaps, expected_count);
-        assert_eq!(fixture.quality.has_loss(), expected_count > 0);
+        assert_eq!(fixture.has_marks(), is_marked);
     }
 }
 
