@@ -15,6 +15,8 @@ use std::path::PathBuf;
 const FINAL_WATERMARK: &str = "--until=2099-12-31T23:59:59Z";
 /// Input up to this size is sent in seconds, so the nodes need no watermark before its end to keep their logs small.
 const MAX_SINGLE_PASS_BYTES: u64 = 8 << 30;
+/// Each tap process takes about 10 MB, and its connections and polls load the nodes for as long as it runs.
+const MAX_SINGLE_PASS_PROCESS_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,7 +49,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .with_context(|| format!("cannot read {}", path.display()))?
             .len())
     };
-    if arguments.files.iter().map(get_length).sum::<Result<u64>>()? <= MAX_SINGLE_PASS_BYTES {
+    let is_single_pass = arguments.files.iter().map(get_length).sum::<Result<u64>>()? <= MAX_SINGLE_PASS_BYTES;
+    if is_single_pass {
         common_arguments.push("--single-pass".into());
     }
     for path in &arguments.files {
@@ -66,7 +69,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ..ClusterPlan::default()
     };
     let reports = run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
-        cluster.run_taps(&Vec::from_iter(taps)).await?;
+        // Larger input must be joined while it is sent, which needs the watermarks of all taps.
+        let max_process_count = if is_single_pass {
+            MAX_SINGLE_PASS_PROCESS_COUNT
+        } else {
+            usize::MAX
+        };
+        for taps in Vec::from_iter(taps).chunks(max_process_count) {
+            cluster.run_taps(taps).await?;
+        }
         cluster.wait_for_reports().await?;
         fetch_reports(&cluster.client, HourQuery::default()).await
     });
