@@ -24,7 +24,7 @@ pub struct OsHost {
     urgent_pool: SerialPool,
     compute_pool: OnceLock<ThreadPool>,
     serial_pool: SerialPool,
-    query_pool: OnceLock<ThreadPool>,
+    query_pool: SerialPool,
     background_pool: OnceLock<ThreadPool>,
 }
 
@@ -82,14 +82,14 @@ impl Host for OsHost {
                 return self.urgent_pool.spawn_work("urgent", work, thread_count, || ());
             }
             WorkClass::Compute => (&self.compute_pool, "compute", COMPUTE_NICENESS),
-            WorkClass::Query => (&self.query_pool, "query", QUERY_NICENESS),
+            // Each job of a work-stealing pool would wake most of its threads.
+            WorkClass::Query => {
+                return (self.query_pool)
+                    .spawn_work("query", work, QUERY_THREAD_COUNT, || lower_priority(QUERY_NICENESS));
+            }
             WorkClass::Background => (&self.background_pool, "background", BACKGROUND_NICENESS),
         };
-        let get_thread_count = || match class {
-            WorkClass::Query => QUERY_THREAD_COUNT,
-            _ => self.get_compute_thread_count(),
-        };
-        pool.get_or_init(|| Self::build_pool(name, niceness, get_thread_count()))
+        pool.get_or_init(|| Self::build_pool(name, niceness, self.get_compute_thread_count()))
             .spawn(work);
     }
 
