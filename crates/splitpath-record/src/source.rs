@@ -41,6 +41,9 @@ pub trait Source: Send {
     /// Called before each read with the time of the cluster's clock, if that bounds the watermark.
     fn set_cluster_time(&mut self, _cluster_ms: u64) {}
 
+    /// Shortens the time for which a spool collects input before a read gets it.
+    fn limit_batch_interval(&mut self, _max_interval: std::time::Duration) {}
+
     /// Called before each read with the number of the stream's earlier batches.
     fn set_batch_sequence(&mut self, _sequence: u64) {}
 

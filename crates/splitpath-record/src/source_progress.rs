@@ -19,6 +19,8 @@ pub struct SourceProgress {
     pub completed_fraction: Option<f64>,
     /// An upper bound of the time since the input of this read arrived at a spool.
     pub input_age_ms: u64,
+    /// The source has read all input so far, and must write it to its disk unless it is soon reported as saved.
+    pub is_save_due: bool,
     /// The source cannot continue until everything that it has read is saved.
     pub is_awaiting_save: bool,
     /// This read has ended at the last input of an earlier process, some of whose records this source has pushed.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The alignment of offsets, lengths and buffers in direct I/O.
@@ -50,14 +50,28 @@ pub trait Disk: Send + Sync {
 
     /// Atomically and durably replaces `path`, by way of a file with the added extension `tmp`.
     fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
-        let temporary_path = path.with_added_extension("tmp");
-        let file = self.open_file(&temporary_path, OpenMode::Create)?;
-        file.write_at(0, content)?;
-        file.set_length(content.len() as u64)?;
+        let (file, temporary_path) = write_temporary_file(self, path, content)?;
         file.sync_data()?;
         self.rename_file(&temporary_path, path)?;
         self.sync_directory(path.parent().unwrap_or(path))
     }
+
+    /// Like `replace_file`, but atomic only across a crash of the process. A power loss can leave any content.
+    fn replace_file_unsynced(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        self.rename_file(&write_temporary_file(self, path, content)?.1, path)
+    }
+}
+
+fn write_temporary_file(
+    disk: &(impl Disk + ?Sized),
+    path: &Path,
+    content: &[u8],
+) -> io::Result<(Arc<dyn File>, PathBuf)> {
+    let temporary_path = path.with_added_extension("tmp");
+    let file = disk.open_file(&temporary_path, OpenMode::Create)?;
+    file.write_at(0, content)?;
+    file.set_length(content.len() as u64)?;
+    Ok((file, temporary_path))
 }
 
 /// An open file. A write is durable only after `sync_data`.

@@ -118,6 +118,10 @@ impl Source for SharedPositionSource {
         }
     }
 
+    fn limit_batch_interval(&mut self, max_interval: std::time::Duration) {
+        self.source.limit_batch_interval(max_interval);
+    }
+
     fn set_retention_floor(&mut self, floor_ms: u64) {
         self.source.set_retention_floor(floor_ms);
     }

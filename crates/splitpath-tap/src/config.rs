@@ -33,6 +33,9 @@ pub struct TapConfig {
     pub max_batch_records: usize,
     /// The longest time for which a paced or live source fills one batch.
     pub batch_interval: Duration,
+    /// The same for a spool whose batches cross zones. After an idle time above its retransmission timeout, TCP sends a
+    /// batch in slow start, which takes several round trips.
+    pub cross_zone_batch_interval: Duration,
     /// How long to retry until the stream is open. `None` retries forever, as the tap always does afterwards.
     pub startup_timeout: Option<Duration>,
     /// Cancel it to stop reading. The tap then saves what it has read, seals its stream and returns.
@@ -55,6 +58,7 @@ impl TapConfig {
             event_time_schedule: None,
             max_batch_records: 65_536,
             batch_interval: Duration::from_millis(DEFAULT_BATCH_INTERVAL_MS),
+            cross_zone_batch_interval: Duration::from_millis(DEFAULT_BATCH_INTERVAL_MS),
             startup_timeout: Some(Duration::from_secs(30)),
             shutdown: CancellationToken::new(),
         }

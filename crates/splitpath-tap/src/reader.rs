@@ -27,10 +27,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// The period of the empty batches with which an idle source advances its watermark.
 const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A source whose input comes more often reports each save with one of its next reads.
+const SAVE_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const RETENTION_POLL_INTERVAL: Duration = Duration::from_secs(60);
 const EXPORTERS_POLL_INTERVAL: Duration = Duration::from_secs(3);
@@ -101,6 +103,7 @@ impl SourceState {
             self.is_batch_complete = !self.requests.has_request()
                 && (progress.is_finished
                     || progress.is_awaiting_save
+                    || progress.is_save_due
                     || progress.record_count >= limits.max_record_count
                     || self.builder.is_full(limits.max_record_count as usize)
                     || (progress.record_count > 0 && Instant::now() >= limits.due_at)
@@ -453,6 +456,7 @@ impl SourceReader {
                 self.wait_until_saved().await?;
                 gate.wait_for_decision(id).await;
             }
+            let started_at = Instant::now();
             let (progress, batch) = self
                 .read_batch(max_record_count, config, gate.get_undecided_ms())
                 .await?;
@@ -501,6 +505,11 @@ impl SourceReader {
             }
             if progress.is_awaiting_save {
                 self.wait_until_saved().await?;
+            } else if progress.is_save_due && started_at.elapsed() >= SAVE_WAIT_TIMEOUT {
+                // The next read would block the source until its next input, and so report this save too late.
+                timeout(SAVE_WAIT_TIMEOUT, self.wait_until_saved())
+                    .await
+                    .unwrap_or(Ok(()))?;
             }
             if progress.is_finished {
                 if Some(progress.watermark_ms) != config.watermark.until_ms || progress.watermark_ms <= self.end.0 {

@@ -97,6 +97,9 @@ pub async fn run_tap(
         ..5 => <_>::default(),
         _ => retry_startup(&config, || fetch_exporters(&client, &config.name)).await?,
     };
+    if destinations.iter().any(|destination| destination.zone.is_some()) {
+        source.limit_batch_interval(config.cross_zone_batch_interval);
+    }
     source.set_exporters(Arc::new(exporters))?;
     report_lost_late_records(&client, stream, forgotten_batches, &mut *source).await?;
     let (saved_prefix, prefix_receiver) = watch::channel(resume_point.clone());

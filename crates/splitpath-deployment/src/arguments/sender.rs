@@ -22,9 +22,10 @@ pub struct SenderArguments {
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
     /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
-    #[arg(long, value_name = "MS", default_value_t = DEFAULT_BATCH_INTERVAL_MS)]
+    /// [default: 750 for sockets without --standby or zones, else 250]
+    #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
-    batch_interval_ms: u64,
+    batch_interval_ms: Option<u64>,
     /// If live records steadily arrive after --max-delay, delay the watermark and the reports by up to this much more
     #[arg(long = "max-extra-delay", value_name = "DURATION", default_value = "5m", value_parser = parse_duration_ms)]
     max_extra_delay_ms: u64,
@@ -72,14 +73,22 @@ impl SaveReport {
 
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
+        self.build_config_with_interval(DEFAULT_BATCH_INTERVAL_MS)
+    }
+
+    /// `default_interval_ms` applies without `--batch-interval-ms`.
+    pub fn build_config_with_interval(&self, default_interval_ms: u64) -> Result<TapConfig> {
+        let batch_interval_ms = self.batch_interval_ms.unwrap_or(default_interval_ms);
         let home_node = self.home_node.clone().or(self.cluster.read_home_node()?);
-        let batch_interval = Duration::from_millis(self.batch_interval_ms);
+        let batch_interval = Duration::from_millis(batch_interval_ms);
         let defaults = TapConfig::new(&self.name);
         // The default record limit would end the batches of a longer interval early.
-        let record_limit_factor = (self.batch_interval_ms / DEFAULT_BATCH_INTERVAL_MS).clamp(1, 4) as usize;
+        let record_limit_factor = (batch_interval_ms / DEFAULT_BATCH_INTERVAL_MS).clamp(1, 4) as usize;
         Ok(TapConfig {
             home_node,
             batch_interval,
+            cross_zone_batch_interval: (self.batch_interval_ms)
+                .map_or(defaults.cross_zone_batch_interval, Duration::from_millis),
             max_batch_records: defaults.max_batch_records * record_limit_factor,
             max_extra_delay_ms: self.max_extra_delay_ms,
             ..defaults
@@ -90,11 +99,14 @@ impl SenderArguments {
     pub fn list_options(&self) -> Vec<OsString> {
         let options = [
             format!("--name={}", self.name),
-            format!("--batch-interval-ms={}", self.batch_interval_ms),
             format!("--max-extra-delay={}ms", self.max_extra_delay_ms),
         ];
         let options = options
             .into_iter()
+            .chain(
+                self.batch_interval_ms
+                    .map(|interval_ms| format!("--batch-interval-ms={interval_ms}")),
+            )
             .chain(self.home_node.iter().map(|name| format!("--home-node={name}")));
         options
             .map(OsString::from)

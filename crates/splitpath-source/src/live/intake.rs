@@ -24,11 +24,13 @@ use staging_recovery::recover_staged_frames;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
+/// A delivery becomes one batch, whose fixed cost is then about 2% of its total.
+const DEFERRED_DELIVERY_GROUP_COUNT: usize = 3;
 /// A receiver that waits this long for buffer space is overrun: its socket will soon drop datagrams.
 const OVERRUN_TIMEOUT_MS: u64 = 250;
 /// An overrun interrupts saving, which must go on if the standby is missing or overrun too.
@@ -138,6 +140,10 @@ pub(super) struct Intake {
     pub synced_changed: Condvar,
     /// Asks the readers for a snapshot at the last segment, so that all others can be deleted once they are saved.
     pub is_spool_full: AtomicBool,
+    /// Input that is saved in time is not written to a segment.
+    pub defers_writes: AtomicBool,
+    /// Overrides a longer `LiveInputs::sync_interval`.
+    pub max_sync_interval: OnceLock<std::time::Duration>,
     /// The monotonic time at which the receivers were told to stop.
     pub stopped_ms: OnceLock<u64>,
     /// The withdrawn time of all links, once each has opened a stream.
@@ -177,6 +183,7 @@ impl Intake {
         let mut segment_lengths = directory.recover_segments()?;
         let started_ms = host.get_wall_time_ms();
         recover_staged_frames(&directory, &mut segment_lengths)?;
+        directory.delete_orphaned_snapshots(&segment_lengths)?;
         let min_run_id = segment_lengths
             .last_key_value()
             .map_or(0, |(segment, _)| segment.run_id + 1);
@@ -210,6 +217,8 @@ impl Intake {
             }),
             synced_changed: Condvar::new(),
             is_spool_full: AtomicBool::new(false),
+            defers_writes: AtomicBool::new(false),
+            max_sync_interval: OnceLock::new(),
             stopped_ms: OnceLock::new(),
             withdrawn_ms: OnceLock::new(),
             declared_options: Mutex::default(),
@@ -227,9 +236,15 @@ impl Intake {
         self.buffer.lock().staging_file.delete_file(&self.directory)
     }
 
-    /// Returns whether `buffer` must be written without waiting for the end of the sync interval.
+    /// Returns whether `buffer` must be delivered without waiting for the end of the sync interval.
     pub fn is_group_full(&self, buffer: &IntakeBuffer) -> bool {
-        buffer.get_size_bytes() >= compute_group_bytes(&self.options)
+        let group_count = if self.defers_writes.load(Ordering::Relaxed) {
+            DEFERRED_DELIVERY_GROUP_COUNT
+        } else {
+            1
+        };
+        buffer.get_size_bytes()
+            >= (group_count * compute_group_bytes(&self.options)).min(self.get_segment_bytes() as usize)
     }
 
     pub fn request_stop(&self) {
@@ -247,7 +262,7 @@ impl Intake {
         self.request_stop();
     }
 
-    /// Returns the synced length of each segment.
+    /// Returns the delivered length of each segment.
     pub fn list_segments(&self) -> BTreeMap<SpoolSegmentId, u64> {
         self.synced.lock().segment_lengths.clone()
     }

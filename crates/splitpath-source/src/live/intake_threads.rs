@@ -2,6 +2,7 @@
 
 use super::receiver::ReceiverSet;
 use super::spool_writer::SpoolWriter;
+use super::unsaved_deliveries::MAX_DEFERRAL_MS;
 use super::{POLL_TIMEOUT, spawn_thread, stream_receiver, udp_receiver};
 use ipnet::IpNet;
 use std::fs::File;
@@ -28,8 +29,15 @@ pub struct LiveInputs {
     pub allowed_exporters: Vec<IpNet>,
     /// The other senders whose refusal is no loss.
     pub ignored_exporters: Vec<IpNet>,
-    /// A power loss loses the input of this time plus one sync. It is kept between 20 ms and 1 s.
+    /// The time between two deliveries of input to the readers. It is kept between 20 ms and 1 s.
     pub sync_interval: Duration,
+}
+
+impl LiveInputs {
+    /// Returns whether input can be saved before its write is due. A pipe's spool is the witness of its stream's end.
+    pub(super) fn allows_deferred_writes(&self) -> bool {
+        self.stream.is_none() && self.sync_interval < Duration::from_millis(MAX_DEFERRAL_MS)
+    }
 }
 
 pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
@@ -72,22 +80,39 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
 fn write_groups(mut writer: SpoolWriter, receivers: &ReceiverSet, follows_clock: bool, sync_interval: Duration) {
     let intake = &receivers.intake;
     let mut watermark_at = Instant::now();
-    let mut synced_at = Instant::now();
+    let mut delivery_at = Instant::now() + sync_interval;
     loop {
+        let write_delay_ms = (writer.get_write_deadline_ms()).saturating_sub(intake.clock.get_monotonic_ms());
+        let write_at = Instant::now() + Duration::from_millis(write_delay_ms).min(2 * WATERMARK_INTERVAL);
         let is_filling = |buffer: &mut _| !intake.is_group_full(buffer) && receivers.get_drained_ms().is_some();
-        intake
-            .buffer_changed
-            .wait_while_until(&mut intake.buffer.lock(), is_filling, synced_at + sync_interval);
-        synced_at = Instant::now();
+        let mut buffer = intake.buffer.lock();
+        let wait = (intake.buffer_changed).wait_while_until(&mut buffer, is_filling, delivery_at.min(write_at));
+        let is_idle = buffer.groups.is_empty();
+        drop(buffer);
+        let now = Instant::now();
+        if wait.timed_out() && now < delivery_at {
+            match writer.write_overdue_input() {
+                Ok(()) => continue,
+                // The delivery repeats the write.
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+        }
         let Some(drained_ms) = receivers.get_drained_ms() else {
             break;
         };
-        if follows_clock && synced_at >= watermark_at + WATERMARK_INTERVAL {
-            watermark_at = synced_at;
+        let sync_interval = (intake.max_sync_interval.get())
+            .map_or(sync_interval, |&limit| limit.clamp(MIN_SYNC_INTERVAL, sync_interval));
+        delivery_at = now + sync_interval;
+        // A watermark joins the delivery that is nearest to its time, but does not cause an earlier one.
+        let tolerance = if is_idle { Duration::ZERO } else { sync_interval / 2 };
+        if follows_clock && now + tolerance >= watermark_at + WATERMARK_INTERVAL {
+            watermark_at = now;
             writer.append_drained_time(drained_ms);
+        } else if follows_clock && is_idle {
+            delivery_at = delivery_at.min(watermark_at + WATERMARK_INTERVAL);
         }
         loop {
-            match writer.sync_group() {
+            match writer.write_overdue_input().and_then(|()| writer.sync_group()) {
                 Ok(true) => break,
                 Ok(false) => std::thread::sleep(POLL_TIMEOUT),
                 Err(_) if intake.is_stopping() => break,

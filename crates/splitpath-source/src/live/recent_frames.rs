@@ -1,5 +1,8 @@
 //! The latest groups of frames of a spool, from which a reader that keeps up takes them without reading the disk.
+//!
+//! A *deferred* group is only in its slot of the staging file. It is written to its segment unless that is deleted first.
 
+use super::spool_directory::SpoolSegmentId;
 use super::spool_position::SpoolOffset;
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -24,6 +27,8 @@ impl PlacedGroup {
 pub(super) struct RecentFrames {
     /// Consecutive, and oldest first.
     groups: VecDeque<PlacedGroup>,
+    /// The number of the first `groups` that are on the disk. The others are deferred.
+    written_count: usize,
 }
 
 impl RecentFrames {
@@ -31,6 +36,36 @@ impl RecentFrames {
     pub fn add_written_groups(&mut self, groups: &[PlacedGroup]) {
         self.groups.drain(..self.groups.len().saturating_sub(groups.len()));
         self.groups.extend(groups.iter().cloned());
+        self.written_count = self.groups.len();
+    }
+
+    pub fn add_deferred_groups(&mut self, groups: &[PlacedGroup]) {
+        self.groups.drain(..std::mem::take(&mut self.written_count));
+        self.groups.extend(groups.iter().cloned());
+    }
+
+    pub fn iter_deferred_groups(&self) -> impl ExactSizeIterator<Item = &PlacedGroup> {
+        self.groups.range(self.written_count..)
+    }
+
+    pub fn mark_groups_written(&mut self) {
+        self.written_count = self.groups.len();
+    }
+
+    /// Returns whether `segment` has no file yet.
+    pub fn is_segment_deferred(&self, segment: SpoolSegmentId) -> bool {
+        (self.iter_deferred_groups()).any(|group| group.start == SpoolOffset { segment, offset: 0 })
+    }
+
+    /// The groups of earlier segments must have been removed.
+    pub fn remove_segment(&mut self, segment: SpoolSegmentId) {
+        while self
+            .groups
+            .pop_front_if(|group| group.start.segment == segment)
+            .is_some()
+        {
+            self.written_count = self.written_count.saturating_sub(1);
+        }
     }
 
     /// Returns the rest of the group that has `start`, or else the offset up to which its segment must be read from the disk.

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::os::OsDisk;
 use splitpath_runtime::{DIRECT_IO_ALIGNMENT, Disk, OpenMode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -73,6 +73,8 @@ pub(super) struct SpoolDirectory {
     pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
     pub recent_frames: Arc<Mutex<RecentFrames>>,
+    /// The snapshots of deferred segments, which are not synced. Its lock excludes changes of a segment while it is written.
+    unsynced_snapshots: Mutex<BTreeSet<PathBuf>>,
     lock: Option<std::fs::File>,
     snapshot_count: AtomicU64,
 }
@@ -98,6 +100,7 @@ impl SpoolDirectory {
             disk: Arc::new(OsDisk),
             path: path.to_owned(),
             recent_frames: Arc::default(),
+            unsynced_snapshots: Mutex::default(),
             lock: None,
             snapshot_count: AtomicU64::new(0),
         }
@@ -154,17 +157,38 @@ impl SpoolDirectory {
         self.path.join(segment.format_file_name(&format!("{link_part}state")))
     }
 
-    /// Returns the length of each segment. Syncs them, because the previous process may have been killed before it did.
-    pub fn recover_segments(&self) -> io::Result<BTreeMap<SpoolSegmentId, u64>> {
+    /// Returns the segments that have a file whose name ends with `suffix`.
+    pub fn list_segments_with(&self, suffix: &str) -> io::Result<BTreeSet<SpoolSegmentId>> {
         let parse_name = |name: String| {
-            let (run_id, index) = name.strip_suffix(".spool")?.split_once('-')?;
+            let (run_id, index) = name
+                .split_once('.')
+                .filter(|_| name.ends_with(suffix))?
+                .0
+                .split_once('-')?;
             Some(SpoolSegmentId {
                 run_id: run_id.parse().ok()?,
                 index: index.parse().ok()?,
             })
         };
+        Ok(self
+            .disk
+            .list_directory(&self.path)?
+            .into_iter()
+            .filter_map(parse_name)
+            .collect())
+    }
+
+    /// Deletes the snapshots of the deferred segments that a power loss has lost. They hold subscriber addresses.
+    pub fn delete_orphaned_snapshots(&self, segments: &BTreeMap<SpoolSegmentId, u64>) -> io::Result<()> {
+        (self.list_segments_with("")?.into_iter())
+            .filter(|segment| !segments.contains_key(segment))
+            .try_for_each(|segment| self.delete_all_snapshots(segment))
+    }
+
+    /// Returns the length of each segment. Syncs them, because the previous process may have been killed before it did.
+    pub fn recover_segments(&self) -> io::Result<BTreeMap<SpoolSegmentId, u64>> {
         let mut lengths = BTreeMap::new();
-        for segment in self.disk.list_directory(&self.path)?.into_iter().filter_map(parse_name) {
+        for segment in self.list_segments_with(".spool")? {
             let file = self
                 .disk
                 .open_file(&self.get_segment_path(segment), OpenMode::Existing)?;
@@ -195,10 +219,31 @@ impl SpoolDirectory {
         Ok(())
     }
 
+    /// Writes and syncs the deferred groups, after the snapshots without which they could not be decoded.
+    pub fn write_deferred_groups(&self) -> io::Result<()> {
+        let mut unsynced_snapshots = self.unsynced_snapshots.lock();
+        while let Some(path) = unsynced_snapshots.first() {
+            ignore_not_found((self.disk.open_file(path, OpenMode::Existing)).and_then(|file| file.sync_data()))?;
+            unsynced_snapshots.pop_first();
+        }
+        let groups = Vec::from_iter(self.recent_frames.lock().iter_deferred_groups().cloned());
+        self.write_groups(&groups)?;
+        self.recent_frames.lock().mark_groups_written();
+        Ok(())
+    }
+
     /// Deletes the segment's snapshots first, and durably, so that no reader starts before a missing segment.
     pub fn delete_segment(&self, segment: SpoolSegmentId) -> io::Result<()> {
+        let mut unsynced_snapshots = self.unsynced_snapshots.lock();
         self.delete_all_snapshots(segment)?;
-        ignore_not_found(self.disk.remove_file(&self.get_segment_path(segment)))
+        ignore_not_found(self.disk.remove_file(&self.get_segment_path(segment)))?;
+        self.recent_frames.lock().remove_segment(segment);
+        let prefix = segment.format_file_name("");
+        unsynced_snapshots.retain(|path| {
+            path.file_name()
+                .is_some_and(|name| !name.as_encoded_bytes().starts_with(prefix.as_bytes()))
+        });
+        Ok(())
     }
 
     /// Like `delete_segment`, but keeps the segment's content under a name with `QUARANTINE_PREFIX` and `now_ms`.
@@ -224,12 +269,22 @@ impl SpoolDirectory {
                 self.disk.remove_file(&self.path.join(name))?;
             }
         }
-        self.disk.sync_directory(&self.path)
+        self.sync_deletion(segment)
+    }
+
+    /// A deferred segment does not survive a power loss, so its snapshots may.
+    fn sync_deletion(&self, segment: SpoolSegmentId) -> io::Result<()> {
+        let is_deferred = self.recent_frames.lock().is_segment_deferred(segment);
+        if is_deferred {
+            Ok(())
+        } else {
+            self.disk.sync_directory(&self.path)
+        }
     }
 
     pub fn delete_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<()> {
         let result = self.disk.remove_file(&self.get_snapshot_path(segment, link));
-        ignore_not_found(result.and_then(|()| self.disk.sync_directory(&self.path)))
+        ignore_not_found(result.and_then(|()| self.sync_deletion(segment)))
     }
 
     /// Returns the first of `segments` at which `link` has a snapshot.
@@ -255,7 +310,14 @@ impl SpoolDirectory {
         let path = self.get_snapshot_path(segment, link);
         let length = content.len();
         content.extend(compute_checksum(segment.run_id, content));
-        let result = self.disk.replace_file(&path, content);
+        let mut unsynced_snapshots = self.unsynced_snapshots.lock();
+        let is_deferred = self.recent_frames.lock().is_segment_deferred(segment);
+        let result = if is_deferred {
+            unsynced_snapshots.insert(path.clone());
+            self.disk.replace_file_unsynced(&path, content)
+        } else {
+            self.disk.replace_file(&path, content)
+        };
         content.truncate(length);
         if result.is_err() {
             ignore_not_found(self.disk.remove_file(&path.with_added_extension("tmp")))?;

@@ -37,8 +37,8 @@ struct SharedSpool {
     intake: Arc<Intake>,
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
     needed_segments: Mutex<BTreeMap<Option<String>, SpoolSegmentId>>,
-    /// How far each link has saved this run.
-    saved_ends: Mutex<BTreeMap<Option<String>, SpoolOffset>>,
+    /// How far each link has saved this run, and its part of `UnsavedDeliveries::is_state_saved`.
+    saved_ends: Mutex<BTreeMap<Option<String>, (SpoolOffset, bool)>>,
     group: Arc<Mutex<LinkGroup>>,
     link_runs: Mutex<LinkRuns>,
     /// The withdrawn time of each link that has opened a stream.
@@ -96,11 +96,10 @@ impl SpoolSource {
             .chain(&inputs.inherited_udp_sockets)
             .try_for_each(udp_receiver::configure_socket)?;
         let directory = SpoolDirectory::open(&options.spool_directory, &options.tap_name)?;
-        let (mut source, writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
+        let (mut source, mut writer) = Self::open_directory(options, directory, Arc::new(OsHost::default()))?;
         source.has_pipe = inputs.stream.is_some();
         writer
-            .intake
-            .create_staging_file()
+            .create_staging_file(inputs.allows_deferred_writes() && !source.options.is_standby)
             .with_context(|| source.describe_failure())?;
         writer.append_exporter_name();
         start_threads(writer, inputs);
@@ -321,11 +320,25 @@ impl SpoolSource {
         else {
             return;
         };
+        let has_own_state = |SpoolDecoder {
+                                 collector, handover, ..
+                             }: &SpoolDecoder,
+                             _: &LinkFilter| {
+            collector.has_continued_flows()
+                || collector.has_pending_sets()
+                || handover.as_ref().is_some_and(Handover::is_overlapping)
+        };
+        let is_state_saved = self.inspect_decoder(has_own_state) == Some(false);
         let needed_segments = self.spool.needed_segments.lock();
         let mut saved_ends = self.spool.saved_ends.lock();
-        saved_ends.insert(self.options.get_extra_link_name().map(str::to_owned), end);
-        if let Some(Some(&end)) = needed_segments.keys().map(|link| saved_ends.get(link)).min() {
-            intake.synced.lock().unsaved.remove_saved(end);
+        saved_ends.insert(
+            self.options.get_extra_link_name().map(str::to_owned),
+            (end, is_state_saved),
+        );
+        if let Some(Some(&(end, _))) = needed_segments.keys().map(|link| saved_ends.get(link)).min() {
+            let unsaved = &mut intake.synced.lock().unsaved;
+            unsaved.remove_saved(end);
+            unsaved.is_state_saved = needed_segments.keys().all(|link| saved_ends[link].1);
         }
     }
 
@@ -454,6 +467,10 @@ impl Source for SpoolSource {
         Ok(())
     }
 
+    fn limit_batch_interval(&mut self, max_interval: std::time::Duration) {
+        self.spool.intake.max_sync_interval.get_or_init(|| max_interval);
+    }
+
     fn set_retention_floor(&mut self, floor_ms: u64) {
         self.spool.intake.reject_file.delete_expired_input(floor_ms);
     }
@@ -495,8 +512,11 @@ impl Source for SpoolSource {
         let progress = (self.read_link_records(builder, max_record_count)).with_context(|| self.describe_failure())?;
         let intake = &self.spool.intake;
         let start = Some(start).filter(|start| start.segment.run_id == intake.run_id);
-        let arrival_ms = intake.synced.lock().unsaved.find_arrival_ms(start.unwrap_or_default());
+        let unsaved = &intake.synced.lock().unsaved;
+        let arrival_ms = unsaved.find_arrival_ms(start.unwrap_or_default());
+        let end = self.cursor.as_ref().map(SpoolCursor::get_offset);
         Ok(SourceProgress {
+            is_save_due: intake.defers_writes.load(Ordering::Relaxed) && end != start && end == unsaved.get_last_end(),
             input_age_ms: arrival_ms.map_or(0, |time_ms| intake.clock.get_monotonic_ms().saturating_sub(time_ms)),
             ..progress
         })

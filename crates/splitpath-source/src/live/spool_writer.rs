@@ -1,4 +1,4 @@
-//! Syncs the intake's buffer to segments, in groups. No method waits, so a thread or the simulator can drive it.
+//! Appends the intake's buffer to segments, in groups. No method waits, so a thread or the simulator can drive it.
 
 use super::clock::LiveClock;
 use super::intake::{FrameGroup, Intake};
@@ -9,6 +9,8 @@ use super::spool_position::SpoolOffset;
 use anyhow::{Context, Result, ensure};
 use splitpath_netflow::Exporter;
 use splitpath_record::SourceQuality;
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -17,6 +19,13 @@ const RESERVED_DISK_BYTES: u64 = 512 << 20;
 /// A smaller spool may use the reserve. Otherwise the full spool of a tap that is ahead would stop the tap that the
 /// cluster waits for, and neither could ever continue.
 const GUARANTEED_SPOOL_BYTES: u64 = 8 << 20;
+/// A deferred segment ends at this fraction of the usual size, so that its slots are soon free again.
+const DEFERRED_SEGMENT_DIVISOR: u64 = 16;
+/// Each deferred group occupies a slot of the staging file, however small it is. Beyond the first count, they must have
+/// half of a deferred segment's size on average.
+const DEFERRED_GROUP_COUNTS: RangeInclusive<usize> = 8..=32;
+/// More remain only if the snapshots are too large for one at each segment, and the input would be written later anyway.
+const MAX_DEFERRED_SEGMENT_COUNT: usize = 5;
 
 /// The writing side of a spool.
 pub struct SpoolWriter {
@@ -26,6 +35,8 @@ pub struct SpoolWriter {
     end: SpoolOffset,
     /// The next delivery. A failed write may have left a part of it on the disk, so it must not move or change.
     groups: Vec<PlacedGroup>,
+    /// All of `groups` may be deferred.
+    is_deferring: bool,
     /// The number of frames up to `end`.
     frame_count: u64,
     /// The monotonic time at which the buffer was last emptied.
@@ -69,6 +80,7 @@ impl SpoolWriter {
             clock,
             end: group.get_end(),
             groups: vec![group],
+            is_deferring: false,
             frame_count: 0,
             taken_ms: now_ms,
             arrival_ms: now_ms,
@@ -76,6 +88,60 @@ impl SpoolWriter {
         };
         writer.deliver_groups()?;
         Ok(writer)
+    }
+
+    /// From here on, buffered input survives a crash of the process. Needs the real file system.
+    ///
+    /// With `defers_writes`, the caller must call `write_overdue_input` at each `get_write_deadline_ms`.
+    pub fn create_staging_file(&mut self, defers_writes: bool) -> std::io::Result<()> {
+        self.intake.create_staging_file()?;
+        self.intake.defers_writes.store(defers_writes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the monotonic time at which deferred groups are overdue, unless they are saved by then.
+    pub(super) fn get_write_deadline_ms(&self) -> u64 {
+        let deferred_count = self.intake.directory.recent_frames.lock().iter_deferred_groups().len();
+        match deferred_count {
+            0 => u64::MAX,
+            _ => self.intake.synced.lock().unsaved.find_write_deadline_ms(),
+        }
+    }
+
+    pub fn write_overdue_input(&self) -> Result<()> {
+        if self.clock.get_monotonic_ms() >= self.get_write_deadline_ms() {
+            self.write_deferred_groups()?;
+        }
+        Ok(())
+    }
+
+    fn write_deferred_groups(&self) -> Result<()> {
+        (self.intake.directory.write_deferred_groups()).with_context(|| self.describe_failure())
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot write to the spool {}", self.intake.directory.path.display())
+    }
+
+    fn get_deferred_segment_bytes(&self) -> u64 {
+        self.intake.get_segment_bytes() / DEFERRED_SEGMENT_DIVISOR
+    }
+
+    fn can_defer_groups(&self, groups: &VecDeque<FrameGroup>) -> bool {
+        let intake = &self.intake;
+        let deadline_ms = intake.synced.lock().unsaved.find_write_deadline_ms();
+        let recent_frames = intake.directory.recent_frames.lock();
+        let deferred_sizes = recent_frames.iter_deferred_groups().map(|group| group.frames.len());
+        let sizes = Vec::from_iter(deferred_sizes.chain(groups.iter().map(FrameGroup::get_size_bytes)));
+        let max_count = 2 * sizes.iter().sum::<usize>() / self.get_deferred_segment_bytes() as usize;
+        let segment_count = (recent_frames.iter_deferred_groups())
+            .filter(|group| group.start.offset == 0)
+            .count();
+        intake.defers_writes.load(Ordering::Relaxed)
+            && segment_count < MAX_DEFERRED_SEGMENT_COUNT
+            && !intake.is_stopping()
+            && self.clock.get_monotonic_ms() < deadline_ms
+            && sizes.len() <= max_count.clamp(*DEFERRED_GROUP_COUNTS.start(), *DEFERRED_GROUP_COUNTS.end())
     }
 
     /// Must precede the run's input.
@@ -114,7 +180,7 @@ impl SpoolWriter {
         intake.append_defects(quality);
     }
 
-    /// Syncs the buffer. Returns false while the spool is full. After an error, the next call repeats the write.
+    /// Delivers the buffer to the readers. Returns false while the spool is full. After an error, the next call repeats the write.
     pub fn sync_group(&mut self) -> Result<bool> {
         self.deliver_groups()?;
         let now_ms = self.clock.get_monotonic_ms();
@@ -138,15 +204,26 @@ impl SpoolWriter {
                 std::mem::take(&mut buffer.groups)
             }
         };
+        self.is_deferring = self.can_defer_groups(&groups);
+        if self.is_deferring && self.end.offset >= self.get_deferred_segment_bytes() {
+            self.begin_segment();
+        }
         groups.into_iter().for_each(|group| self.place_group(group));
         self.deliver_groups().map(|()| space.is_ok())
     }
 
-    fn place_group(&mut self, group: FrameGroup) {
-        if group.get_size_bytes() == 0 || self.end.offset >= self.intake.get_segment_bytes() {
+    fn begin_segment(&mut self) {
+        if self.end.offset > 0 {
             self.end.segment.index += 1;
             self.end.offset = 0;
         }
+    }
+
+    fn place_group(&mut self, mut group: FrameGroup) {
+        if group.get_size_bytes() == 0 || self.end.offset >= self.intake.get_segment_bytes() {
+            self.begin_segment();
+        }
+        self.is_deferring = self.is_deferring && group.commit_placement(self.end);
         self.frame_count = group.frame_count;
         let group = PlacedGroup {
             start: self.end,
@@ -170,7 +247,8 @@ impl SpoolWriter {
         self.intake.request_stop();
         let result = self
             .sync_group()
-            .and_then(|_| Ok(self.intake.delete_staging_file()?))
+            .and_then(|_| self.write_deferred_groups())
+            .and_then(|()| Ok(self.intake.delete_staging_file()?))
             .inspect_err(|error| self.intake.record_failure(error));
         self.intake.synced.lock().is_finished = true;
         self.intake.synced_changed.notify_all();
@@ -199,7 +277,7 @@ impl SpoolWriter {
         Ok(())
     }
 
-    /// Writes and syncs `groups`, and passes them to the readers.
+    /// Defers or writes `groups`, and passes them to the readers.
     fn deliver_groups(&mut self) -> Result<()> {
         if self.groups.is_empty() {
             return Ok(());
@@ -210,9 +288,15 @@ impl SpoolWriter {
             synced_changed,
             ..
         } = &*self.intake;
-        (directory.write_groups(&self.groups))
-            .with_context(|| format!("cannot write to the spool {}", directory.path.display()))?;
-        directory.recent_frames.lock().add_written_groups(&self.groups);
+        if self.is_deferring {
+            directory.recent_frames.lock().add_deferred_groups(&self.groups);
+        } else {
+            self.write_deferred_groups()?;
+            directory
+                .write_groups(&self.groups)
+                .with_context(|| self.describe_failure())?;
+            directory.recent_frames.lock().add_written_groups(&self.groups);
+        }
         let mut synced = synced.lock();
         let ends = self.groups.drain(..).map(|group| group.get_end());
         synced.segment_lengths.extend(ends.map(|end| (end.segment, end.offset)));

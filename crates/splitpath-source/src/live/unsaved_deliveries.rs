@@ -7,11 +7,16 @@ use std::collections::VecDeque;
 
 /// A standby saves nothing, and a cluster can be unreachable for days.
 const MAX_DELIVERY_COUNT: usize = 1024;
+/// With the write itself, a power loss loses the input of at most 1 s.
+pub(super) const MAX_DEFERRAL_MS: u64 = 970;
 
 #[derive(Default)]
 pub(super) struct UnsavedDeliveries {
     /// The end of each, and a monotonic time before the arrival of its input. Oldest first.
     deliveries: VecDeque<(SpoolOffset, u64)>,
+    /// The saved positions have all state that later input depends on, so a spool that loses its saved input can
+    /// continue like a new one.
+    pub is_state_saved: bool,
 }
 
 impl UnsavedDeliveries {
@@ -23,6 +28,18 @@ impl UnsavedDeliveries {
 
     pub fn remove_saved(&mut self, saved_end: SpoolOffset) {
         while self.deliveries.pop_front_if(|(end, _)| *end <= saved_end).is_some() {}
+    }
+
+    pub fn get_last_end(&self) -> Option<SpoolOffset> {
+        self.deliveries.back().map(|&(end, _)| end)
+    }
+
+    /// Returns the monotonic time at which deferred groups must be written, unless more input is saved by then.
+    pub fn find_write_deadline_ms(&self) -> u64 {
+        match self.is_state_saved {
+            true => (self.deliveries.front()).map_or(u64::MAX, |(_, arrival_ms)| arrival_ms + MAX_DEFERRAL_MS),
+            false => 0,
+        }
     }
 
     /// Returns a time before the arrival of all unsaved input after `offset`, if there is any.

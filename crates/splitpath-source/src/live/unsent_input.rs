@@ -69,7 +69,7 @@ pub(crate) fn mark_unsent_input(path: &Path, encoded: &mut Bytes) -> Result<Sequ
     };
     let mut last_end = start;
     for (&segment, &length) in lengths.range(start.segment..) {
-        let mut reader = SpoolSegmentReader::open(&directory, segment)?;
+        let mut reader = SpoolSegmentReader::open(&directory, segment);
         (reader.end, reader.synced_length) = (reader.end.max(start), length);
         while let Some(SpoolFrame {
             end,

@@ -4,6 +4,7 @@ mod backfill;
 mod batching;
 mod clock_steps;
 mod continuity;
+mod deferred_writes;
 mod directory;
 mod exporter_state;
 mod fixture;

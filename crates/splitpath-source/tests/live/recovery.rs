@@ -6,7 +6,7 @@ use splitpath_source::{FileOptions, FileSource, SharedPositionSource, SourceKind
 use std::fs;
 use std::path::PathBuf;
 
-fn copy_spool(fixture: &LiveFixture) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn copy_spool(fixture: &LiveFixture) -> Vec<(PathBuf, Vec<u8>)> {
     fixture
         .list_spool_files("")
         .into_iter()
@@ -14,7 +14,7 @@ fn copy_spool(fixture: &LiveFixture) -> Vec<(PathBuf, Vec<u8>)> {
         .collect()
 }
 
-fn restore_spool(fixture: &LiveFixture, files: &[(PathBuf, Vec<u8>)]) {
+pub fn restore_spool(fixture: &LiveFixture, files: &[(PathBuf, Vec<u8>)]) {
     fixture
         .list_spool_files("")
         .iter()

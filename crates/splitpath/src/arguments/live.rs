@@ -73,6 +73,15 @@ impl LiveArguments {
         self.has_socket() || self.stdin || self.watch.is_some()
     }
 
+    pub fn get_default_interval_ms(&self) -> u64 {
+        /// Leaves 220 ms to save a batch before its input is due on the disk (journal/design/deferred-spool.md).
+        const SOCKET_BATCH_INTERVAL_MS: u64 = 750;
+        match self.has_input() && !self.stdin && self.watch.is_none() && !self.is_standby {
+            true => SOCKET_BATCH_INTERVAL_MS,
+            false => splitpath_tap::DEFAULT_BATCH_INTERVAL_MS,
+        }
+    }
+
     pub fn open_input(&self, config: &splitpath_tap::TapConfig, file_options: &FileOptions) -> Result<LiveInput> {
         let mut addresses = self.listen_udp.iter().chain(&self.listen_tcp);
         ensure!(

@@ -72,7 +72,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?.with_tap_proxy();
     let mut config = TapConfig {
         records_per_second: arguments.rate,
-        ..arguments.sender.build_config()?
+        ..arguments
+            .sender
+            .build_config_with_interval(arguments.live.get_default_interval_ms())?
     };
     if arguments.single_pass {
         config.max_batch_records = SINGLE_PASS_BATCH_RECORD_COUNT;

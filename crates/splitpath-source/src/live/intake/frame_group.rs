@@ -77,6 +77,11 @@ impl FrameGroup {
         self.slot.commit_frames(start..self.end, self.digest);
     }
 
+    /// Returns whether a later process can restore this group at `start`, so that it need not be written yet.
+    pub fn commit_placement(&mut self, start: SpoolOffset) -> bool {
+        self.get_size_bytes() > 0 && self.slot.commit_placement(start)
+    }
+
     /// Returns what to write at `start`.
     pub fn into_bytes(mut self, start: SpoolOffset) -> Bytes {
         let (run_id, offset) = (start.segment.run_id, start.offset);

@@ -7,18 +7,19 @@ use super::staging_slot::{GROUP_OFFSET, SLOT_MAGIC, StagingSlot};
 use crate::live::spool_directory::SpoolDirectory;
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// For the group that is being filled, the one that is being written, and the two that readers get from memory.
-const MAPPED_SLOT_COUNT: usize = 4;
-/// Further groups exist only while the disk is slower than the input, and a crash loses them.
-const MAX_SLOT_COUNT: usize = 8;
+/// The file begins with these slots, and grows as further ones are needed.
+const INITIAL_SLOT_COUNT: usize = 4;
+/// For the deferred groups, those of a full buffer, and those that readers still hold. A crash loses further groups.
+const MAX_SLOT_COUNT: usize = 48;
 /// Input continues to arrive while the writer wakes up for a full group.
 const SLOT_MARGIN_BYTES: usize = 256 << 10;
 
@@ -31,6 +32,14 @@ fn is_overwritten_in_place(file: &File) -> io::Result<bool> {
     /// The values of `f_type` in statfs(2) for ext4 and tmpfs. On XFS, a copy of the file can share its blocks.
     const IN_PLACE_TYPES: [u32; 2] = [0xef53, 0x0102_1994];
     Ok(IN_PLACE_TYPES.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)))
+}
+
+fn allocate_slot(size_bytes: usize, copy: Option<(Arc<File>, u64)>) -> StagingSlot {
+    StagingSlot {
+        memory: MmapMut::map_anon(size_bytes).expect("cannot allocate the spool's buffer"),
+        copy,
+        is_staged: false,
+    }
 }
 
 /// By index. The lowest is used first, so that few pages are ever touched.
@@ -74,6 +83,7 @@ impl Drop for PooledSlot {
 pub(in crate::live) struct StagingFile {
     /// Without one, the slots are only memory.
     file: Option<Arc<File>>,
+    is_mappable: bool,
     slot_bytes: usize,
     slot_count: usize,
     free_slots: FreeSlots,
@@ -84,6 +94,7 @@ impl StagingFile {
     pub fn new(group_bytes: usize) -> Self {
         Self {
             file: None,
+            is_mappable: false,
             slot_bytes: (GROUP_OFFSET + group_bytes).next_multiple_of(SLOT_MARGIN_BYTES),
             slot_count: 0,
             free_slots: FreeSlots::default(),
@@ -94,47 +105,42 @@ impl StagingFile {
     pub fn create(directory: &SpoolDirectory, group_bytes: usize) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(true).mode(0o600);
-        let mut file = options.open(get_staging_path(directory))?;
+        let file = options.open(get_staging_path(directory))?;
         let mut staging = Self::new(group_bytes);
-        let mut empty_slot = vec![0; staging.slot_bytes];
-        empty_slot[..SLOT_MAGIC.len()].copy_from_slice(SLOT_MAGIC);
-        // A store to a mapping raises SIGBUS if it needs space on a full disk, so the blocks are allocated first.
-        if is_overwritten_in_place(&file)? && (0..MAPPED_SLOT_COUNT).all(|_| file.write_all(&empty_slot).is_ok()) {
-            for index in 0..MAPPED_SLOT_COUNT {
-                let mut mapping = MmapOptions::new();
-                mapping
-                    .offset((index * staging.slot_bytes) as u64)
-                    .len(staging.slot_bytes);
-                // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
-                let memory = unsafe { mapping.map_mut(&file)? };
-                staging
-                    .free_slots
-                    .lock()
-                    .insert(index, StagingSlot { memory, copy: None });
-            }
-            staging.slot_count = MAPPED_SLOT_COUNT;
-        } else {
-            file.set_len(0)?;
-        }
+        // Recovery tells the format by the first bytes. On a full disk, the first commit repeats this.
+        _ = file.write_all_at(SLOT_MAGIC, 0);
+        staging.is_mappable = is_overwritten_in_place(&file)?;
         staging.file = Some(Arc::new(file));
+        (0..INITIAL_SLOT_COUNT).for_each(|_| staging.add_slot());
         Ok(staging)
+    }
+
+    fn add_slot(&mut self) {
+        let offset = (self.slot_count * self.slot_bytes) as u64;
+        let map_slot = |file: &File| -> io::Result<_> {
+            // A store to a mapping raises SIGBUS if it needs space on a full disk, so the blocks are allocated first.
+            fallocate(file, FallocateFlags::empty(), offset, self.slot_bytes as u64)?;
+            // SAFETY: the directory's lock excludes other taps, so nothing else changes or truncates the file.
+            unsafe { MmapOptions::new().offset(offset).len(self.slot_bytes).map_mut(file) }
+        };
+        let slot = match self.file.as_deref().filter(|_| self.is_mappable).map(map_slot) {
+            Some(Ok(memory)) => StagingSlot {
+                memory,
+                copy: None,
+                is_staged: true,
+            },
+            _ => allocate_slot(self.slot_bytes, self.file.clone().map(|file| (file, offset))),
+        };
+        self.free_slots.lock().insert(self.slot_count, slot);
+        self.slot_count += 1;
     }
 
     /// Returns a slot of at least `min_bytes`.
     pub(super) fn take_slot(&mut self, min_bytes: usize) -> PooledSlot {
-        let allocate_slot = |size_bytes, copy| StagingSlot {
-            memory: MmapMut::map_anon(size_bytes).expect("cannot allocate the spool's buffer"),
-            copy,
-        };
-        let mut free_slots = self.free_slots.lock();
-        if free_slots.is_empty() && self.slot_count < MAX_SLOT_COUNT {
-            let copy = self
-                .file
-                .clone()
-                .map(|file| (file, (self.slot_count * self.slot_bytes) as u64));
-            free_slots.insert(self.slot_count, allocate_slot(self.slot_bytes, copy));
-            self.slot_count += 1;
+        if self.slot_count < MAX_SLOT_COUNT && self.free_slots.lock().is_empty() {
+            self.add_slot();
         }
+        let mut free_slots = self.free_slots.lock();
         match free_slots.first_entry().filter(|_| min_bytes <= self.slot_bytes) {
             Some(entry) => PooledSlot {
                 pool: Some((*entry.key(), self.free_slots.clone())),

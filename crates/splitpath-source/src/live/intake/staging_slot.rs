@@ -2,18 +2,22 @@
 //!
 //! A slot is never synced. After a power loss, any of its pages can be old, so the header proves the frames.
 
+use crate::live::spool_directory::SpoolSegmentId;
 use crate::live::spool_entry::{FRAME_PREFIX_BYTES, get_frame_length, parse_frame};
+use crate::live::spool_position::SpoolOffset;
 use memmap2::MmapMut;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Begins the header. The number of the first frame in its run follows, and then the commit word.
 pub(super) const SLOT_MAGIC: &[u8; 8] = b"SPSLOT\x00\x03";
 const COMMIT_RANGE: Range<usize> = 16..24;
+/// The run id, segment index and offset of a deferred group, and a digest of the header up to them.
+const PLACEMENT_RANGE: Range<usize> = 24..56;
 /// The low bits of the commit word have the end of the frames, and the others their `FrameDigest`.
 const END_MASK: u64 = (1 << 24) - 1;
 /// Where the bytes of a segment begin, aligned for direct I/O.
@@ -40,6 +44,8 @@ pub(super) struct StagingSlot {
     pub memory: MmapMut,
     /// The file and offset that get a copy, if `memory` is not a part of the file itself.
     pub copy: Option<(Arc<File>, u64)>,
+    /// The file has all committed frames of the current group.
+    pub is_staged: bool,
 }
 
 impl StagingSlot {
@@ -47,6 +53,7 @@ impl StagingSlot {
     pub fn begin_group(&mut self, first_number: u64) -> FrameDigest {
         self.memory[..COMMIT_RANGE.end]
             .copy_from_slice([*SLOT_MAGIC, first_number.to_le_bytes(), [0; 8]].as_flattened());
+        self.is_staged |= self.copy.is_some();
         FrameDigest(first_number)
     }
 
@@ -55,13 +62,44 @@ impl StagingSlot {
         // SAFETY: a mapping is aligned to a page, and the word is borrowed exclusively.
         let commit_word = unsafe { AtomicU64::from_ptr(self.memory[COMMIT_RANGE].as_mut_ptr().cast()) };
         commit_word.store(digest.to_commit_word(new_bytes.end).to_le(), Ordering::Release);
+        self.copy_bytes(new_bytes);
+        self.copy_bytes(0..COMMIT_RANGE.end);
+    }
+
+    /// Records where the committed frames belong. Returns whether they survive a crash of the process.
+    pub fn commit_placement(&mut self, start: SpoolOffset) -> bool {
+        let words = [start.segment.run_id, start.segment.index.into(), start.offset, 0];
+        self.memory[PLACEMENT_RANGE].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        let (header, digest) = self.memory[..PLACEMENT_RANGE.end]
+            .split_last_chunk_mut()
+            .expect("the header has a digest");
+        *digest = xxh3_64(header).to_le_bytes();
+        self.copy_bytes(PLACEMENT_RANGE);
+        self.is_staged
+    }
+
+    fn copy_bytes(&mut self, bytes: Range<usize>) {
         if let Some((file, offset)) = &self.copy {
-            let write_bytes =
-                |bytes: Range<usize>| file.write_all_at(&self.memory[bytes.clone()], offset + bytes.start as u64);
             // The frames are still in memory, and the spool's writer reports a failing disk.
-            _ = write_bytes(new_bytes).and_then(|()| write_bytes(0..COMMIT_RANGE.end));
+            self.is_staged &= file
+                .write_all_at(&self.memory[bytes.clone()], offset + bytes.start as u64)
+                .is_ok();
         }
     }
+}
+
+/// Returns where the group of the slot at the front of `content` belongs, if it was deferred.
+pub(super) fn parse_placement(content: &[u8]) -> Option<SpoolOffset> {
+    let (header, digest) = content.get(..PLACEMENT_RANGE.end)?.split_last_chunk()?;
+    let &[run_id, index, offset] = header[PLACEMENT_RANGE.start..].as_chunks().0 else {
+        return None;
+    };
+    let segment = SpoolSegmentId {
+        run_id: u64::from_le_bytes(run_id),
+        index: u64::from_le_bytes(index).try_into().ok()?,
+    };
+    let offset = u64::from_le_bytes(offset);
+    (xxh3_64(header) == u64::from_le_bytes(*digest)).then_some(SpoolOffset { segment, offset })
 }
 
 /// Returns the frames of the slot at the front of `content` by their numbers, unless any is damaged or of another run.
