@@ -58,7 +58,7 @@ uploaded only after its batches; and a release prefers an older, complete checkp
 
 ## Measurements
 
-22 million flows of `bench tap` (580 MB of log), 3 nodes, and SeaweedFS 4.18 over HTTP, all on three cores of a busy machine. Simultaneous runs with and without the
+22 million flows of `bench tap` (580 MB of log), 3 nodes, and SeaweedFS 4.18, all on three cores of a busy machine. Simultaneous runs with and without the
 store differed by 20% in the taps' CPU time alone. So the server was paused during the load, and the nodes' CPU time after it resumed, less their idle time, is the upload's.
 
 | run | nodes | taps, with the generator | upload | of both | of the nodes |
@@ -66,10 +66,14 @@ store differed by 20% in the taps' CPU time alone. So the server was paused duri
 | 1 | 7.07 s | 5.45 s | 0.76 s | 6.1% | 10.7% |
 | 2 | 7.38 s | 6.24 s | 0.71 s | 5.2% | 9.6% |
 | 3 | 6.79 s | 4.80 s | 0.82 s | 7.1% | 12.1% |
+| 1, HTTPS | 9.89 s | 6.71 s | 1.67 s | 10.1% | 16.9% |
+| 2, HTTPS | 9.63 s | 7.11 s | 1.34 s | 8.0% | 13.9% |
+| 3, HTTPS | 8.27 s | 5.06 s | 1.19 s | 8.9% | 14.4% |
 | without `verify_uploads` | 7.25 s | 5.23 s | 0.93 s | 7.5% | 12.8% |
 
 The SHA-256 of a request costs more than reading the object back, so an upload has only one of the two. The first version had both, and objects of just over 32 MiB, which
-the allocator maps anew each time. It added 16% in one pair of simultaneous runs. The two changes were not timed apart. TLS is untimed.
+the allocator maps anew each time. It added 16% in one pair of simultaneous runs. The two changes were not timed apart.
+The generator is about 40% of the taps' time. The cost is per byte of log, so its share rises when the join gets faster, and falls when blocks get smaller.
 
 The simulator found that one lost response stopped all uploads for the timeout of 5 minutes. That timeout now starts at 20 s, and doubles. The fault tests found that two nodes uploaded
 the same empty part of a checkpoint at once, and that each took the other's copy for damage.
