@@ -11,6 +11,7 @@ use super::session_progress::{
 use super::session_state::encode_session_state;
 use super::text_gaps::TextGaps;
 use super::text_stream::TEXT_STREAM_KEY;
+use crate::collector::SessionSelection;
 use crate::message::{EXPORT_TIME_RESOLUTION_MS, ExportMessage, is_other_protocol};
 use crate::output::report_mark;
 use crate::profile::ExporterProfile;
@@ -73,8 +74,20 @@ impl ExportProgress {
         if exporter != Exporter::Local {
             collector.interim_table.recent_increases = None;
         }
-        let selection = collector.decode_in_session(exporter, bytes, received_ms, output);
-        let (Some(selection), Ok(message)) = (selection, ExportMessage::parse(bytes)) else {
+        if let Some(selection) = collector.decode_in_session(exporter, bytes, received_ms, output) {
+            self.add_decoded_message(collector, selection, (exporter, bytes, received_ms), output);
+        }
+    }
+
+    /// Records a message that `collector` has decoded in the session of `selection`.
+    fn add_decoded_message(
+        &mut self,
+        collector: &mut Collector,
+        selection: SessionSelection,
+        (exporter, bytes, received_ms): (Exporter, &[u8], u64),
+        output: &mut dyn Output,
+    ) {
+        let Ok(message) = ExportMessage::parse(bytes) else {
             return;
         };
         let key = SenderKey {
