@@ -20,6 +20,7 @@ The model found 20 in 10,000 declared seeds. 26 seeds from 15,000 with faults we
 | The lagging run began before the run that its reboot ended, and only earlier runs were searched for that reboot | 405074 | Every other run of the stream is searched |
 | A first total that outlasted the active timeout was not cold | 309250 | It is cold |
 | A pipe had one message twice in one batch, beside saved ones | 313541 | A repeated digest within a live batch is a duplicate |
+| The model added a lost batch's marks to the taps' sums, where the retraction of a mark in that batch cancelled them | 301116 | A fault of the model. Like `HourLosses::mark_hour`, it now applies a loss after the sums |
 
 ## The premise about clocks
 

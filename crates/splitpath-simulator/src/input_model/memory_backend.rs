@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use splitpath_proof::Rule;
-use splitpath_record::{Batch, BatchBuilder, Closure, LinkExporters, Source, SourceProgress, SourceQuality};
+use splitpath_record::{Batch, BatchBuilder, Closure, LinkExporters, Source, SourceProgress};
 use splitpath_runtime::NEWEST_CLUSTER_VERSION;
 use splitpath_source::testing::MemoryLedger;
 use std::ops::Range;
@@ -160,17 +160,10 @@ impl Backend for MemoryBackend {
     /// As after `release-lost-data`, the intervals of its records are marked. Its ranges and marks are lost.
     fn lose_batch(&self, selector: usize) {
         let SavedState { log, ledger, .. } = &mut *self.state.lock();
-        let mut batches = Vec::from_iter(log.iter_mut().filter_map(|entry| match entry {
-            LogEntry::Batch(batch) if !batch.payload.is_empty() => Some(batch),
-            _ => None,
-        }));
+        let has_records = |entry: &&mut LogEntry| matches!(entry, LogEntry::Batch(batch) if !batch.payload.is_empty());
+        let mut batches = Vec::from_iter(log.iter_mut().filter(has_records));
         if let Some(index) = selector.checked_rem(batches.len()) {
-            let mut builder = BatchBuilder::new(0);
-            for time_ms in ledger.lose_batch(index).ranges() {
-                builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
-            }
-            builder.add_closure(Closure::LostBatch);
-            **batches[index] = builder.finish(&SourceProgress::default());
+            *batches[index] = LogEntry::LostBatch(ledger.lose_batch(index).ranges().to_vec());
         }
     }
 

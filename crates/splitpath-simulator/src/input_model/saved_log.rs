@@ -4,13 +4,15 @@ use super::backend::Statement;
 use anyhow::Result;
 use splitpath_proof::{BatchContext, Conditions, LinkProof, RangeHistory, Rule, unite_marks};
 use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
-use splitpath_record::{Batch, LinkExporters, SourceQuality, decode_block};
-use std::collections::BTreeMap;
+use splitpath_record::{Batch, BatchBuilder, Closure, LinkExporters, SourceProgress, SourceQuality, decode_block};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
 pub(super) enum LogEntry {
     Batch(Box<Batch>),
+    /// Has the times of the batch's records.
+    LostBatch(Vec<Range<u64>>),
     Withdrawal(Range<u64>),
 }
 
@@ -20,6 +22,8 @@ pub(super) struct LogSummary {
     bytes: Statement,
     /// By the start of the interval.
     qualities: BTreeMap<u64, SourceQuality>,
+    /// The starts of the intervals that lack a lost batch. As in the coordinator, no retraction of a tap lifts these marks.
+    lost_intervals_ms: BTreeSet<u64>,
     proof: LinkProof,
     history: RangeHistory,
     withdrawal_count: u64,
@@ -32,6 +36,7 @@ impl LogSummary {
         for entry in log {
             match entry {
                 LogEntry::Batch(batch) => summary.add_batch(batch)?,
+                LogEntry::LostBatch(times_ms) => summary.add_lost_batch(times_ms)?,
                 LogEntry::Withdrawal(time_ms) => summary.withdraw_records(time_ms),
             }
         }
@@ -73,7 +78,18 @@ impl LogSummary {
         Ok(())
     }
 
+    fn add_lost_batch(&mut self, times_ms: &[Range<u64>]) -> Result<()> {
+        for time_ms in times_ms {
+            let starts_ms = (align_down(time_ms.start, INTERVAL_MS)..time_ms.end).step_by(INTERVAL_MS as usize);
+            self.lost_intervals_ms.extend(starts_ms);
+        }
+        let mut builder = BatchBuilder::new(0);
+        builder.add_closure(Closure::LostBatch);
+        self.add_batch(&builder.finish(&SourceProgress::default()))
+    }
+
     fn withdraw_records(&mut self, time_ms: &Range<u64>) {
+        self.lost_intervals_ms.retain(|start_ms| !time_ms.contains(start_ms));
         tracing::trace!("pieces in {time_ms:?} are withdrawn");
         self.bytes.retain(|start_ms, _| !time_ms.contains(start_ms));
         self.qualities.retain(|start_ms, _| !time_ms.contains(start_ms));
@@ -103,6 +119,7 @@ impl LogSummary {
         for (&start_ms, sample) in &mut statement {
             let has_tap_mark = (self.qualities.get(&start_ms))
                 .is_some_and(|sum| sum.without_retractions().without_unmarked_gaps().has_loss());
+            let has_tap_mark = has_tap_mark || self.lost_intervals_ms.contains(&start_ms);
             sample.is_partial = has_tap_mark || unproven_ms.contains(start_ms);
             sample.has_only_tap_marks = has_tap_mark && !unproven_ms.contains(start_ms);
         }
