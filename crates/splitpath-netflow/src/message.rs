@@ -16,7 +16,7 @@ const V5_RECORD_BYTES: usize = 48;
 const BOOT_TOLERANCE_MS: u32 = 3000;
 
 /// The exporter's clocks when it sent a message.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ExportTime {
     pub unix_ms: u64,
     /// IPFIX has none.

@@ -5,8 +5,8 @@ use super::message_status::{MessageStatus, find_message_status};
 use super::pending_data::PendingSummary;
 use super::running_totals::has_totals;
 use super::session_progress::{
-    CLOSED_SESSION_LIFETIME_MS, MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, SESSION_LIFETIME_MS, SenderKey,
-    SessionProgress, compute_digest,
+    CLOSED_SESSION_LIFETIME_MS, MAX_ARRIVAL_DIFFERENCE_MS, MAX_SESSION_COUNT, RECENT_MESSAGE_COUNT,
+    SESSION_LIFETIME_MS, SenderKey, SessionProgress, compute_digest,
 };
 use super::session_state::encode_session_state;
 use super::text_gaps::TextGaps;
@@ -17,7 +17,7 @@ use crate::output::report_mark;
 use crate::profile::ExporterProfile;
 use crate::removed_marks::LiveSequences;
 use crate::sequence::SequenceTracker;
-use crate::{ClockStep, Collector, Defect, DefectKind, Exporter, Output};
+use crate::{ClockStep, Collector, Defect, DefectKind, Exporter, MessageRun, Output};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Closure, SourceQuality, UntilV4};
 use std::collections::BTreeMap;
@@ -76,6 +76,22 @@ impl ExportProgress {
         }
         if let Some(selection) = collector.decode_in_session(exporter, bytes, received_ms, output) {
             self.add_decoded_message(collector, selection, (exporter, bytes, received_ms), output);
+        }
+    }
+
+    /// Like `decode_message`, for messages that `Collector::append_to_runs` has accepted.
+    pub fn decode_run(&mut self, collector: &mut Collector, mut run: MessageRun, output: &mut dyn Output) {
+        collector.interim_table.recent_increases = None;
+        let selection = collector.decode_run(&mut run, output);
+        // The messages between these leave nothing in the progress.
+        let recent_start = run.messages.len().saturating_sub(RECENT_MESSAGE_COUNT).max(1);
+        for message in run.messages[..1].iter().chain(&run.messages[recent_start..]) {
+            self.add_decoded_message(
+                collector,
+                selection,
+                (run.exporter, message.bytes, run.received_ms),
+                output,
+            );
         }
     }
 

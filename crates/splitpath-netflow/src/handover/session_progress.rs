@@ -27,7 +27,7 @@ pub(super) const MAX_ARRIVAL_DIFFERENCE_MS: u64 = 5000;
 /// A session has been replaced if another one of its origin has had a message this much later.
 const REPLACEMENT_DELAY_MS: u64 = 10_000;
 /// Another copy of the export is recognised unless it lacks all of this many latest messages.
-const RECENT_MESSAGE_COUNT: usize = 8;
+pub(super) const RECENT_MESSAGE_COUNT: usize = 8;
 /// The header and the first records identify a message.
 const DIGESTED_BYTES: usize = 128;
 const MAX_RESUMPTION_COUNT: usize = 4;

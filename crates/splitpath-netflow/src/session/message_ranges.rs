@@ -1,7 +1,7 @@
 //! Gives each message its range, once all its sets are decoded.
 
 use super::{PendingSet, Session, SessionContext};
-use crate::sequence::{MessageSummary, RecordCounts};
+use crate::sequence::{ContentDigest, MessageSummary, RecordCounts};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Assumption, MessageRange};
 use std::ops::Range;
@@ -22,6 +22,8 @@ pub(crate) struct SetOrigin {
 pub(super) struct MessageStart {
     /// See `SequenceTracker::find_common_number`.
     pub common_number: Option<u32>,
+    /// That of the message, or of the first one of a run that it ends.
+    pub first_digest: ContentDigest,
     pub clock_step_silence_ms: Option<u64>,
     /// No earlier message of the session had flow records.
     pub has_first_flows: bool,
@@ -54,9 +56,9 @@ impl Session {
             for set in self.pending_sets.range_mut(first_index..) {
                 set.origin = Some(origin.clone());
             }
-            return self.report_range(&origin, None, context);
+            return self.report_range(&origin, start.first_digest, None, context);
         }
-        self.report_range(&origin, numbers, context);
+        self.report_range(&origin, start.first_digest, numbers, context);
         if self.sequence.counts_own_records() {
             self.report_first_numbers(context);
         } else if start.has_first_flows && start.common_number.is_none() {
@@ -111,7 +113,7 @@ impl Session {
             None if origin.late_counts.is_incomplete => None,
             None => Some((origin.numbers.clone()).unwrap_or_else(|| self.compute_late_numbers(origin))),
         };
-        self.report_range(origin, numbers, context);
+        self.report_range(origin, origin.message.digest, numbers, context);
     }
 
     /// Like `finish_set`, for the oldest set, whose remaining content is given up.
@@ -141,7 +143,13 @@ impl Session {
 
     /// `numbers` is `None` while a part of the message is not decoded.
     #[inline]
-    fn report_range(&self, origin: &SetOrigin, numbers: Option<Range<u32>>, context: &mut SessionContext) {
+    fn report_range(
+        &self,
+        origin: &SetOrigin,
+        first_digest: ContentDigest,
+        numbers: Option<Range<u32>>,
+        context: &mut SessionContext,
+    ) {
         let (message, destination) = (origin.message, &mut context.destination);
         if self.sequence.has_constant_number() {
             destination.assume(Assumption::Unnumbered, message.time.unix_ms);
@@ -154,6 +162,7 @@ impl Session {
         let range = MessageRange {
             clock_step_silence_ms: origin.clock_step_silence_ms,
             has_saved_records: std::mem::take(&mut destination.interim_table.has_repeated_total),
+            digests: [first_digest, message.digest],
             continuation_ms: self.profile.estimate_continuation_ms(),
             ..MessageRange::from_message(destination.stream, numbers, message.time.unix_ms, message.digest)
         };

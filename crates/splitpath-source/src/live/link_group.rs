@@ -240,7 +240,7 @@ impl LinkGroup {
             && limit.is_none_or(|limit| cursor.get_offset() < limit)
         {
             let mappings_digest = cursor.decoder.filter.options.get_digest();
-            if cursor.decode_shared_frame(output, defects)? {
+            if cursor.decode_shared_frames(limit, output, defects)? {
                 frame_count += 1;
                 let options = &cursor.decoder.filter.options;
                 if options.get_digest() != mappings_digest {

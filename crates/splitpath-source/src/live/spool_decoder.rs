@@ -4,6 +4,8 @@ use super::LiveOptions;
 use super::clock::MAX_CLOCK_DIFFERENCE_MS;
 use super::spool_directory::FORMAT_VERSION;
 use super::spool_entry::{RunSettings, SpoolEntry};
+use super::spool_position::SpoolOffset;
+use super::spool_reader::{LaterMessages, SpoolFrame};
 use crate::defects::CollectorOutput;
 use crate::link_decoder::{LinkFilter, LinkOutput};
 use crate::trace::TraceDecoder;
@@ -11,8 +13,8 @@ use crate::{Decoder, Defects};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_netflow::{
-    Collector, Defect, ExportProgress, Exporter, Handover, InterfaceMapping, LinkSelector, Observation, Output,
-    PipedStreams, RecordOutput, RunBuffer, TextChunk, report_uncounted_totals,
+    Collector, Defect, ExportProgress, Exporter, Handover, InterfaceMapping, LinkSelector, MessageRuns, Observation,
+    Output, PipedStreams, RecordOutput, RunBuffer, TextChunk, report_uncounted_totals,
 };
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{LinkExporters, Record, with_schema_version};
@@ -154,6 +156,61 @@ impl SpoolDecoder {
         snapshot
     }
 
+    /// Takes the message of `frame` and those after it while they are steady and `may_join` accepts their ends and
+    /// payloads. Returns them with the end of the last one, or `None` if `frame` must be decoded on its own.
+    pub fn gather_runs<'a>(
+        &mut self,
+        (frame, later): (&SpoolFrame<'a>, LaterMessages<'a>),
+        may_join: impl Fn(SpoolOffset, &[u8]) -> bool,
+    ) -> Option<(MessageRuns<'a>, SpoolOffset)> {
+        let Some(SpoolEntry::Message { exporter, received_ms }) = frame.entry else {
+            return None;
+        };
+        let mut runs = MessageRuns::new(get_max_run_row_count() as u32);
+        let mut accept_message = |end, message: (Exporter, &'a [u8], u64)| {
+            may_join(end, message.1) && self.collector.append_to_runs(&mut runs, message)
+        };
+        let is_steady = self.handover.is_none()
+            && self.filter.options.has_input()
+            && accept_message(frame.end, (exporter, frame.payload, received_ms));
+        let end = is_steady.then(|| later.read_while(accept_message))?;
+        Some((runs, end))
+    }
+
+    /// Decodes the `runs` that begin with `frame`, or else that alone. Returns the watermark that then holds, or 0.
+    pub fn decode_frames(
+        &mut self,
+        frame: SpoolFrame,
+        runs: Option<MessageRuns>,
+        options: &LiveOptions,
+        output: EntryOutput,
+    ) -> Result<u64> {
+        // The budget is that of this process, also for the input of earlier ones.
+        self.collector.settings.options.totals_memory_mib = options.decode.exporter.totals_memory_mib;
+        let Some(runs) = runs else {
+            return self.decode_entry(frame.entry, frame.payload, options, output);
+        };
+        let Self { collector, filter, .. } = self;
+        let records: &mut dyn RecordOutput = if output.is_shared {
+            output.records
+        } else {
+            &mut LinkOutput {
+                filter,
+                records: output.records,
+            }
+        };
+        for run in runs.runs {
+            let run_output = &mut CollectorOutput {
+                records,
+                defects: output.defects,
+                source: &{ run.exporter },
+            };
+            output.progress.decode_run(collector, run, run_output);
+            report_uncounted_totals(collector, run_output);
+        }
+        Ok(0)
+    }
+
     /// Returns the watermark that holds after `entry`, or 0 if it states none. `entry` is `None` for damaged bytes.
     pub fn decode_entry(
         &mut self,
@@ -175,8 +232,6 @@ impl SpoolDecoder {
             drained_ms,
             pipe,
         } = self;
-        // The budget is that of this process, also for the input of earlier ones.
-        collector.settings.options.totals_memory_mib = options.decode.exporter.totals_memory_mib;
         let entry = entry.map(SpoolEntry::into_current_format);
         if let Some(SpoolEntry::Start(RunSettings { mappings, .. }) | SpoolEntry::Mappings(mappings)) = &entry {
             let had_input = filter.options.has_input();
@@ -355,6 +410,11 @@ impl SpoolDecoder {
         }
         Ok(if has_input { watermark_ms } else { 0 })
     }
+}
+
+/// Returns the limit on the rows of one `SpoolDecoder::gather_runs`. Their records are a small part of a batch.
+pub(super) fn get_max_run_row_count() -> usize {
+    (splitpath_limits::get_limits().target_batch_bytes / 4096).min(4096)
 }
 
 fn apply_exporters(collector: &mut Collector, exporters: Arc<LinkExporters>) {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, FinalOptions, Handover};
 use splitpath_record::{LinkExporters, MessageRange, Record, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 /// Its content is compressed, because the sessions of one router have nearly equal states.
@@ -214,6 +214,29 @@ impl SpoolPosition {
             self.run_ends.push(end);
         }
         is_new
+    }
+
+    /// Returns the offset up to which later frames of its segment may be decoded together with the frame that ends at
+    /// `end`: they are all saved or all new, and the decoder changes before none of them.
+    pub fn find_last_run_offset(&self, end: SpoolOffset, is_new: bool) -> u64 {
+        let later = (Bound::Excluded(end), Bound::Unbounded);
+        let changes = [
+            self.state_resets.range(later).next().map(|(offset, _)| *offset),
+            self.exporter_changes.range(later).next().map(|(offset, _)| *offset),
+            (self.handover.as_ref().map(|(offset, _)| *offset)).filter(|offset| *offset > end),
+        ];
+        let changes = changes
+            .into_iter()
+            .flatten()
+            .filter(|change| change.segment == end.segment);
+        let saved_ends = self
+            .run_ends
+            .iter()
+            .filter(|saved| !is_new && saved.segment == end.segment);
+        (changes.map(|change| change.offset - 1))
+            .chain(saved_ends.map(|saved| saved.offset))
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     /// Bounds the position's size, given the spool's `segments`.
