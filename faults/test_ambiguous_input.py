@@ -203,6 +203,17 @@ def test_sampled_records_of_one_meter_need_no_profile(cluster: Cluster, kind: st
     assert list_partial_minutes(cluster) == []
 
 
+@pytest.mark.parametrize("route", ["file", "udp"])
+def test_equal_records_of_a_busy_key_need_no_profile(cluster: Cluster, route: str) -> None:
+    """A tunnel's key has 40 short records per second, with so few sizes that many are equal."""
+    generator = random.Random(1)
+    starts = [start for start in range(START + 600, START + 630) for _ in range(40)]
+    flows = [(start, start + 1, 100 * generator.randint(1, 200), build_key(0)) for start in starts]
+    flows += [(start, start + 5, 3000, build_key(start - START + 1)) for start in range(START, START + HOUR, 10)]
+    send_flows(cluster, route, sorted(flows, key=lambda flow: flow[1]))
+    assert (list_partial_minutes(cluster), cluster.get_total_bytes()) == ([], sum(flow[2] for flow in flows))
+
+
 def test_rare_equal_records_need_no_profile(cluster: Cluster) -> None:
     """One flow in 120 is there twice, as for two types of service."""
     flows = [(start, start + 5, 3000, build_key(start - START)) for start in range(START, START + HOUR, 10)]

@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use splitpath_netflow::{Exporter, ExporterOptions, InterfaceMapping, LinkOptions, read_ipfix_frame};
-use splitpath_record::{Batch, BatchBuilder, ExporterProfile, LinkExporters, Meter, Numbering, Source, decode_block};
+use splitpath_record::{
+    Assumption, Batch, BatchBuilder, ExporterProfile, LinkExporters, Meter, Numbering, Source, decode_block,
+};
 use splitpath_runtime::memory::MemoryDisk;
 use splitpath_runtime::{Host, WorkClass};
 use splitpath_source::live::{LiveOptions, SpoolSource};
@@ -149,6 +151,8 @@ fn main() -> Result<()> {
             mark_count += (batch.header.quality.iter())
                 .filter(|dated| dated.quality.has_loss())
                 .count();
+            let assumptions = batch.header.evidence.assumptions.iter();
+            mark_count += assumptions.filter(|stated| matches!(stated.value, Assumption::Meter { compatible, .. } if compatible == Meter::Both.to_bit())).count();
             if arguments.is_verified {
                 digest = digest.wrapping_add(digest_batch(batch)?);
             }

@@ -6,7 +6,9 @@ use super::record_signature::{MAX_TRANSIT_MS, MIN_DECISIVE_BYTES, RecordSignatur
 use crate::ExportedRun;
 use crate::ambiguity::{extend_range, get_record_times};
 use crate::continuation::HEADER_JITTER_MS;
-use splitpath_record::{Address, Assumption, Direction, Meter, Record, SelectedRow, StatedAssumption, mix_words};
+use splitpath_record::{
+    Address, Assumption, Direction, Meter, Record, RecordColumns, SelectedRow, StatedAssumption, mix_words,
+};
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -25,6 +27,48 @@ const SAMPLED_COPY_WEIGHT: i128 = 8;
 const PACKET_COPY_WEIGHT: i128 = 3;
 /// The number of sampled or single-packet copies whose share is judged at once.
 const WINDOW_COPY_COUNT: u32 = 16;
+
+/// A flow key with more records than this within `DENSE_WINDOW_MS` of one record's end stands for many flows, as that
+/// of a tunnel can. Its records are equal by chance, so they prove nothing.
+const MAX_KEY_RECORD_COUNT: u32 = 8;
+const DENSE_WINDOW_MS: u64 = 1000;
+const KEY_SLOT_COUNT: usize = 1 << 10;
+
+/// The latest sampled records of one flow key.
+#[derive(Clone, Copy, Default)]
+struct KeyDensity {
+    hash: u64,
+    /// The end of the first of the `record_count` records.
+    window_ms: u64,
+    record_count: u32,
+    /// The key is dense for the records that end before this.
+    dense_until_ms: u64,
+}
+
+impl KeyDensity {
+    /// Takes a record of the key with `hash`. Returns whether that key is dense.
+    fn add_record(&mut self, hash: u64, end_ms: u64) -> bool {
+        let is_dense = end_ms < self.dense_until_ms && self.dense_until_ms <= end_ms + 2 * SAMPLE_LIFETIME_MS;
+        if self.hash != hash {
+            if is_dense {
+                return false;
+            }
+            *self = Self {
+                hash,
+                ..Self::default()
+            };
+        }
+        if end_ms.abs_diff(self.window_ms) > DENSE_WINDOW_MS {
+            (self.window_ms, self.record_count) = (end_ms, 0);
+        }
+        self.record_count += 1;
+        if self.record_count > MAX_KEY_RECORD_COUNT {
+            (self.dense_until_ms, self.record_count) = (end_ms + SAMPLE_LIFETIME_MS, 0);
+            return true;
+        }
+        is_dense
+    }
+}
 
 /// Selects the test for a copy.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,6 +131,8 @@ impl CopyWindow {
 pub(super) struct EqualRecordDetector {
     /// A direct-mapped table, which is empty until the first sample.
     samples: Vec<Option<RecordSample>>,
+    /// Like `samples`.
+    key_densities: Vec<KeyDensity>,
     /// One flow in 2 to the power of this is sampled, so that a busy link costs no more than `SLOT_COUNT` samples do.
     sampling_shift: u32,
     /// The start of the current period of `SAMPLE_LIFETIME_MS`, and the number of its samples.
@@ -110,8 +156,28 @@ impl EqualRecordDetector {
         }
     }
 
+    /// Returns whether the row `index`, whose ports are in the sample, can prove a copy.
+    #[inline]
+    fn select_key(&mut self, columns: &RecordColumns, index: usize) -> bool {
+        let ports = [0, 1].map(|side| u64::from(columns.ports[side][index]));
+        let addresses = [0, 1].map(|side| u128::from_ne_bytes(columns.addresses[side][index].0));
+        let words = addresses
+            .into_iter()
+            .flat_map(|address| [address as u64, (address >> 64) as u64]);
+        let hash = words.fold(ports[0] << 16 | ports[1], mix_words);
+        // Equal ports, as those of a protocol without any, are in every sample.
+        if ports[0] == ports[1] && hash > u64::MAX >> self.sampling_shift {
+            return false;
+        }
+        self.key_densities.resize(KEY_SLOT_COUNT, KeyDensity::default());
+        !self.key_densities[hash as usize % KEY_SLOT_COUNT].add_record(hash, columns.end_ms[index])
+    }
+
     #[inline(never)]
     fn sample_row(&mut self, run: &ExportedRun, row: SelectedRow, assumptions: &mut Vec<StatedAssumption>) {
+        if !self.select_key(run.records.columns, row.index()) {
+            return;
+        }
         let (record, observation) = (run.records.get_record(row), run.get_observation(row));
         let is_outbound = row.direction == Direction::Out;
         // Multicast leaves by several interfaces of one link.
@@ -220,7 +286,7 @@ impl EqualRecordDetector {
 
     /// Removes the samples, because the next input may repeat their records without counting them again.
     pub fn clear_samples(&mut self) {
-        self.samples = Vec::new();
+        (self.samples, self.key_densities) = (Vec::new(), Vec::new());
     }
 }
 
