@@ -93,7 +93,7 @@ pub struct RunBuffer {
     columns: Box<RecordColumns>,
     paths: Box<[RouterPath; ROW_CAPACITY]>,
     text: Vec<u8>,
-    rows: [SelectedRow; 1],
+    rows: Vec<SelectedRow>,
 }
 
 impl Default for RunBuffer {
@@ -109,9 +109,19 @@ impl Default for RunBuffer {
 
 impl RunBuffer {
     pub fn create_run(&mut self, record: &Record, observation: &Observation) -> ExportedRun<'_> {
+        self.create_long_run(&[(*record, *observation)])
+    }
+
+    /// Takes 1 to 64 records of one observation domain.
+    #[inline]
+    pub fn create_long_run(&mut self, records: &[(Record, Observation)]) -> ExportedRun<'_> {
         self.text.clear();
-        self.rows[0] = self.columns.set_record(0, record, &mut self.text);
-        self.paths[0] = RouterPath::from_observation(observation);
+        self.rows.clear();
+        for (index, (record, observation)) in records.iter().enumerate() {
+            self.rows.push(self.columns.set_record(index, record, &mut self.text));
+            self.paths[index] = RouterPath::from_observation(observation);
+        }
+        let (_, observation) = records[0];
         let records = RecordRun {
             columns: &self.columns,
             rows: &self.rows,

@@ -79,10 +79,19 @@ impl SavedOutput {
 }
 
 /// Without `output`, the selector is that of a standby.
-fn select_flows(selector: &mut LinkSelector, flows: &[MeteredFlow], mut output: Option<&mut SavedOutput>) {
+fn select_flows(selector: &mut LinkSelector, flows: &[MeteredFlow], output: Option<&mut SavedOutput>) {
+    select_runs(selector, flows, [1, 1, 7, 64][flows.len() % 4], output);
+}
+
+fn select_runs(
+    selector: &mut LinkSelector,
+    flows: &[MeteredFlow],
+    run_length: usize,
+    mut output: Option<&mut SavedOutput>,
+) {
     let options = LinkOptions::new("a", &["1".parse().unwrap()]).unwrap();
     let (mut buffer, mut findings) = (RunBuffer::default(), LinkFindings::default());
-    for &(second, index) in flows {
+    let create_record = |&(second, index): &MeteredFlow| {
         let start_ms = START_MS + second * 1000 + index as u64;
         let record = Record {
             start_ms,
@@ -96,7 +105,10 @@ fn select_flows(selector: &mut LinkSelector, flows: &[MeteredFlow], mut output: 
             metering_point: Some(POINTS[index]),
             ..Observation::default()
         };
-        let run = buffer.create_run(&record, &observation);
+        (record, observation)
+    };
+    for records in Vec::from_iter(flows.iter().map(create_record)).chunks(run_length) {
+        let run = buffer.create_long_run(records);
         match &mut output {
             None => selector.follow_records(&options, &run),
             Some(output) => selector.select_records(&options, None, &run, &mut findings, |run| {
@@ -139,6 +151,20 @@ fn files_are_exact_or_marked_in_any_order_and_when_sent_again() {
             }
             output.assert_exact_or_marked(is_healthy, seed);
         }
+    }
+}
+
+#[test]
+fn counted_flows_and_marks_do_not_depend_on_the_length_of_runs() {
+    for seed in 0..SEED_COUNT {
+        let flows = generate_export(&mut Rng::with_seed(seed), seed % 3 == 0).concat();
+        let [expected, results @ ..] = [1, 2, 5, 64].map(|run_length| {
+            let mut output = SavedOutput::default();
+            select_runs(&mut LinkSelector::default(), &flows, run_length, Some(&mut output));
+            output.flows.sort_unstable();
+            (output.flows, output.marked_minutes)
+        });
+        assert!(results.iter().all(|result| *result == expected), "seed {seed}");
     }
 }
 

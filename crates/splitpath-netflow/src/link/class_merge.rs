@@ -32,7 +32,7 @@ pub(super) struct FirstRecord {
     /// The class may have counted other records too.
     pub has_others: bool,
     /// A record that starts before this time can be the copy of the other class's first one.
-    compared_until_ms: u64,
+    pub compared_until_ms: u64,
 }
 
 impl FirstRecord {
@@ -50,14 +50,6 @@ pub(super) struct MeteredRecord<'a> {
 }
 
 impl MeteredRecord<'_> {
-    /// Returns false if `compare_classes` can have no effect. `own` is the state of the record's class.
-    #[inline(always)]
-    pub fn needs_comparison(&self, own: &PairState) -> bool {
-        !self.meter.is_filtered
-            && (!own.first_record.has_others
-                || self.record.start_ms < own.first_record.compared_until_ms.max(own.schedule.premerge_ms.end))
-    }
-
     pub fn create_signature(&self) -> RecordSignature {
         RecordSignature::new(&self.record, self.exporter)
     }

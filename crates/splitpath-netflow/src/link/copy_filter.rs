@@ -12,6 +12,7 @@ use super::held_copies::{HeldCopy, MAX_HELD_BYTES};
 use super::meter_history::METER_TIMEOUT_MS;
 use super::meter_schedule::MeterSchedule;
 use super::pair_state::{PairState, PairSummary};
+use super::row_group::RowGroup;
 use crate::{MeteringPoint, Observation};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
@@ -259,7 +260,7 @@ impl CopyFilter {
         let (&key, state) = self.pairs.get_index(index).expect("the meter's pair exists");
         let other_key = (key.0 ^ IS_REVERSE, key.1, key.2);
         let is_unconfirmed = state.unconfirmed_merge.is_some() || state.has_unconfirmed_copies;
-        let needs_comparison = !state.schedule.is_merged && metered.needs_comparison(state);
+        let needs_comparison = !state.schedule.is_merged && state.needs_comparison(meter, metered.record.start_ms);
         if is_unconfirmed && let [Some(own), Some(other)] = self.pairs.get_disjoint_mut([&key, &other_key]) {
             metered.verify_merge(own, other, findings);
         }
@@ -281,6 +282,18 @@ impl CopyFilter {
             entry.or_insert_with(|| PairState::new(meter.point.into()));
         }
         meter
+    }
+
+    /// Takes all records of `group` at once, and returns whether they are originals. Returns `None`, and changes no
+    /// state, if each of them must be taken on its own.
+    #[inline(always)]
+    pub fn try_add_group(&mut self, group: &RowGroup, meter: Meter, findings: &mut LinkFindings) -> Option<bool> {
+        // Copies in counted time change nothing, and originals only the bounds that one record with these has too.
+        let time_ms = group.time_ms.end - group.max_duration_ms..group.time_ms.end;
+        Some(
+            self.pairs[meter.pair_index as usize].judge_group(group, meter)?
+                && self.try_add_original(time_ms, group.min_packet_count, meter, findings),
+        )
     }
 
     /// Returns false, and changes no state, unless `meter` is the counted one of its pair at `time_ms`.

@@ -2,6 +2,7 @@
 //!
 //! See journal/design/ambiguous-input.md.
 
+use super::row_group::RowGroup;
 use crate::{ExportedRun, MeteringPoint};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
@@ -97,13 +98,19 @@ impl<'a> RunMeters<'a> {
         (profile.get_meter(traffic.is_outbound, traffic.is_ipv6)).filter(|&meter| meter != Meter::Either)
     }
 
-    /// Returns whether a record counts. Without a `declared` meter, it does if the copy filter has found `is_original`.
+    pub fn has_common_profile(&self) -> bool {
+        self.common_profile.is_some()
+    }
+
+    /// Returns whether records count. Without a `declared` meter, they do if the copy filter has found `is_original`.
     #[inline(always)]
-    pub fn decide_record(
+    pub fn decide_records(
         &mut self,
         traffic: MeteredTraffic,
         declared: Option<Meter>,
-        time_ms: &Range<u64>,
+        RowGroup {
+            time_ms, min_end_ms, ..
+        }: &RowGroup,
         is_original: bool,
     ) -> bool {
         let (decision, is_counted) = match declared {
@@ -117,13 +124,13 @@ impl<'a> RunMeters<'a> {
         };
         match (self.decided.iter_mut()).find(|decided| (decided.traffic, decided.decision) == (traffic, decision)) {
             Some(decided) => {
-                decided.min_end_ms = decided.min_end_ms.min(time_ms.end);
+                decided.min_end_ms = decided.min_end_ms.min(*min_end_ms);
                 decided.time_ms = decided.time_ms.start.min(time_ms.start)..decided.time_ms.end.max(time_ms.end);
             }
             None => self.decided.push(DecidedRecords {
                 traffic,
                 decision,
-                min_end_ms: time_ms.end,
+                min_end_ms: *min_end_ms,
                 time_ms: time_ms.clone(),
             }),
         }

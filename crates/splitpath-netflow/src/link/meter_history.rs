@@ -5,6 +5,7 @@
 
 use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
+use super::row_group::RowGroup;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Record, SequenceSet};
 use std::collections::BTreeMap;
@@ -150,6 +151,19 @@ impl MeterHistory {
     #[inline(always)]
     pub fn find_gap(&self, time_ms: u64) -> Option<Range<u64>> {
         Some(self.get_gap(self.count_ranges_until(time_ms))).filter(|gap| gap.contains(&time_ms))
+    }
+
+    /// Returns whether there is no pause, and one counted range has the starts of `group`, or with `includes_ends` all its times.
+    #[inline]
+    pub fn covers_group(&self, group: &RowGroup, includes_ends: bool) -> bool {
+        let last_ms = if includes_ends {
+            group.time_ms.end
+        } else {
+            group.max_start_ms
+        };
+        self.paused_ms.is_empty()
+            && (self.counted_ms).find_first_missing(group.time_ms.start.saturating_sub(MAX_TIME_DIFFERENCE_MS))
+                > last_ms
     }
 
     /// Returns whether it is time for `report_pauses`, because the counted times have reached another slot.

@@ -39,6 +39,12 @@ impl MeterSchedule {
         (point == self.latest_point) != self.other_ms.contains(end_ms)
     }
 
+    /// Returns whether `latest_point` of this class is counted at all times.
+    #[inline(always)]
+    pub fn is_constant(&self) -> bool {
+        self.other_ms.is_empty() && !self.is_merged
+    }
+
     /// Returns the times at which the counted meter changes.
     #[inline(always)]
     pub fn iter_changes(&self) -> impl Iterator<Item = u64> {

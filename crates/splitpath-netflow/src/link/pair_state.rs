@@ -10,6 +10,7 @@ use super::findings::LinkFindings;
 use super::held_copies::HeldCopy;
 use super::meter_history::{HistorySummary, METER_TIMEOUT_MS, MIN_PAUSE_MS, MIN_UNMATCHED_COUNT, MeterHistory};
 use super::meter_schedule::MeterSchedule;
+use super::row_group::RowGroup;
 use crate::legacy::TranslationDetectorV4;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Record, SequenceSet, UntilV4};
@@ -160,6 +161,30 @@ impl PairState {
         if self.history.add_counted_record(&time_ms, packet_count, max_range_count) {
             self.report_pauses(time_ms.end, findings);
         }
+    }
+
+    /// Returns whether the records of `group` are originals, if they need no decision of their own: they lie in counted
+    /// time, and neither a change of the meter nor a comparison of classes concerns them.
+    #[inline]
+    pub fn judge_group(&self, group: &RowGroup, meter: Meter) -> Option<bool> {
+        let is_original = meter.point == self.schedule.latest_point;
+        let is_steady = self.schedule.is_constant()
+            && self.unconfirmed_merge.is_none()
+            && !self.has_unconfirmed_copies
+            && !self.needs_comparison(meter, group.time_ms.start)
+            && self.history_status != HistoryStatus::Interrupted
+            && self.latest_end_ms > 0
+            && (is_original || self.has_copies)
+            && self.history.covers_group(group, !is_original);
+        is_steady.then_some(is_original)
+    }
+
+    /// Returns false if `compare_classes` can have no effect on a record of `meter` with `start_ms`.
+    #[inline(always)]
+    pub fn needs_comparison(&self, meter: Meter, start_ms: u64) -> bool {
+        !meter.is_filtered
+            && (!self.first_record.has_others
+                || start_ms < self.first_record.compared_until_ms.max(self.schedule.premerge_ms.end))
     }
 
     pub fn report_pauses(&mut self, now_ms: u64, findings: &mut LinkFindings) {

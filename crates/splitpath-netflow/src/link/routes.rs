@@ -4,6 +4,7 @@ use super::activity::ActivityTable;
 use super::copy_filter::Meter;
 use super::findings::RowClass;
 use super::mapping::LinkOptions;
+use super::row_group::RowBits;
 use crate::observation::RouterPath;
 use crate::{ExportedRun, Observation};
 use hashbrown::{DefaultHashBuilder, HashMap};
@@ -39,6 +40,8 @@ pub(super) struct Route {
     /// Why the mappings cannot be applied to them.
     pub rejection_cause: Option<&'static str>,
     pub byte_count: u128,
+    /// For IPv4 and IPv6, its rows in the run that is being selected. Otherwise 0.
+    pub row_bits: [RowBits; 2],
 }
 
 impl Route {
@@ -115,29 +118,38 @@ impl Default for ExporterRoutes {
 impl ExporterRoutes {
     #[inline(always)]
     pub fn open_route(&mut self, path: &RouterPath, create_route: impl FnOnce(&RouterPath) -> Route) -> &mut Route {
+        let index = self.find_route_index(path, create_route);
+        self.get_route(index)
+    }
+
+    #[inline(always)]
+    pub fn get_route(&mut self, index: usize) -> &mut Route {
+        &mut self.routes[index]
+    }
+
+    #[inline(always)]
+    pub fn find_route_index(&mut self, path: &RouterPath, create_route: impl FnOnce(&RouterPath) -> Route) -> usize {
         let slot = (path.compute_hash() >> (u64::BITS - RECENT_SLOT_BITS)) as usize;
         let index = usize::from(self.recent_indexes[slot]);
-        if self
-            .routes
-            .get_index(index)
-            .is_some_and(|(known_path, _)| known_path == path)
-        {
-            return &mut self.routes[index];
+        if (self.routes.get_index(index)).is_some_and(|(known_path, _)| known_path == path) {
+            return index;
         }
-        self.find_route(*path, slot, create_route)
+        self.insert_route(path, slot, create_route)
     }
 
     #[cold]
     #[inline(never)]
-    fn find_route(
+    fn insert_route(
         &mut self,
-        path: RouterPath,
+        path: &RouterPath,
         slot: usize,
         create_route: impl FnOnce(&RouterPath) -> Route,
-    ) -> &mut Route {
-        let entry = self.routes.entry(path);
-        self.recent_indexes[slot] = entry.index() as u16;
-        entry.or_insert_with_key(create_route)
+    ) -> usize {
+        let entry = self.routes.entry(*path);
+        let index = entry.index();
+        self.recent_indexes[slot] = index as u16;
+        entry.or_insert_with_key(create_route);
+        index
     }
 }
 
