@@ -53,6 +53,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [log-index](design/log-index.md): The log's index and its recovery
 - [memory-budget](design/memory-budget.md): Flows beyond the memory budget
 - [message-ranges](design/message-ranges.md): Message ranges: what a tap saves as proof
+- [message-runs](design/message-runs.md): Runs of messages, and groups of rows
 - [missing-row-files](design/missing-row-files.md): Missing files of nfdump
 - [node-memory](design/node-memory.md): Allocator settings and page faults
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path

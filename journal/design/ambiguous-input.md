@@ -74,6 +74,10 @@ file's time. With repeated starts, a new record is now refused if an unmatched l
 **The share of 1 in 64 for single packets.** Not built. An exporter with one record per packet, such as sFlow, has equal records within 500 ms by chance.
 With Poisson arrivals, a copy's weight of 3 against 1 for a first record and 3 for each further one has a negative mean at every rate (computed, not measured).
 
+**Equal records of any key.** The carrier preset's tunnels have hundreds of records per second on one key, some of them equal by chance, and a key without ports was in
+every sample. So every batch of a healthy link stated `meter = "both"`. Keys with equal ports are now sampled by their addresses, and a key with over 8 records
+within a second proves nothing for 2 minutes. Two meters on a link with only such keys are therefore not detected.
+
 ## What was deleted
 
 | module | result |
