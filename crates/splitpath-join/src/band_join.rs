@@ -1,14 +1,13 @@
 //! Joins a *band*: adjacent tiles of one slice.
 //!
-//! Only the keys that occur more than once are joined tile by tile. The *unshared* entries follow frame by frame, since
-//! one frame's dictionaries and its link's counters fit into the cache, and those of all frames do not.
+//! Only the keys that occur more than once are joined tile by tile. The *unshared* entries follow frame by frame, while
+//! they are still in the cache. Small tiles thus share their bursts.
 
 use crate::entry::{FrameEntry, Shape};
 use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns, iter_bits};
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
 use crate::pair_burst::{PairQueue, RecordPair};
-use crate::prefetch::{STREAM_PREFETCH_BYTES, prefetch_element, prefetch_front};
 use crate::run_builder::RunBuilder;
 use crate::summary::RecordDecoder;
 use crate::tile_join::{Tile, TileBuffers, TileJoin, TileOutput};
@@ -91,20 +90,8 @@ impl<'a> BandJoin<'a> {
         let TileBuffers {
             ipv4_pairs, ipv6_pairs, ..
         } = &mut self.tile_buffers;
-        for (frame_index, (columns, decoder)) in self.columns_by_frame.iter().zip(*decoders).enumerate() {
-            if let Some(next) = self
-                .columns_by_frame
-                .get(frame_index + 1)
-                .and_then(|columns| columns.first())
-            {
-                prefetch_front(&decoders[frame_index + 1].encoded[next.column.locations[0].get_offset()..]);
-            }
-            for (index, grouped) in columns.iter().enumerate() {
-                if let Some(next) = columns.get(index + 1) {
-                    prefetch_front(next.column.fingerprints);
-                    prefetch_front(next.column.locations);
-                    prefetch_front(&self.patterns[next.first_pattern_index..][..next.column.locations.len()]);
-                }
+        for (columns, decoder) in self.columns_by_frame.iter().zip(*decoders) {
+            for grouped in columns {
                 let patterns = &self.patterns[grouped.first_pattern_index..];
                 for start in (0..grouped.column.fingerprints.len()).step_by(u64::BITS as usize) {
                     grouped.join_entries(start, &patterns[start..], decoder, ipv4_pairs, key_join);
@@ -136,9 +123,11 @@ impl<'a> GroupedColumn<'a> {
             find_patterns(patterns, fingerprints.len(), pattern..=pattern)
         };
         let get_entry = |index: usize, is_pair: bool| {
-            let offset = locations[index].get_offset();
-            prefetch_element(decoder.encoded, offset + 2 * STREAM_PREFETCH_BYTES);
-            FrameEntry::from_offset(Shape::from_layout(IS_IPV6, is_pair), decoder.encoded, offset)
+            FrameEntry::from_offset(
+                Shape::from_layout(IS_IPV6, is_pair),
+                decoder.encoded,
+                locations[index].get_offset(),
+            )
         };
         key_join.tile_index = self.tile_index;
         for index in iter_bits(select_entries(SINGLE_WEIGHT)) {

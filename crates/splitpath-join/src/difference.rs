@@ -185,7 +185,7 @@ impl Joiner {
             encoded.clear();
             append_value(
                 &mut encoded,
-                &(stored.get_id(), expiry_ms, times_ms, sides, class, pending_join),
+                &(stored.get_id().0, expiry_ms, times_ms, sides, class, pending_join),
             );
             digests.push((hash, xxh3_128_with_seed(&encoded, self.hash_seed)));
         }

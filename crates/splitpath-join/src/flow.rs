@@ -110,7 +110,10 @@ impl PackedBoundary {
     #[inline(always)]
     pub fn pack_boundary(boundary: &FlowBoundary, slice_start_ms: u64) -> Self {
         let FlowBoundary { is_tcp, side_flags, .. } = *boundary;
-        let times_ms = select_unpredictable(is_tcp, boundary.side_end_ms, [boundary.start_ms, boundary.end_ms()]);
+        let times_ms = [
+            select_unpredictable(is_tcp, boundary.side_end_ms[0], boundary.start_ms),
+            select_unpredictable(is_tcp, boundary.side_end_ms[1], boundary.end_ms()),
+        ];
         let offsets = times_ms.map(|time_ms| time_ms.saturating_sub(get_base_time_ms(slice_start_ms)));
         let flags = u64::from(side_flags[0]) | u64::from(side_flags[1]) << SIDE_FLAG_BITS;
         Self(
@@ -154,10 +157,14 @@ impl PackedBoundary {
     }
 
     #[inline(always)]
-    pub fn encode_row(self, id: &FlowId, label: Label) -> FlowRow {
+    pub fn encode_row(self, id: FlowId, label: Label) -> FlowRow {
+        let state = self.0 | u64::from(label.0) << LABEL_SHIFT;
         let mut row = FlowRow::default();
-        row[..FLOW_ID_BYTES].copy_from_slice(id);
-        row[FLOW_ID_BYTES..].copy_from_slice(&(self.0 | u64::from(label.0) << LABEL_SHIFT).to_le_bytes());
+        // Each part is one store.
+        row[..8].copy_from_slice(&(id.0 as u64).to_le_bytes());
+        row[8..12].copy_from_slice(&((id.0 >> 64) as u32).to_le_bytes());
+        row[12] = (id.0 >> 96) as u8;
+        row[FLOW_ID_BYTES..].copy_from_slice(&state.to_le_bytes());
         row
     }
 }
@@ -217,8 +224,8 @@ pub(crate) struct StoredFlow<'a> {
 
 impl<'a> StoredFlow<'a> {
     #[inline(always)]
-    pub fn get_id(self) -> &'a FlowId {
-        self.row.first_chunk().expect("a row begins with an id")
+    pub fn get_id(self) -> FlowId {
+        FlowId::from_prefix(self.row)
     }
 
     #[inline(always)]

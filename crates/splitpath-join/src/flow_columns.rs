@@ -16,14 +16,15 @@ pub(crate) struct FlowColumns<'a> {
 }
 
 impl<'a> FlowColumns<'a> {
-    /// Inverts `write_to`, and removes the columns from `input`. It does not validate the extensions' content.
+    /// Inverts `write_flows`, and removes the columns from `input`. It does not validate the extensions' content.
     pub fn take_from(input: &mut &'a [u8]) -> Option<Self> {
         let [rows, extension_ends, extensions]: [&[u8]; 3] = take_value(input)?;
         let ((rows, []), (extension_ends, [])) = (rows.as_chunks(), extension_ends.as_chunks()) else {
             return None;
         };
         let ends = extension_ends.iter().map(|&end| u32::from_le_bytes(end) as usize);
-        let is_valid = extension_ends.len() <= rows.len() && ends.chain([extensions.len()]).is_sorted();
+        let bounds = std::iter::once(0).chain(ends).chain([extensions.len() + 1]);
+        let is_valid = extension_ends.len() <= rows.len() && bounds.is_sorted_by(|left, right| left < right);
         is_valid.then_some(Self {
             rows,
             extension_ends,
@@ -31,14 +32,21 @@ impl<'a> FlowColumns<'a> {
         })
     }
 
-    pub fn write_to(self, output: &mut Vec<u8>) {
-        for column in [
-            self.rows.as_flattened(),
-            self.extension_ends.as_flattened(),
-            self.extensions,
-        ] {
-            append_column(output, column);
+    /// Appends the columns of `flows`, in which those with an extension come last, as postcard byte strings.
+    pub fn write_flows(flows: &[StoredFlow], output: &mut Vec<u8>) {
+        append_value(output, &(flows.len() * size_of::<FlowRow>()));
+        flows.iter().for_each(|flow| output.extend_from_slice(flow.row));
+        let extended = &flows[flows.partition_point(|flow| flow.extension.is_empty())..];
+        append_value(output, &(extended.len() * size_of::<ExtensionEnd>()));
+        let mut end = 0;
+        for flow in extended {
+            end += flow.extension.len();
+            output.extend_from_slice(&(end as u32).to_le_bytes());
         }
+        append_value(output, &end);
+        extended
+            .iter()
+            .for_each(|flow| output.extend_from_slice(flow.extension));
     }
 
     pub fn size_bytes(self) -> usize {
@@ -59,10 +67,4 @@ impl<'a> FlowColumns<'a> {
         let get_end = |index: usize| u32::from_le_bytes(self.extension_ends[index]) as usize;
         extension_index.checked_sub(1).map_or(0, get_end)..get_end(extension_index)
     }
-}
-
-/// Appends `column` as a postcard byte string.
-pub(crate) fn append_column(output: &mut Vec<u8>, column: &[u8]) {
-    append_value(output, &column.len());
-    output.extend_from_slice(column);
 }

@@ -10,7 +10,20 @@ use aes::{Aes128Enc, Block};
 pub(crate) const FLOW_ID_BYTES: usize = IPV4_KEY_BYTES;
 const BLOCK_BYTES: usize = size_of::<Block>();
 
-pub(crate) type FlowId = [u8; FLOW_ID_BYTES];
+/// The bytes as a little-endian number. As an array, they would be copied through memory in overlapping words.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlowId(pub u128);
+
+impl FlowId {
+    /// Returns the id at the front of `bytes`.
+    #[inline(always)]
+    pub fn from_prefix(bytes: &[u8]) -> Self {
+        let bytes = &bytes[..FLOW_ID_BYTES];
+        let [low, high] = [bytes.first_chunk(), bytes.last_chunk()]
+            .map(|word| u128::from(u64::from_le_bytes(*word.expect("an id is longer than a word"))));
+        Self(low | high >> (u128::BITS as usize - 8 * FLOW_ID_BYTES) << u64::BITS)
+    }
+}
 
 /// The key of the digests. All owners of a cluster must have the same one.
 pub type DigestSecret = [u8; 16];
@@ -46,11 +59,7 @@ impl FlowIdentifier {
             secret_check: None,
         };
         let key = FlowKey::take_from(&mut &[0; IPV6_KEY_BYTES][..], true).expect("the array has an IPv6 key's length");
-        identifier.secret_check = identifier
-            .compute_id(key)
-            .first_chunk()
-            .copied()
-            .map(u32::from_le_bytes);
+        identifier.secret_check = Some(identifier.compute_id(key).0 as u32);
         identifier
     }
 
@@ -60,28 +69,38 @@ impl FlowIdentifier {
 
     #[inline(always)]
     pub fn compute_id(&self, key: FlowKey) -> FlowId {
-        let id = &mut [FlowId::default()];
-        match key.as_bytes().try_into() {
-            Ok(ipv4_key) => return ipv4_key,
-            Err(_) => self.compute_digests::<1>(&[key], id),
+        if !key.is_ipv6() {
+            return FlowId::from_prefix(key.as_bytes());
         }
+        let id = &mut [FlowId::default()];
+        self.compute_digests::<1>(std::iter::once(key), id);
         id[0]
     }
 
     /// Sets the front of `ids` to those of the IPv6 `keys`, which are at most `MAX_COUNT`. The cipher overlaps them.
     #[inline(never)]
-    pub fn compute_digests<const MAX_COUNT: usize>(&self, keys: &[FlowKey], ids: &mut [FlowId]) {
-        let blocks = &mut [Block::default(); MAX_COUNT][..keys.len()];
+    pub fn compute_digests<'a, const MAX_COUNT: usize>(
+        &self,
+        keys: impl Iterator<Item = FlowKey<'a>>,
+        ids: &mut [FlowId],
+    ) {
+        let mut inputs = [&[0; IPV6_KEY_BYTES]; MAX_COUNT];
+        let mut key_count = 0;
+        keys.for_each(|key| {
+            inputs[key_count] = key.as_bytes().first_chunk().expect("the key is an IPv6 key");
+            key_count += 1;
+        });
+        let blocks = &mut [Block::default(); MAX_COUNT][..key_count];
         // The last block overlaps the second, which needs no padding.
         for offset in [0, BLOCK_BYTES, IPV6_KEY_BYTES - BLOCK_BYTES] {
-            for (block, key) in blocks.iter_mut().zip(keys) {
-                let input = key.as_bytes()[offset..].first_chunk().expect("the key is an IPv6 key");
+            for (block, input) in blocks.iter_mut().zip(&inputs) {
+                let input = input[offset..].first_chunk().expect("the block lies within the key");
                 block.0 = (u128::from_ne_bytes(block.0) ^ u128::from_ne_bytes(*input)).to_ne_bytes();
             }
             self.cipher.encrypt_blocks(blocks);
         }
         for (id, block) in ids.iter_mut().zip(blocks) {
-            id.copy_from_slice(&block[..FLOW_ID_BYTES]);
+            *id = FlowId::from_prefix(block);
         }
     }
 
@@ -106,10 +125,10 @@ mod tests {
         let identifier = FlowIdentifier::with_secret(&std::array::from_fn(|index| 100 + index as u8));
         let bytes: [u8; IPV6_KEY_BYTES] = std::array::from_fn(|index| index as u8);
         let key = FlowKey::take_from(&mut &bytes[..], true).unwrap();
-        let expected = *b"\xc4\x02\x12\xcd\xa4\xbe\x2e\x04\xe3\x73\x2a\xc9\x79";
+        let expected = FlowId::from_prefix(b"\xc4\x02\x12\xcd\xa4\xbe\x2e\x04\xe3\x73\x2a\xc9\x79");
         assert_eq!(identifier.compute_id(key), expected);
         let ids = &mut [FlowId::default(); 70];
-        identifier.compute_digests::<70>(&[key; 70], ids);
+        identifier.compute_digests::<70>([key; 70].into_iter(), ids);
         assert_eq!(*ids, [expected; 70]);
     }
 }

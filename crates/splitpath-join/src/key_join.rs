@@ -3,7 +3,7 @@
 use crate::accumulator::CellMatrix;
 use crate::boundary::FlowBoundary;
 use crate::flow::Flow;
-use crate::flow_id::{FlowId, FlowIdentifier};
+use crate::flow_id::{FlowId, FlowIdentifier, FlowIdentity};
 use crate::head::{FlowHead, compute_volume, find_deciding_pair, label_pair};
 use crate::head_volumes::{HeadVolumes, MeasuredHeads};
 use crate::key::{Fingerprint, FlowKey};
@@ -13,6 +13,7 @@ use crate::run_builder::RunBuilder;
 use crate::summary::RecordSummary;
 use splitpath_record::JoinSettings;
 use splitpath_report::Counters;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// One thread's outputs of the join of one slice.
@@ -38,7 +39,7 @@ impl KeyJoin<'_> {
     #[inline(always)]
     pub fn join_single(&mut self, key: FlowKey, fingerprint: Fingerprint, record: RecordSummary) {
         if record.end_ms + self.settings.join_window_ms >= self.lookahead_end_ms {
-            return self.join_records(key, fingerprint, None, &mut [record]);
+            return self.join_records(key, fingerprint, None, None, &mut [record]);
         }
         let label = if record.origin.is_bypassed {
             Label::BYPASSED
@@ -49,15 +50,14 @@ impl KeyJoin<'_> {
     }
 
     /// A faster `join_records` for the slice's unsorted `records`, if none of them can begin a flow or change a label.
-    /// `next_start_ms` is the key's first start in the lookahead. Returns whether it applies.
+    /// `has_lookahead` says whether the lookahead probably has records of the key. Returns whether it applies.
     #[inline(always)]
     pub fn try_continue(
         &mut self,
-        key: FlowKey,
-        fingerprint: Fingerprint,
-        (id, flow): &mut (FlowId, Flow),
+        identity: FlowIdentity,
+        flow: &mut Flow,
         records: &[RecordSummary],
-        next_start_ms: Option<u64>,
+        has_lookahead: bool,
     ) -> bool {
         let is_continued = flow.pending_join.is_none() && flow.boundary.is_continued_by(records, &self.settings);
         if is_continued {
@@ -65,22 +65,27 @@ impl KeyJoin<'_> {
                 flow.boundary.add_record(record);
                 self.cells.add_record(record, flow.label, false);
             }
-            self.store_flow(key, fingerprint, Some(*id), flow, next_start_ms);
+            let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
+            if has_lookahead || expiry_ms >= self.lookahead_end_ms {
+                // A run is dropped as soon as all of its flows have moved, whatever their expiry.
+                let needed_until_ms = select_unpredictable(has_lookahead, self.slice_ms.end, expiry_ms);
+                (self.select_run(self.tile_index, needed_until_ms)).push_flow(identity, flow, expiry_ms);
+            }
         }
         is_continued
     }
 
-    /// Counts those of one key's `records` that start in the slice. `records` also has all of the key's records before
-    /// `lookahead_end_ms`. `live_flow` is the key's id and live flow.
+    /// Counts those of one key's `records` that start in the slice, as one or more do. `records` also has all of the key's records before
+    /// `lookahead_end_ms`. `id` is the key's id, if it is known, and `live_flow` its flow.
     #[inline(never)]
     pub fn join_records<'a, 'b: 'a>(
         &mut self,
         key: FlowKey,
         fingerprint: Fingerprint,
-        live_flow: Option<(FlowId, Flow<'a>)>,
+        id: Option<FlowId>,
+        live_flow: Option<&mut Flow<'a>>,
         records: &mut [RecordSummary<'b>],
     ) {
-        let (id, mut flow) = live_flow.unzip();
         records.sort_unstable_by(|left, right| {
             left.start_ms
                 .cmp(&right.start_ms)
@@ -91,27 +96,29 @@ impl KeyJoin<'_> {
             .rposition(|record| record.start_ms < self.slice_ms.end)
             .map_or(0, |index| index + 1);
         let mut start = 0;
-        if let Some(flow) = &mut flow {
-            start = flow
-                .boundary
-                .add_continuing_records(&records[..slice_count], &self.settings);
-            self.count_continuation(key, flow, records, start);
-        }
+        // A flow is never moved: a copy of its freshly written fields would wait for those stores.
+        let mut new_flow = Flow {
+            boundary: FlowBoundary::default(),
+            label: Label::ONE_SIDED,
+            pending_join: None,
+        };
+        let flow = match live_flow {
+            Some(flow) => {
+                start = (flow.boundary).add_continuing_records(&records[..slice_count], &self.settings);
+                self.count_continuation(key, flow, records, start);
+                flow
+            }
+            None => &mut new_flow,
+        };
         while start < slice_count {
-            let mut boundary = FlowBoundary::new(key.is_tcp(), records[start].start_ms);
-            let flow_count = boundary.add_continuing_records(&records[start..slice_count], &self.settings);
-            flow = Some(self.start_flow(key, boundary, &records[start..], flow_count));
+            flow.boundary = FlowBoundary::new(key.is_tcp(), records[start].start_ms);
+            flow.pending_join = None;
+            let flow_count = (flow.boundary).add_continuing_records(&records[start..slice_count], &self.settings);
+            self.start_flow(key, flow, &records[start..], flow_count);
             start += flow_count;
         }
-        if let Some(flow) = &flow {
-            self.store_flow(
-                key,
-                fingerprint,
-                id,
-                flow,
-                records.get(slice_count).map(|record| record.start_ms),
-            );
-        }
+        let next_start_ms = records.get(slice_count).map(|record| record.start_ms);
+        self.store_flow(key, fingerprint, id, flow, next_start_ms);
     }
 
     /// Keeps `flow` unless it expires before the key's next record, which starts at `next_start_ms` or after the
@@ -143,18 +150,12 @@ impl KeyJoin<'_> {
         &mut self.new_runs[tile_index as usize][lifetime_index]
     }
 
-    /// Labels and counts the new flow whose records in the slice are the first `flow_count` of `records`.
+    /// Labels and counts the new `flow`. Its boundary has its records in the slice, the first `flow_count` of `records`.
     #[inline(always)]
-    fn start_flow<'a>(
-        &mut self,
-        key: FlowKey,
-        boundary: FlowBoundary,
-        records: &[RecordSummary<'a>],
-        flow_count: usize,
-    ) -> Flow<'a> {
-        let head = self.find_head(&boundary, records, flow_count);
+    fn start_flow<'a>(&mut self, key: FlowKey, flow: &mut Flow<'a>, records: &[RecordSummary<'a>], flow_count: usize) {
+        let head = self.find_head(&flow.boundary, records, flow_count);
         let Some(halves) = find_deciding_pair(head) else {
-            return self.start_unusual_flow(key, boundary, head, records, flow_count);
+            return self.start_unusual_flow(key, flow, head, records, flow_count);
         };
         let Self {
             measured_heads,
@@ -162,27 +163,21 @@ impl KeyJoin<'_> {
             ..
         } = *self;
         let get_volumes = || compute_volumes(key, head, measured_heads, &settings);
-        let label = label_pair::<true>(key, halves, get_volumes, self.labeller);
-        let mut flow = Flow {
-            boundary,
-            label,
-            pending_join: None,
-        };
-        self.count_records(&mut flow, &records[..flow_count], true);
-        flow
+        flow.label = label_pair::<true>(key, halves, get_volumes, self.labeller);
+        self.count_records(flow, &records[..flow_count], true);
     }
 
     #[inline(never)]
     fn start_unusual_flow<'a>(
         &mut self,
         key: FlowKey,
-        boundary: FlowBoundary,
+        flow: &mut Flow<'a>,
         head: &[RecordSummary<'a>],
         records: &[RecordSummary<'a>],
         flow_count: usize,
-    ) -> Flow<'a> {
+    ) {
         let evidence = &mut FlowHead::default();
-        let label = self.label_head(
+        flow.label = self.label_head(
             key,
             evidence,
             head,
@@ -192,15 +187,10 @@ impl KeyJoin<'_> {
         let next_start_ms = records
             .get(flow_count)
             .map_or(self.lookahead_end_ms, |record| record.start_ms);
-        let may_continue = head_count < flow_count || boundary.get_expiry_ms(&self.settings) >= next_start_ms;
-        let mut flow = Flow {
-            boundary,
-            label,
-            pending_join: (may_continue && !evidence.is_two_sided()).then(Box::default),
-        };
-        self.count_records(&mut flow, &records[..head_count], true);
-        self.count_continuation(key, &mut flow, &records[head_count..], flow_count - head_count);
-        flow
+        let may_continue = head_count < flow_count || flow.boundary.get_expiry_ms(&self.settings) >= next_start_ms;
+        flow.pending_join = (may_continue && !evidence.is_two_sided()).then(Box::default);
+        self.count_records(flow, &records[..head_count], true);
+        self.count_continuation(key, flow, &records[head_count..], flow_count - head_count);
     }
 
     /// Counts the first `flow_count` of `records`, which are the last of `flow` in the slice. Its boundary has them.

@@ -6,7 +6,7 @@
 
 use crate::boundary::FlowBoundary;
 use crate::flow::{Flow, MAX_TIME_OFFSET_MS, PendingJoin, get_base_time_ms};
-use crate::key::{FlowKey, KeyHash, PARTITIONS_PER_GROUP};
+use crate::key::{FlowKey, IPV4_KEY_BYTES, KeyHash, PARTITIONS_PER_GROUP};
 use crate::label::Label;
 use crate::live_flows::{FlowRun, REMOVED};
 use crate::run_builder::RunBuilder;
@@ -28,7 +28,7 @@ pub(crate) fn write_run_v2(run: &FlowRun, output: &mut Vec<u8>) {
     let base_ms = get_base_time_ms(run.slice_start_ms);
     for (_, stored) in run.iter_flows() {
         let (flow, kept_key) = stored.decode_flow(run.slice_start_ms).expect("a run holds valid flows");
-        let key = kept_key.map_or(&stored.get_id()[..], FlowKey::as_bytes);
+        let key = kept_key.map_or(&stored.row[..IPV4_KEY_BYTES], FlowKey::as_bytes);
         let FlowBoundary {
             start_ms,
             side_end_ms,

@@ -18,7 +18,7 @@ pub(crate) const REMOVED: Fingerprint = 0;
 /// Flows that expire within this time after their slice share a run, so that longer timeouts do not retain them.
 pub(crate) const SHORT_LIFETIME_MS: u64 = 90_000;
 /// A run is rewritten when more than one in this many of its flows are removed.
-const COMPACTION_DIVISOR: usize = 3;
+const COMPACTION_DIVISOR: usize = 8;
 
 /// The memory of a `FlowColumns`.
 pub(crate) struct EncodedFlows {
@@ -144,7 +144,7 @@ impl FlowRun {
         builder.take_run(self.get_group())
     }
 
-    pub fn decode_flows(&self) -> impl Iterator<Item = (KeyHash, &FlowId, Flow<'_>)> {
+    pub fn decode_flows(&self) -> impl Iterator<Item = (KeyHash, FlowId, Flow<'_>)> {
         self.iter_flows().map(|(hash, stored)| {
             let (flow, _) = stored
                 .decode_flow(self.slice_start_ms)

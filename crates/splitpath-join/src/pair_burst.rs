@@ -125,6 +125,7 @@ impl BurstColumns {
                 pair.key,
                 pair.fingerprint,
                 None,
+                None,
                 &mut pair.halves.map(NarrowRecord::decode_record),
             );
         }
@@ -255,11 +256,8 @@ impl BurstColumns {
         let ordered_masks = [masks.live & !named_mask, named_mask];
         let digests = &mut [FlowId::default(); BURST_LENGTH];
         if IS_IPV6 {
-            let mut keys = [pairs[0].key; BURST_LENGTH];
-            for (key, index) in keys.iter_mut().zip(ordered_masks.into_iter().flat_map(iter_bits)) {
-                *key = pairs[index].key;
-            }
-            identifier.compute_digests::<BURST_LENGTH>(&keys[..masks.live.count_ones() as usize], digests);
+            let indexes = iter_bits(ordered_masks[0]).chain(iter_bits(ordered_masks[1]));
+            identifier.compute_digests::<BURST_LENGTH>(indexes.map(|index| pairs[index].key), digests);
         }
         let mut digests = digests.iter();
         for (mask, is_named) in ordered_masks.into_iter().zip([false, true]) {
@@ -277,7 +275,7 @@ impl BurstColumns {
                     pending_join: None,
                 };
                 let [low, high] = self.boundaries.each_ref().map(|column| u64::from(column[index]));
-                let row = PackedBoundary(high << u32::BITS | low).encode_row(&id, extension.label);
+                let row = PackedBoundary(high << u32::BITS | low).encode_row(id, extension.label);
                 let expiry_ms = base_ms + u64::from(self.expiry_offsets_ms[index]);
                 (key_join.select_run(pair.tile_index, expiry_ms)).push_row(pair.fingerprint, row, extension, expiry_ms);
             }

@@ -45,7 +45,7 @@ impl RunBuilder {
             pending_join: flow.pending_join.as_deref(),
         };
         let row =
-            PackedBoundary::pack_boundary(&flow.boundary, self.slice_start_ms).encode_row(&identity.id, flow.label);
+            PackedBoundary::pack_boundary(&flow.boundary, self.slice_start_ms).encode_row(identity.id, flow.label);
         self.push_row(identity.fingerprint, row, extension, expiry_ms);
     }
 
@@ -87,7 +87,7 @@ impl RunBuilder {
         flow.label = translate_label(flow.label)?;
         let identity = FlowIdentity {
             fingerprint,
-            id: *stored.get_id(),
+            id: stored.get_id(),
             kept_key,
         };
         self.push_flow(identity, &flow, expiry_ms);
@@ -107,6 +107,9 @@ impl RunBuilder {
     /// Returns the flows that were added since the last call, unless there are none. All belong to `group`.
     #[inline(never)]
     pub fn take_run(&mut self, group: u16) -> Option<FlowRun> {
+        if self.flow_count() == 0 {
+            return None;
+        }
         let flows = EncodedFlows {
             rows: self.rows.concat(),
             extension_ends: self.extension_ends.clone(),

@@ -4,10 +4,9 @@
 //! bytes, so that columns can be added. Selecting keys reads only the fingerprints and the selected flows.
 
 use crate::flow::StoredFlow;
-use crate::flow_columns::{FlowColumns, append_column};
+use crate::flow_columns::FlowColumns;
 use crate::key::{Fingerprint, KeyHash, PARTITIONS_PER_GROUP};
 use crate::live_flows::{FlowRun, REMOVED, create_key_hash};
-use crate::run_builder::RunBuilder;
 use crate::{append_value, take_value};
 use serde::{Deserialize, Serialize};
 use splitpath_record::PARTITION_COUNT;
@@ -35,12 +34,8 @@ impl<'a> RunSection<'a> {
             slice_start_ms: run.slice_start_ms,
             expiry_ms: run.expiry_ms,
         };
-        append_value(output, &header);
-        let compacted = (run.flow_count() < run.fingerprints.len()).then(|| run.select_flows(|_| true));
-        let run = compacted.as_ref().and_then(Option::as_ref).unwrap_or(run);
-        let fingerprints = Vec::from_iter(run.fingerprints.iter().map(|fingerprint| fingerprint.to_le_bytes()));
-        append_column(output, fingerprints.as_flattened());
-        run.flows.get_columns().write_to(output);
+        let flows = run.iter_flows().map(|(hash, flow)| (hash.fingerprint, flow));
+        write_section(&header, flows, run.flow_count(), output);
     }
 
     pub fn parse(mut input: &'a [u8]) -> Option<Self> {
@@ -70,14 +65,28 @@ impl<'a> RunSection<'a> {
 
     /// Returns the encoding of a section with only the flows whose key `is_selected`, or nothing if there are none.
     pub fn filter_flows(&self, is_selected: impl Fn(KeyHash) -> bool) -> Vec<u8> {
-        let mut builder = RunBuilder::new(self.header.slice_start_ms);
-        for (fingerprint, flow) in self.select_flows(is_selected) {
-            builder.copy_flow(fingerprint, flow, self.header.expiry_ms);
-        }
+        let mut flows = self.select_flows(is_selected).peekable();
         let mut output = Vec::new();
-        if let Some(run) = builder.take_run(self.header.group) {
-            Self::write_run(&run, self.header.secret_check, &mut output);
+        if flows.peek().is_some() {
+            write_section(&self.header, flows, 0, &mut output);
         }
         output
     }
+}
+
+fn write_section<'a>(
+    header: &RunHeader,
+    flows: impl Iterator<Item = (Fingerprint, StoredFlow<'a>)>,
+    min_flow_count: usize,
+    output: &mut Vec<u8>,
+) {
+    let mut fingerprints = Vec::with_capacity(min_flow_count);
+    let mut stored_flows = Vec::with_capacity(min_flow_count);
+    for (fingerprint, flow) in flows {
+        fingerprints.push(fingerprint.to_le_bytes());
+        stored_flows.push(flow);
+    }
+    append_value(output, &(header, size_of_val(&fingerprints[..])));
+    output.extend_from_slice(fingerprints.as_flattened());
+    FlowColumns::write_flows(&stored_flows, output);
 }

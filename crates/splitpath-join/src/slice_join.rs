@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub(crate) const MAX_TILE_ENTRY_COUNT: usize = 8192;
-/// The new flows of a band of this size are still in the cache when they are copied into their runs.
-const MAX_BAND_ENTRY_COUNT: usize = 1 << 16;
+/// Each tile of a band has its own builders of runs, which the next band reuses.
+const MAX_BAND_TILE_COUNT: usize = 16;
 /// The number of split flows per slice and link from which clock offsets are estimated.
 const CLOCK_SAMPLES_PER_LINK: usize = 256;
 
@@ -66,7 +66,8 @@ impl SliceJoin<'_> {
         };
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();
         let band_count = entry_count
-            .div_ceil(MAX_BAND_ENTRY_COUNT)
+            .div_ceil(MAX_TILE_ENTRY_COUNT)
+            .max(tiles.len().div_ceil(MAX_BAND_TILE_COUNT))
             .next_multiple_of(states.len())
             .min(tiles.len());
         let get_band = |index| &tiles[index * tiles.len() / band_count..(index + 1) * tiles.len() / band_count];
@@ -117,6 +118,7 @@ impl SliceJoin<'_> {
                     first_item_index: entries.start as u32,
                     fingerprints: &frame.fingerprints[entries.clone()],
                     locations: &frame.entry_locations[entries],
+                    encoded: &frame.encoded,
                 });
             }
         }

@@ -56,24 +56,23 @@ impl SpilledRun {
         for (hash, _) in runs.iter().flat_map(|run| run.iter_flows()) {
             content.extend_from_slice(&hash.fingerprint.to_le_bytes());
         }
-        let mut builder = RunBuilder::default();
         let mut write_pages = |run: &&FlowRun| {
-            let mut first_indexes = Vec::new();
-            let mut flows = run.iter_flows().enumerate().peekable();
-            while let Some(&(first_index, _)) = flows.peek() {
-                first_indexes.push(first_index);
+            let flows = Vec::from_iter(run.iter_flows().map(|(_, flow)| flow));
+            let mut size_bytes = 0;
+            let pages = flows.split_inclusive(|flow| {
+                size_bytes += size_of::<FlowRow>() + flow.extension.len();
+                let is_full = size_bytes >= page_bytes;
+                size_bytes *= usize::from(!is_full);
+                is_full
+            });
+            let mut written_count = 0;
+            Vec::from_iter(pages.map(|page| {
                 let page_start = content.len();
-                let mut size_bytes = 0;
-                // The builder keeps this order, since the flows with an extension already come last.
-                while let Some((_, (hash, flow))) = flows.next_if(|_| size_bytes < page_bytes.max(1)) {
-                    size_bytes += size_of::<FlowRow>() + flow.extension.len();
-                    builder.copy_flow(hash.fingerprint, flow, run.expiry_ms);
-                }
-                let page = builder.take_run(run.get_group()).expect("a page has a flow");
-                page.flows.get_columns().write_to(&mut content);
+                FlowColumns::write_flows(page, &mut content);
                 lengths.push(content.len() - page_start);
-            }
-            first_indexes
+                written_count += page.len();
+                written_count - page.len()
+            }))
         };
         let first_indexes = Vec::from_iter(runs.iter().map(&mut write_pages));
         let mut fingerprints = Extent::write_extents(&*memory.store, &content, lengths, lifetime)?;
