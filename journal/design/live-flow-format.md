@@ -4,7 +4,7 @@
 
 A live flow took 35 bytes, or 59 for IPv6, and a checkpoint stored it without its fingerprint. Loading or filtering a part therefore
 decoded and hashed every flow. In half of a tenfold flood, with 715 MB of checkpoint on each node, a correction's stage for 400 keys
-took 4.5 to 5.9 s if it began at that checkpoint, and 0.25 s if it did not. The whole flood's report had missed its 30 s for that reason.
+took 4.5 to 5.9 s if it began at that checkpoint, and 0.25 s if it did not. The whole flood's report had missed its 30 s.
 
 ## Design
 
@@ -29,6 +29,20 @@ One encoding serves memory, spill files and checkpoints.
 
 A pair of keys collides with probability 2^-104. At 15M flows/s, a year has 4.7·10^14 keys, each against at most 9·10^9 live flows: 2·10^-7, before the
 40 bits of hash that must agree too.
+
+## Result
+
+Half of that flood, `scripts/measure_flood.py --duration 300 -- --hot-key-share 0.1 --late-one-in 1000 --lateness 1m`, on three shared cores with the
+data on tmpfs. One run each, at different times and with different disk budgets, so they compare only roughly.
+
+| | disk budget, MiB | the closing hour's stage from the last checkpoint, s | report, s | peak MiB | CPU-s per node | exact |
+|---|---|---|---|---|---|---|
+| part 2 | 2,700 | 2.2 to 2.5 | 3.1 | 516 | 45, 38, 39 | no: the full disk expired the log, so late records were not joined |
+| part 4 | 6,000 | 1.2 | 6.7, of which 5.7 for a correction that began at the close | 491 | 33, 31, 30 | yes |
+
+**The whole flood was not run again.** Decoding was a smaller share than we had guessed: filtering an uncompressed part is only 1.6 times as fast, because its
+frames are still validated. In the profile of the second run, decompression was the largest cost of a correction, and a later stage at the lowest priority still took
+7 to 10 s. Sections that are compressed one by one would let a filter skip the rows.
 
 ## Options
 

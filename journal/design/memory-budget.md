@@ -57,7 +57,7 @@ and without a disk budget.
 
 The last row misses the target of 30 s. Its corrections took 30 s each, so version 1 came at the end of its wait for them. The
 shared disk became full at that time, which also delayed saves by up to 25 s. It has no control, so the share of spilling in that is unknown. A correction of a few keys filters
-the whole checkpoint, which is the likely cost.
+the whole checkpoint, which is the likely cost. [live-flow-format.md](live-flow-format.md) has the later measurements.
 
 Without a flood, two nodes took 7.14, 6.77 and 7.03 CPU-seconds for 9 million flows, and those of 0.4.0 beside them 7.24, 6.78 and 6.70
 (`scripts/measure_live.py`). That is -1 to +5%, within the noise of this machine.

@@ -1,0 +1,292 @@
+#![allow(unused)]
+// Measures the CPU time per flow of each stage from the taps' input to the totals, on one thread, without network or disk.
+
+use anyhow::Result;
+use bytes::Bytes;
+use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
+use splitpath_classify::RuleSet;
+use splitpath_generator::{
+    CLIENT_PREFIXES, EXPORT_TICK_MS, ExporterStyle, LINK_INTERFACE, Trace, TraceExporter, TraceSettings,
+};
+use splitpath_join::{DigestSecret, JoinInput, Joiner, Scatter, SlicePolicy, measure_heads};
+use splitpath_limits::get_limits;
+use splitpath_netflow::{
+    Collector, Defect, ExportedRun, Exporter, LinkFindings, LinkOptions, LinkSelector, Output, RecordOutput,
+    SubscriberPrefixes,
+};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
+use splitpath_record::{Batch, BatchBuilder, JoinSettings, PARTITION_COUNT, Record, RecordRun, SourceProgress, TapId};
+use splitpath_report::Totals;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
+const DIGEST_SECRET: DigestSecret = [0x5e; _];
+
+#[derive(Parser)]
+struct Arguments {
+    /// One record file per tap, instead of synthetic traffic
+    files: Vec<PathBuf>,
+    /// The rules file [default: the rules of the synthetic traffic]
+    #[arg(long)]
+    rules: Option<PathBuf>,
+    #[arg(long, default_value_t = 4)]
+    nodes: usize,
+    #[arg(long, default_value_t = 65_536)]
+    batch_records: usize,
+    /// Decode the synthetic traffic from its IPFIX export, as a live tap does
+    #[arg(long)]
+    live: bool,
+    #[arg(long, default_value_t = 1000)]
+    batch_interval_ms: u64,
+    /// The stored bytes that a holder scatters at once
+    #[arg(long, default_value_t = 8 << 20)]
+    chunk_bytes: usize,
+    /// Shed classification
+    #[arg(long)]
+    shed: bool,
+    #[arg(long, default_value_t = 3)]
+    runs: usize,
+    #[command(flatten)]
+    trace: TraceSettings,
+}
+
+type Slices = BTreeMap<u64, Vec<(TapId, Bytes)>>;
+
+fn main() -> Result<()> {
+    let arguments = &Arguments::parse();
+    let trace = &Arc::new(Trace::new(arguments.trace.clone())?);
+    let rules = arguments
+        .rules
+        .as_ref()
+        .map_or_else(|| Ok(trace.format_rules()), std::fs::read_to_string)?;
+    let policy = SlicePolicy {
+        rules: Arc::new(RuleSet::parse(&rules)?),
+        is_shed: arguments.shed,
+    };
+    let tap_count = if arguments.files.is_empty() {
+        arguments.trace.tap_count
+    } else {
+        arguments.files.len()
+    };
+    let mut slices = Slices::new();
+    let mut tap_times = StageTimes::default();
+    let cache = std::env::var("CACHE").unwrap();
+    if let Ok(data) = std::fs::read(&cache) { slices = postcard::from_bytes(&data).unwrap(); } else {
+    std::thread::scope(|scope| {
+        let builders: Vec<_> = (0..tap_count)
+            .map(|tap| scope.spawn(move || build_batches(arguments, trace, tap)))
+            .collect();
+        for (tap, builder) in (0..).zip(builders) {
+            let (batches, times) = builder.join().expect("a builder thread panicked")?;
+            for (stage, time) in times.0 {
+                *tap_times.0.entry(stage).or_default() += time;
+            }
+            for Batch { header, mut payload } in batches {
+                for info in header.blocks {
+                    slices
+                        .entry(info.slice_start_ms)
+                        .or_default()
+                        .push((tap, payload.split_to(info.length as usize)));
+                }
+            }
+        }
+        anyhow::Ok(())
+    })?;
+    std::fs::write(&cache, postcard::to_vec(&slices).unwrap())?; }
+    let last_slice_ms = slices.keys().next_back().copied().unwrap_or_default();
+    slices.insert(last_slice_ms.next_multiple_of(HOUR_MS) + HOUR_MS, Vec::new());
+    (0..arguments.runs).try_for_each(|_| measure_run(&slices, tap_times.clone(), arguments, &policy))
+}
+
+fn build_batches(arguments: &Arguments, trace: &Arc<Trace>, tap_index: usize) -> Result<(Vec<Batch>, StageTimes)> {
+    if arguments.live {
+        return build_live_batches(arguments, trace, tap_index);
+    }
+    let start = clock_gettime(ClockId::ThreadCPUTime);
+    let mut builder = create_builder(arguments);
+    let mut batches = Vec::new();
+    let mut push_record = |record: &Record| {
+        builder.push(record);
+        if builder.record_count() >= arguments.batch_records {
+            batches.push(builder.finish(&SourceProgress::default()));
+        }
+    };
+    match arguments.files.get(tap_index) {
+        Some(path) => splitpath_source::read_file_records(path, &Default::default(), |record| {
+            push_record(record);
+            Ok(())
+        })?,
+        None => {
+            for second_ms in (0..=arguments.trace.duration_ms).step_by(1000) {
+                trace.generate_records(tap_index, second_ms..second_ms + 1000, &mut push_record);
+            }
+        }
+    }
+    batches.push(builder.finish(&SourceProgress::default()));
+    let time = (clock_gettime(ClockId::ThreadCPUTime) - start).try_into()?;
+    Ok((batches, StageTimes([("read and encode", time)].into())))
+}
+
+/// Gives the records of one link to a builder.
+struct BuilderOutput {
+    builder: BatchBuilder,
+    selector: LinkSelector,
+    link: LinkOptions,
+    prefixes: Option<SubscriberPrefixes>,
+    findings: LinkFindings,
+}
+
+impl RecordOutput for BuilderOutput {
+    fn emit_record(&mut self, record: &Record) {
+        self.builder.push(record);
+    }
+
+    fn emit_exported_run(&mut self, run: &ExportedRun) {
+        let push_run = |run: RecordRun| assert_eq!(self.builder.push_run(run), run.rows.len(), "the batch is full");
+        (self.selector).select_records(&self.link, self.prefixes.as_ref(), run, &mut self.findings, push_run);
+    }
+}
+
+impl Output for BuilderOutput {
+    fn report_defect(&mut self, defect: &Defect) {
+        eprintln!("{}", defect.cause);
+    }
+}
+
+fn build_live_batches(arguments: &Arguments, trace: &Arc<Trace>, tap_index: usize) -> Result<(Vec<Batch>, StageTimes)> {
+    let is_router = trace.settings().exporter_style.is_some_and(ExporterStyle::is_router);
+    let mappings = [LINK_INTERFACE.to_string().parse().map_err(anyhow::Error::msg)?];
+    let prefixes = CLIENT_PREFIXES.map(|prefix| prefix.parse().expect("the prefix is valid"));
+    let mut output = BuilderOutput {
+        builder: create_builder(arguments),
+        selector: LinkSelector::default(),
+        link: LinkOptions::new("link", &mappings[..usize::from(is_router)])?,
+        prefixes: SubscriberPrefixes::new(&prefixes).filter(|_| !is_router),
+        findings: LinkFindings::default(),
+    };
+    let mut collector = Collector::new(Default::default());
+    let sender = Exporter::Udp(([192, 0, 2, 1], 4739).into());
+    let mut exporter = TraceExporter::new(trace.clone(), tap_index, 10, Default::default());
+    let mut batches = Vec::new();
+    let mut times = StageTimes::default();
+    let mut now_ms = trace.settings().start_ms;
+    loop {
+        let ticks = (0..arguments.batch_interval_ms / EXPORT_TICK_MS).map_while(|_| exporter.export_tick());
+        let ticks = Vec::from_iter(ticks);
+        if ticks.is_empty() {
+            return Ok((batches, times));
+        }
+        now_ms += arguments.batch_interval_ms;
+        let mut messages = ticks.iter().flatten().peekable();
+        while messages.peek().is_some() {
+            times.measure_stage("decode and stage", || {
+                while !output.builder.is_full(arguments.batch_records)
+                    && let Some(message) = messages.next()
+                {
+                    collector.decode_message(sender, message, now_ms, &mut output);
+                }
+            });
+            batches.push(times.measure_stage("finish", || output.builder.finish(&SourceProgress::default())));
+        }
+    }
+}
+
+fn create_builder(_: &Arguments) -> BatchBuilder {
+    BatchBuilder::new(0)
+}
+
+/// Divides `blocks` into sequences of one tap with at most `max_chunk_bytes`, or with one block.
+fn iter_chunks(blocks: &[(TapId, Bytes)], max_chunk_bytes: usize) -> impl Iterator<Item = &[(TapId, Bytes)]> {
+    let mut size_bytes = 0;
+    blocks.chunk_by(move |left, right| {
+        size_bytes += left.1.len();
+        let is_continued = left.0 == right.0 && size_bytes + right.1.len() <= max_chunk_bytes;
+        size_bytes *= usize::from(is_continued);
+        is_continued
+    })
+}
+
+#[derive(Clone, Default)]
+struct StageTimes(BTreeMap<&'static str, Duration>);
+
+impl StageTimes {
+    fn measure_stage<T>(&mut self, stage: &'static str, run_stage: impl FnOnce() -> T) -> T {
+        let start = clock_gettime(ClockId::ThreadCPUTime);
+        let result = run_stage();
+        *self.0.entry(stage).or_default() += (clock_gettime(ClockId::ThreadCPUTime) - start)
+            .try_into()
+            .unwrap_or_default();
+        result
+    }
+}
+
+/// Takes totals and a checkpoint once per interval. The measurement of heads is not timed.
+
+type Step = Box<dyn FnMut(u64, &[(TapId, Bytes)], &[Bytes]) -> (f64, f64, usize, String)>;
+unsafe extern "C" { fn clock() -> i64; }
+fn now() -> f64 { unsafe { clock() as f64 * 1e3 } }
+macro_rules! variant { ($c:ident, $p:expr, $rules:expr, $t:expr, $secret:expr) => {{
+    let mut owner = $secret($c::Joiner::new(JoinSettings::default(), HASH_SEED, $p, 0));
+    let policy = $c::SlicePolicy { rules: $rules, is_shed: false };
+    let mut totals = Totals::default();
+    let toggle: u64 = $t;
+    Box::new(move |slice_ms: u64, blocks: &[(TapId, Bytes)], frames: &[Bytes]| {
+        splitpath_join::stat::T.store(toggle, std::sync::atomic::Ordering::Relaxed);
+        let mut input = $c::JoinInput::default();
+        for f in frames { input.add_frames(HASH_SEED, slice_ms, Bytes::copy_from_slice(f)).unwrap(); }
+        for (tap, heads) in owner.list_unmeasured_heads(&input).unwrap() {
+            let volumes = $c::measure_heads(HASH_SEED, &heads, blocks.iter().filter(|(o, _)| *o == tap).map(|(_, b)| &b[..])).unwrap();
+            input.add_volumes(&heads, &volumes);
+        }
+        let t0 = now();
+        owner.process_input(input, slice_ms + SLICE_MS, &policy).unwrap();
+        let t1 = now();
+        let mut extra = 0.0;
+        if std::env::var("LOAD").is_ok() && slice_ms % INTERVAL_MS == 210_000 {
+            let parts = Vec::from_iter(owner.start_checkpoint().map(|p| p.unwrap().1));
+            let t2 = now();
+            let mut other = $secret($c::Joiner::new(JoinSettings::default(), HASH_SEED, owner.partitions().clone(), owner.time_ms()));
+            parts.iter().for_each(|p| other.restore(p).unwrap());
+            let t3 = now();
+            parts.iter().for_each(|p| drop($c::filter_checkpoint(p, HASH_SEED, owner.partitions(), |k| k.fingerprint % 4096 == 1).unwrap()));
+            extra = now() - t3;
+            println!("{} flows {} ckpt {} MB write {:.0} ms load {:.0} ms filter {:.0} ms", stringify!($c), owner.live_flow_count(), parts.iter().map(|p| p.len()).sum::<usize>() / 1_000_000, (t2 - t1) / 1e6, (t3 - t2) / 1e6, extra / 1e6);
+        }
+        let mut text = String::new();
+        if blocks.is_empty() { totals.merge(&owner.take_totals()); extra = totals.iter_traffic().map(|(_, _, c)| c.flows).sum::<i128>() as f64; text = format!("{:?}", splitpath_record::Digest::from_content(&totals.encode())); } else { extra *= 0.0; }
+        (t1 - t0, extra, owner.memory_bytes(), text)
+    }) as Step
+}}}
+fn measure_run(slices: &Slices, _: StageTimes, arguments: &Arguments, policy: &SlicePolicy) -> Result<()> {
+    let p = || splitpath_record::PartitionSet::from(0..PARTITION_COUNT / arguments.nodes as u16);
+    let names = Vec::from_iter(std::env::var("T").unwrap().split(',').map(String::from));
+    let mut variants = Vec::from_iter(names.iter().map(|n| (match &n[..] {
+        "base" => variant!(joinbase, p(), policy.rules.clone(), 0, |j: joinbase::Joiner| j),
+        "old" => variant!(joinold, p(), policy.rules.clone(), 0, |j: joinold::Joiner| j.with_digest_secret(Some(DIGEST_SECRET))),
+        n => variant!(splitpath_join, p(), policy.rules.clone(), n.parse().unwrap(), |j: Joiner| j.with_digest_secret(Some(DIGEST_SECRET))),
+    }, 0.0, 0.0, 0, String::new())));
+    for (index, (&slice_ms, blocks)) in slices.iter().enumerate() {
+        let frames = Vec::from_iter(iter_chunks(blocks, arguments.chunk_bytes).map(|tap_blocks| {
+            let mut scatter = Scatter::new(HASH_SEED).combine_hot_keys(get_limits().hot_key_entry_count);
+            scatter.reserve_blocks(tap_blocks.iter().map(|(_, block)| &block[..]));
+            tap_blocks.iter().for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+            Bytes::from(scatter.finish().extract(&p()).concat())
+        }));
+        let n = variants.len();
+        for k in 0..n {
+            let v = &mut variants[(k + index) % n];
+            let r = (v.0)(slice_ms, blocks, &frames);
+            v.1 += r.0; v.2 += r.1; v.3 = v.3.max(r.2); v.4 = r.3;
+        }
+    }
+    for (name, v) in names.iter().zip(&variants) { print!("{name}: {:.1} ({}M{}) ", v.1 / v.2, v.3 >> 20, if v.4 == variants[0].4 { "" } else { " WRONG" }); }
+    println!();
+    Ok(())
+}
