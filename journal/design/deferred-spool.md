@@ -43,13 +43,22 @@ The written bytes are those of `/proc/PID/io`, so they include snapshots that ar
 With the usual 30 s, the staging file adds an estimated 10 bytes per flow.
 The window of 35 s has either one or two snapshots of 29 MB for the repeating router, which is the likely cause of its difference. Its spool is written as before.
 
+One `bench` of 150 s across an hour's close for each build, at the same time, at a load average of about 300:
+
+| | thousand flows per CPU-second | save p50; p99 (ms) | from arrival to save p50; p99 (ms) | report delay (ms) |
+|---|---|---|---|---|
+| before | 527 | 4; 164 | 271; 743 | 130 |
+| after | 589 | 7; 200 | 792; 1,854 | 124 |
+
+The p99 of both is that of the overloaded machine, so the target of 50 ms is unverified.
+
 ## What failed
 
 - **Snapshots were too large.** The first build wrote 109 bytes per flow and grew its staging file to 140 MB. A router's decoder tracks every half for its first 85 s,
   16 MB, and a snapshot is due only after 16 times its size of input. Deferral now ends at five segments.
 - After that phase, the sampled halves grew by 5 kB a second, and expire only after an hour. Deferral would have ended after about 20 minutes, past the end of any benchmark.
   A deferred snapshot now leaves them out. The cost: if an exporter begins to repeat starts within an active timeout of a restart, the flows that span that restart are not
-  recognised, as after a takeover. A tap with several links keeps the samples, because their decoders must be equal to be shared. **It therefore falls back to writing its spool.**
+  recognised, as after a takeover (N790). A tap with several links keeps the samples, because their decoders must be equal to be shared. **It therefore falls back to writing its spool.**
 
 ## Not built
 
