@@ -57,8 +57,9 @@ The p99 of both is that of the overloaded machine, so the target of 50 ms is unv
 - **Snapshots were too large.** The first build wrote 109 bytes per flow and grew its staging file to 140 MB. A router's decoder tracks every half for its first 85 s,
   16 MB, and a snapshot is due only after 16 times its size of input. Deferral now ends at five segments.
 - After that phase, the sampled halves grew by 5 kB a second, and expire only after an hour. Deferral would have ended after about 20 minutes, past the end of any benchmark.
-  A deferred snapshot now leaves them out. The cost: if an exporter begins to repeat starts within an active timeout of a restart, the flows that span that restart are not
-  recognised, as after a takeover (N790). A tap with several links keeps the samples, because their decoders must be equal to be shared. **It therefore falls back to writing its spool.**
+  Leaving them out of a deferred snapshot kept it small, and the results above were measured that way. But if an exporter began to repeat starts within an active timeout
+  of a restart, the flows that spanned it were then spread over the wrong time without a mark. So that was undone, and **a router's tap falls back to writing its spool
+  after an estimated 20 minutes.** The samples need a bound, or a restart without them must state its doubt. A takeover lacks them too (N790).
 
 ## Not built
 
