@@ -25,6 +25,7 @@ mod live_flows;
 mod load;
 mod node_client;
 mod owner;
+mod preconnection;
 mod protocol;
 mod relay;
 mod rule_history;
@@ -104,6 +105,7 @@ impl Engine {
         tasks.spawn(holder::start_holder(services.clone(), router));
         tasks.spawn(coordinator::start_coordinator(services.clone(), router));
         tasks.spawn(corrector::run_corrector(services.clone()));
+        tasks.spawn(preconnection::connect_to_holders(services.clone()));
         tasks.spawn(owner::run_owner(services));
         Ok(Self {
             memory_budget,
