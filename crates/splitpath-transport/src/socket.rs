@@ -18,6 +18,9 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(8);
 /// Linux closes a connection that has an unanswered probe and has received nothing for [`ACKNOWLEDGEMENT_TIMEOUT`], so
 /// several probes must fit within that time.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(4);
+/// Every owner has a bulk connection to every holder, which is idle between steps. While a read is pending, the owner's
+/// probes of the holder keep data in flight.
+const BULK_KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A sender on the same host is fast enough to fill this between two reads.
@@ -99,6 +102,9 @@ fn get_min_round_trip(socket: &TcpStream) -> io::Result<Duration> {
 /// Sets the options that depend on `lane`. The handshake must be complete, because it measures the round trip.
 pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
     let is_near = || get_min_round_trip(socket).is_ok_and(|round_trip| round_trip <= MAX_LIMITED_ROUND_TRIP);
+    if lane == Lane::Bulk {
+        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(BULK_KEEPALIVE_TIME))?;
+    }
     if lane == Lane::Bulk && !is_local(socket)? && is_near() {
         SockRef::from(socket).set_send_buffer_size(BULK_SEND_BUFFER_BYTES)?;
     }

@@ -199,22 +199,20 @@ fn choose_holders(state: &ClusterState, node: NodeId) -> Vec<NodeId> {
     let Some(own) = members.get(&node) else {
         return Vec::new();
     };
-    let mut holders = Vec::from_iter(
-        state
-            .membership
-            .select_nodes(Member::serves_data)
-            .filter(|&other| other != node),
-    );
-    holders.sort_by_key(|holder| {
-        let member = &members[holder];
-        (
-            member.profile.zone == own.profile.zone,
-            member.name < own.name,
-            &member.name,
-        )
-    });
-    holders.truncate(COPY_COUNT);
-    holders
+    let others = members
+        .iter()
+        .filter(|&(&other, member)| other != node && member.serves_data());
+    let mut ranked = Vec::from_iter(others.map(|(&other, member)| {
+        let is_same_zone = member.profile.zone == own.profile.zone;
+        (is_same_zone, member.name < own.name, &member.name, other)
+    }));
+    // Every node calls this once a second, so it does not sort all members.
+    if ranked.len() > COPY_COUNT {
+        ranked.select_nth_unstable(COPY_COUNT);
+    }
+    ranked.truncate(COPY_COUNT);
+    ranked.sort_unstable();
+    Vec::from_iter(ranked.into_iter().map(|(.., holder)| holder))
 }
 
 /// Returns the next complete lines that a holder with `known` has not been sent, and its progress before them.
