@@ -131,6 +131,7 @@ impl Node {
             archive.clone(),
             router,
         )?;
+        tokio::spawn(zone_traffic.clone().serve_rates(storage.clone(), router));
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
         let retention_ms = object_store.as_ref().map(|store| store.config.retention_ms);
         tokio::spawn(announce_retention(control.clone(), retention_ms));

@@ -143,7 +143,10 @@ pub async fn fetch_cluster_status(client: &ControlClient) -> Result<ClusterStatu
     };
     let mut replication = fetch_replication_status(client).await?;
     complete_replication_status(client, &state, &voters, &mut replication).await;
-    let zones = get_zone_status(&state, &voters, &replication);
+    let mut zones = get_zone_status(&state, &voters, &replication);
+    if let Some(zones) = &mut zones {
+        zones.traffic = Some(crate::zone_traffic::fetch_zone_traffic(client, &state).await);
+    }
     let engine = splitpath_engine::fetch_status(client).await?;
     let diagnostics = client.fetch_diagnostics().await?;
     let input = AlarmInput {

@@ -1,5 +1,6 @@
 //! Decides whether the cluster would survive the loss of any one zone now.
 
+use crate::zone_traffic::ZoneTraffic;
 use serde::Serialize;
 use splitpath_control::VoterList;
 use splitpath_state::streams::COPY_COUNT;
@@ -14,6 +15,8 @@ pub struct ZoneStatus {
     pub survives_zone_loss: bool,
     /// Why it would not.
     pub causes: Vec<String>,
+    /// Only `status` collects it.
+    pub traffic: Option<ZoneTraffic>,
 }
 
 impl fmt::Display for ZoneStatus {
@@ -71,6 +74,7 @@ pub fn get_zone_status(
     Some(ZoneStatus {
         survives_zone_loss: causes.is_empty(),
         causes,
+        traffic: None,
     })
 }
 

@@ -201,6 +201,9 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
     writeln!(output, "Copies: {}", status.replication)?;
     if let Some(zones) = &status.zones {
         writeln!(output, "Zones: {zones}")?;
+        if let Some(traffic) = zones.traffic {
+            writeln!(output, "Between zones: {traffic}")?;
+        }
     }
     writeln!(output, "Processed until: {}", format_time(&status.processed_until))?;
     writeln!(output, "Published until: {}", format_time(&status.published_until))?;
