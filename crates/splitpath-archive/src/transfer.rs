@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, RetryPolicy, RpcError, get_limits};
+use splitpath_runtime::{Environment, RetryPolicy, get_limits};
 use splitpath_state::PublicationId;
 
 use crate::Archive;
@@ -189,7 +189,7 @@ async fn request_manifest(environment: &Environment, address: &str, id: Publicat
         .await;
     let encoded = match response {
         Ok(((), encoded)) => encoded,
-        Err(error @ RpcError::Unreachable(_)) => return Err(error.into()),
+        Err(error) if error.is_unreachable() => return Err(error.into()),
         // The manifest may exceed the limit of a body.
         Err(_) => {
             let start = PREFIX_LENGTH as u64;

@@ -177,7 +177,7 @@ impl ControlClient {
                     return Ok(response);
                 }
                 // The error of a node that answered is more informative than that of one that did not.
-                Err(error) if matches!(failure, RpcError::Unreachable(_)) => failure = error,
+                Err(error) if failure.is_unreachable() => failure = error,
                 Err(_) => {}
             }
         }

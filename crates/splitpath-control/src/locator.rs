@@ -8,7 +8,7 @@ use crate::tap_proxy::ProxyAddress;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use splitpath_runtime::{Environment, RetryPolicy, Rpc, RpcError};
+use splitpath_runtime::{Environment, RetryPolicy, Rpc};
 use splitpath_state::{MembershipState, Rejection};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -139,7 +139,7 @@ impl Locator {
         let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let probe_address = |address: String| async move {
             let response = self.environment.call(&address, &ReadWallClock, ATTEMPT_TIMEOUT).await;
-            (!matches!(response, Err(RpcError::Unreachable(_)))).then_some(address)
+            (!response.is_err_and(|error| error.is_unreachable())).then_some(address)
         };
         let mut unprobed = addresses.clone().into_iter();
         let mut probes = FuturesUnordered::new();

@@ -99,7 +99,7 @@ impl Services {
         let started_at = Instant::now();
         let result = self.call_node(node, request, timeout).await;
         // A timeout can mean overload, which a relay would only spread to the leader.
-        if matches!(result, Err(RpcError::Unreachable(_)))
+        if result.as_ref().is_err_and(RpcError::is_unreachable)
             && started_at.elapsed() < timeout
             && self.control.get_state().membership.is_up(node)
         {
@@ -311,7 +311,7 @@ impl Services {
                 tried_nodes.remove(&node);
                 continue;
             }
-            if matches!(error, RpcError::Unreachable(_)) {
+            if error.is_unreachable() {
                 self.holder_history.penalties.record_failed_call(node, started_at);
             }
             causes.push(error.to_string());

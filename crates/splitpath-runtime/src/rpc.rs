@@ -158,12 +158,20 @@ pub enum RpcError {
     /// The handler returned a [`PermanentError`](crate::PermanentError), or a message exceeds its size limit.
     #[error("{0}")]
     Permanent(String),
+    /// Like `Unreachable`, but the host has answered that no process listens at the address. No peer sends this variant.
+    #[error("{0}")]
+    Refused(String),
 }
 
 impl RpcError {
     /// Returns whether the same request to the same node fails again, until an operator acts.
     pub fn is_permanent(&self) -> bool {
-        !matches!(self, Self::Unreachable(_) | Self::Failed(_))
+        !(self.is_unreachable() || matches!(self, Self::Failed(_)))
+    }
+
+    /// Returns whether the callee has not answered.
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Refused(_))
     }
 }
 

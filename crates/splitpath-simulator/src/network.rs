@@ -157,9 +157,10 @@ pub(crate) fn deliver_packet(world: &SharedWorld, number: u64, packet: Packet, l
         Payload::Response(result) => return drop(reply.send(result)),
         Payload::Request { peer, method, message } => (peer, method, message),
     };
-    let payload = Payload::Response(Err(RpcError::Unreachable(
-        "the connection was refused or closed".into(),
-    )));
+    let payload = Payload::Response(Err(match listener {
+        Some(_) => RpcError::Unreachable("the connection was closed".into()),
+        None => RpcError::Refused("the connection was refused".into()),
+    }));
     let packet = Some(Packet {
         source: destination,
         destination: source,

@@ -372,7 +372,7 @@ impl Operator {
             let result = result.await;
             // The override can take effect although its response is lost, but not if it is refused.
             let is_refused =
-                (result.as_ref()).is_err_and(|error| !matches!(error.downcast_ref(), Some(RpcError::Unreachable(_))));
+                (result.as_ref()).is_err_and(|error| !error.downcast_ref().is_some_and(RpcError::is_unreachable));
             let event = if is_refused {
                 "refused ForceQuorum"
             } else {

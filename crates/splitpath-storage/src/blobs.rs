@@ -154,7 +154,7 @@ impl Storage {
                 None => self.read_additional_copy(blob, other_nodes.clone()).await,
             };
             result.inspect_err(|error| {
-                let is_unreachable = matches!(error.downcast_ref(), Some(RpcError::Unreachable(_)));
+                let is_unreachable = error.downcast_ref().is_some_and(RpcError::is_unreachable);
                 has_unreachable_node.fetch_or(is_unreachable, Ordering::Relaxed);
             })
         };

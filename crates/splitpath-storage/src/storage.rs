@@ -91,6 +91,7 @@ pub struct SharedStorage {
     /// The size of the files in [`Storage::get_spill_directory`].
     pub(crate) spill_bytes: AtomicU64,
     pub(crate) relay: Mutex<crate::blob_relay::RelayState>,
+    pub(crate) repair_pause: Mutex<crate::repair::pause::RepairPause>,
     pub(crate) is_disk_hung: AtomicBool,
     /// When the writers of recently active streams last sent a request to this node.
     pub(crate) append_times: Mutex<BTreeMap<StreamId, Instant>>,
@@ -139,6 +140,7 @@ impl Storage {
             checkpoint_bytes: AtomicU64::default(),
             spill_bytes: AtomicU64::default(),
             relay: Mutex::default(),
+            repair_pause: Mutex::default(),
             is_disk_hung: AtomicBool::default(),
             append_times: Mutex::default(),
             counters: Mutex::default(),

@@ -204,7 +204,7 @@ async fn request_page(
         match tokio::time::timeout(PAGE_HEDGE_DELAY, responses.next()).await {
             Ok(Some(Ok(page))) => return Ok(page),
             // The error of a node that answered is more informative than that of one that did not.
-            Ok(Some(Err(error))) if matches!(failure, RpcError::Unreachable(_)) => failure = error,
+            Ok(Some(Err(error))) if failure.is_unreachable() => failure = error,
             Ok(None) => break,
             Ok(Some(Err(_))) | Err(_) => {}
         }

@@ -73,6 +73,7 @@ pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     let mut addresses = addresses.into_iter().peekable();
     let mut attempts = FuturesUnordered::new();
     let mut failure = io::Error::other(format!("{address} has no IP address"));
+    let mut has_other_failure = false;
     let connect = |address: SocketAddr| async move { timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await? };
     loop {
         attempts.extend(addresses.next().map(connect));
@@ -82,7 +83,12 @@ pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
         };
         match result {
             Ok(Some(Ok(socket))) => return Ok(socket),
-            Ok(Some(Err(error))) => failure = error,
+            // One refusal does not show that no process listens at the name's other addresses.
+            Ok(Some(Err(error))) if has_other_failure && error.kind() == io::ErrorKind::ConnectionRefused => {}
+            Ok(Some(Err(error))) => {
+                has_other_failure = error.kind() != io::ErrorKind::ConnectionRefused;
+                failure = error;
+            }
             Ok(None) => return Err(failure),
             Err(_) => {}
         }

@@ -111,3 +111,14 @@ proptest! {
         });
     }
 }
+
+#[tokio::test]
+async fn closed_port_gives_a_refusal() {
+    let (client, ..) = start_endpoint().await;
+    // A bound socket keeps the port from other tests, and refuses connections because it does not listen.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    let error = client.call(&address, &Echo(1), TIMEOUT).await.unwrap_err();
+    assert!(matches!(error, RpcError::Refused(_)) && error.is_unreachable() && !error.is_permanent());
+}

@@ -2,6 +2,7 @@
 
 use super::capacity::CapacityHistory;
 use super::overload::BusyTimes;
+use super::slow_owners::BusyHistory;
 use crate::protocol::NodeReport;
 use splitpath_record::time::{HOUR_MS, MAX_TIME_MS, SLICE_MS, align_down};
 use splitpath_record::{NodeId, SequenceSet, SourceQuality, StreamId, TapId};
@@ -11,6 +12,9 @@ use splitpath_storage::DiskUsage;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
+
+/// Nearly every report has another capacity. Only a change by this fraction ranks all nodes again.
+const CAPACITY_CHANGE_DIVISOR: u64 = 64;
 
 /// The latest reports of the nodes. They may be out of date, but a saved prefix stays saved.
 #[derive(Default)]
@@ -23,6 +27,9 @@ pub(super) struct Inventories {
     /// Each tap's highest watermark in a report or a seal, and when this coordinator first saw it.
     pub advances: BTreeMap<TapId, (u64, Instant)>,
     capacities: BTreeMap<NodeId, CapacityHistory>,
+    pub busy_history: BusyHistory,
+    /// The capacities from which `dispensable_nodes` was derived.
+    ranked_capacities: BTreeMap<NodeId, u64>,
     /// Includes the nodes that have not reported yet.
     up_node_count: usize,
     /// The nodes whose disks do not limit retention, because the others can take all writes.
@@ -49,6 +56,7 @@ impl Inventories {
     /// Drops the reports of nodes that are down, and replaces sealed streams with the watermarks of their seals.
     pub fn apply_state(&mut self, state: &ClusterState) {
         self.reports.retain(|&node, _| state.membership.is_up(node));
+        self.busy_history.retain_nodes(|node| state.membership.is_up(node));
         self.copies.retain(|(_, node)| self.reports.contains_key(node));
         self.streams
             .retain(|&stream, _| state.streams.get_status(stream) != Some(StreamStatus::Sealed));
@@ -65,6 +73,7 @@ impl Inventories {
         let (active_nodes, draining_nodes): (BTreeSet<_>, BTreeSet<_>) =
             (self.reports.keys()).partition(|node| membership.members.get(node).is_some_and(Member::is_active));
         let get_capacity = |node: &NodeId| self.reports[node].inventory.usage.capacity_bytes;
+        self.ranked_capacities = self.reports.keys().map(|node| (*node, get_capacity(node))).collect();
         let mut capacities = Vec::from_iter(active_nodes.iter().map(get_capacity));
         capacities.sort_unstable();
         let median_bytes = capacities.get(capacities.len() / 2).copied().unwrap_or(0);
@@ -116,8 +125,11 @@ impl Inventories {
             .or_insert_with(|| CapacityHistory::new(&report.inventory.usage, Instant::now()))
             .record_capacity(report.inventory.usage.capacity_bytes, Instant::now());
         let capacity_bytes = report.inventory.usage.capacity_bytes;
-        let previous = self.reports.insert(node, report);
-        if previous.is_none_or(|previous| previous.inventory.usage.capacity_bytes != capacity_bytes) {
+        self.busy_history
+            .record_busy_time(node, report.load.busy_time, Instant::now());
+        self.reports.insert(node, report);
+        let ranked_bytes = self.ranked_capacities.get(&node);
+        if ranked_bytes.is_none_or(|bytes| bytes.abs_diff(capacity_bytes) > bytes / CAPACITY_CHANGE_DIVISOR) {
             self.update_dispensable_nodes(state);
         }
     }

@@ -24,8 +24,10 @@ mod publication_plan;
 mod publisher;
 mod reads;
 mod reduction;
+mod refusals;
 mod replayed_hours;
 mod scheduler;
+mod slow_owners;
 mod status;
 mod steps;
 mod sums;
@@ -51,6 +53,7 @@ struct Coordinator {
     /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a
     /// long one.
     publication_lock: Mutex<()>,
+    refusals: parking_lot::Mutex<refusals::RefusalDetector>,
     proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
     counter_status: parking_lot::Mutex<interface_counters::CounterStatus>,
@@ -63,6 +66,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         services,
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
+        refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
         proofs: Default::default(),
         clock: Default::default(),
         counter_status: Default::default(),

@@ -5,7 +5,8 @@ use crate::protocol::{ListCopies, PollNode};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use splitpath_record::{NodeId, SequenceSet};
-use splitpath_state::{ClusterState, Member};
+use splitpath_runtime::RpcError;
+use splitpath_state::{ClusterState, Command, Member, MembershipCommand};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -44,8 +45,10 @@ impl Coordinator {
         let mut known_version = None;
         loop {
             let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+            let had_answered = known_version.is_some();
             known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
-            if known_version.is_none() {
+            // A crash first closes the connection, and only the next poll is refused.
+            if known_version.is_none() && !had_answered {
                 sleep(FAILED_POLL_DELAY).await;
             } else if next_poll_at > Instant::now() {
                 sleep_until(next_poll_at).await;
@@ -72,9 +75,25 @@ impl Coordinator {
             .collect())
     }
 
-    /// Stores the node's report and returns its version. Unreachable nodes are left to the failure detector.
+    fn handle_refusal(&self, node: NodeId) {
+        let control = self.services.control.clone();
+        let state = control.get_state();
+        if self.refusals.lock().record_refusal(&state, node, Instant::now()) {
+            let name = &state.membership.members[&node].name;
+            tracing::warn!("node {name:?} is down: it refuses connections at the close of an hour");
+            let command = Command::Membership(MembershipCommand::MarkDown(vec![node]));
+            tokio::spawn(async move { control.propose(command).await });
+        }
+    }
+
+    /// Stores the node's report and returns its version. Silent nodes are left to the failure detector.
     async fn fetch_report(&self, request: PollNode, timeout: Duration) -> Option<u64> {
-        let (report, _) = self.services.call_node(request.node, &request, timeout).await.ok()?;
+        let result = self.services.call_node(request.node, &request, timeout).await;
+        if let Err(RpcError::Refused(_)) = result {
+            self.handle_refusal(request.node);
+        }
+        let (report, _) = result.ok()?;
+        self.refusals.lock().record_answer(request.node);
         let version = report.version;
         let state = self.services.control.get_state();
         self.inventories

@@ -88,6 +88,7 @@ impl Coordinator {
             waiting_for: describe_wait(&state, ready_until_ms, &taps),
             alarms: alarms
                 .chain(offsets.iter().filter_map(|offset| describe_clock_alarm(&state, offset)))
+                .chain(inventories.busy_history.list_alarms(&state.membership))
                 .chain(list_warnings(&state))
                 .collect(),
             retained_from_ms: state.processing.get_joinable_from_ms(),

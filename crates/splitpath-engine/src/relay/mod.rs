@@ -132,7 +132,7 @@ impl Relay {
         };
         let started_at = Instant::now();
         match self.send_call(next_hop, call).await {
-            Err(RpcError::Unreachable(_)) => {
+            Err(error) if error.is_unreachable() => {
                 if self.control.get_state().membership.is_up(target) {
                     self.penalties.record_failed_call(relay, started_at);
                 }

@@ -5,6 +5,7 @@
 //! Whatever changes event time that is already planned goes through a [`Correction`].
 
 mod cancellation;
+mod closing;
 mod commands;
 mod correction;
 mod correction_progress;
@@ -43,6 +44,7 @@ mod withdrawal;
 mod withdrawal_changes;
 
 pub use cancellation::{CANCELLATION_TIMEOUT, Cancellation, CancellationStep};
+pub use closing::{CLOSING_TIMEOUT, is_closing_slice, is_report_due};
 pub use commands::ProcessingCommand;
 pub(crate) use commands::apply_command;
 pub use correction::{

@@ -9,6 +9,7 @@ pub(crate) mod deficits;
 pub(crate) mod inventories;
 pub(crate) mod loss;
 pub(crate) mod lost_batches;
+pub(crate) mod pause;
 mod slow_nodes;
 mod transfer;
 
@@ -176,6 +177,9 @@ impl Repair {
         }
         if let Err(error) = commit_repaired_prefixes(storage, &state, &saved, &deficits).await {
             tracing::info!("repair: {error:#}");
+        }
+        if storage.repair_pause.lock().is_active(&state, Instant::now()) {
+            return Ok(false);
         }
         for deficit in &mut deficits {
             deficit.holders.sort_by_key(|node| self.failed_at.get(node));

@@ -119,16 +119,24 @@ impl Storage {
         self.wait_for_state(|state| state.version >= state_version).await?;
         let deadline = Instant::now() + ROUND_DURATION;
         let mut result = Ok(());
-        for item in items.iter().take_while(|_| Instant::now() < deadline) {
+        for item in items.iter().take_while(|_| self.may_continue_repair(deadline)) {
             result = result.and(self.copy_item(source, item, deadline).await);
         }
         result
     }
 
+    fn may_continue_repair(&self, deadline: Instant) -> bool {
+        Instant::now() < deadline
+            && !self
+                .repair_pause
+                .lock()
+                .is_active(&self.control.get_state(), Instant::now())
+    }
+
     async fn copy_item(&self, source: NodeId, item: &StoredData, deadline: Instant) -> Result<()> {
         match item {
             StoredData::Batches { stream, sequences } => {
-                while Instant::now() < deadline
+                while self.may_continue_repair(deadline)
                     && let Some(size_bytes) = self
                         .copy_next_batches(source, *stream, sequences, WritePriority::Ordinary)
                         .await?
