@@ -26,6 +26,7 @@ from host_probes import HostProbes, Json
 
 LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug,splitpath_tap::sender=debug"
 TAP_LEAD_S = 10
+ZONE_LOOKUP_LEAD_S = 15
 PAUSE_S = 0.7
 
 
@@ -44,6 +45,8 @@ def parse_event(text: str) -> tuple[str, float]:
 
 def prepare_site(options: argparse.Namespace) -> None:
     site: Path = options.site
+    zones = {node: zone for node, _, zone in (text.partition("@") for text in options.nodes)}
+    options.nodes = list(zones)
     taps = run_command(options.binary, "bench", "prepare", "--output-dir", site, *options.traffic).strip().split(",")
     home_nodes = options.nodes[options.nodes_without_tap :]
     tap_nodes = {tap: home_nodes[index * len(home_nodes) // len(taps)] for index, tap in enumerate(taps)}
@@ -51,7 +54,8 @@ def prepare_site(options: argparse.Namespace) -> None:
     command += ["--taps", ",".join(f"{tap}@{node}" for tap, node in tap_nodes.items())]
     nodes = [*options.nodes, *dict(options.add)]
     for provisioned_nodes in (options.nodes, nodes):
-        run_command(*command, "--hosts", ",".join(provisioned_nodes))
+        hosts = [f"{node}@{zones[node]}" if zones.get(node) else node for node in provisioned_nodes]
+        run_command(*command, "--hosts", ",".join(hosts))
     (site / "hosts" / options.nodes[0] / "data").mkdir(exist_ok=True)
     (site / "hosts" / options.nodes[0] / "data/create-cluster").touch()
     for path in site.glob("hosts/*/node.toml"):
@@ -99,6 +103,14 @@ class HostRun:
         """Assumes that `node` has not lost an election since it won one."""
         return "this node is the leader" in (self.options.data_dir / f"{node}.log").read_text()
 
+    def is_in_leader_zone(self, node: str) -> bool:
+        status = run_command(
+            self.options.binary, "status", "--cluster", self.options.site / "client.toml", "--format=json"
+        )
+        members = json.loads(status)["nodes"]
+        zone = next(member["zone"] for member in members if member["role"] == "leader")
+        return any(member["name"] == node and member["zone"] == zone for member in members)
+
     def run_node(self, node: str) -> None:
         directory = shutil.copytree(self.options.site / "hosts" / node, self.options.data_dir / node)
         start_node = functools.partial(self.start_process, node, "node", "--config", directory / "node.toml")
@@ -106,8 +118,10 @@ class HostRun:
             self.sleep_until(self.plan["add_times"][node])
         process = start_node()
         for target, seconds in sorted(self.plan["kill_times"].items(), key=lambda event: event[1]):
+            self.sleep_until(seconds - ZONE_LOOKUP_LEAD_S)
+            is_zone_killed = target == "leader-zone" and self.is_in_leader_zone(node)
             self.sleep_until(seconds)
-            if target == node or (target == "leader" and self.is_leader(node)):
+            if target == node or is_zone_killed or (target == "leader" and self.is_leader(node)):
                 process.kill()
                 print(f"killed {node} after {seconds} s", flush=True)
                 if self.plan["restart_delay"] is not None:
@@ -197,13 +211,13 @@ def main() -> None:
     parser.add_argument("--site", type=Path, required=True, help="the configuration and credentials of all hosts")
     commands = parser.add_subparsers(dest="command", required=True)
     prepare = commands.add_parser("prepare")
-    prepare.add_argument("--nodes", type=split_list, required=True, metavar="HOST[:PORT],...")
+    prepare.add_argument("--nodes", type=split_list, required=True, metavar="HOST[:PORT][@ZONE],...")
     prepare.add_argument("--nodes-without-tap", type=int, default=0, metavar="N", help="the first N nodes get no tap")
     prepare.add_argument("--tap-hosts", type=split_list, metavar="HOST,...", help="default: the hosts of the nodes")
     prepare.add_argument("--one-core-each", action="store_true", help="pin each node and its taps to their own core")
     event: Json = {"type": parse_event, "action": "append", "default": [], "metavar": "NODE@SECONDS"}
     prepare.add_argument("--add", **event, help="start a further node")
-    prepare.add_argument("--kill", **event, help="NODE may be `leader`")
+    prepare.add_argument("--kill", **event, help="NODE may be `leader`, or `leader-zone` for all nodes of its zone")
     prepare.add_argument("--restart-delay", type=float, metavar="SECONDS", help="default: killed nodes stay down")
     prepare.add_argument("--pause-interval", type=float, metavar="SECONDS", help="pause each node, so that taps hedge")
     prepare.add_argument("--backlog", action="store_true", help="send as fast as the nodes save")
