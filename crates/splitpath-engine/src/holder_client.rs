@@ -37,6 +37,8 @@ const STALL_PENALTY: Duration = Duration::from_secs(30);
 /// A holder is called through the leader for this multiple of the time that the failed direct call took.
 const RELAY_DURATION_FACTOR: u32 = 10;
 const MIN_RELAY_DURATION: Duration = Duration::from_secs(5);
+/// If calls to this many holders have failed, the cause is overload, and the leader's list would name no better one.
+const OVERLOAD_PENALTY_COUNT: usize = 8;
 const MAX_REPORTED_CAUSE_COUNT: usize = 3;
 
 /// Puts the holder in the zone of `owner` first. The owners in other zones are divided between both `holders`.
@@ -360,7 +362,8 @@ impl Services {
                 (history.penalties.is_penalized(*node), !is_likely_holder)
             })
         };
-        if let Some(node) = choose_best().filter(|&node| !history.penalties.is_penalized(node)) {
+        let is_overloaded = history.penalties.count_penalized() >= OVERLOAD_PENALTY_COUNT;
+        if let Some(node) = choose_best().filter(|&node| is_overloaded || !history.penalties.is_penalized(node)) {
             return Some(node);
         }
         history.copy_lists.refresh_list(stream, self.fetch_copies(stream)).await;

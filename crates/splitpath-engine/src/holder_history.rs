@@ -46,6 +46,11 @@ impl Penalties {
         deadlines.insert(node, now + duration);
     }
 
+    pub fn count_penalized(&self) -> usize {
+        let now = Instant::now();
+        self.0.lock().values().filter(|&&deadline| deadline > now).count()
+    }
+
     pub fn is_penalized(&self, node: NodeId) -> bool {
         self.0
             .lock()

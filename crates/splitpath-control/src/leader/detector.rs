@@ -31,12 +31,43 @@ const MAX_SUPPRESSION_DOUBLING_COUNT: u8 = 4;
 /// After a node has been up for this long (10 min), its failures are forgotten.
 const STABLE_TICK_COUNT: u64 = 1200;
 
+/// A heartbeat after this many ticks of silence is late.
+const LATE_TICK_COUNT: u64 = 5;
+/// The cluster is overloaded while this many members have had a late heartbeat within [`OVERLOAD_TICK_COUNT`] (30 s).
+const OVERLOAD_MEMBER_COUNT: usize = 8;
+const OVERLOAD_TICK_COUNT: u64 = 60;
+/// The timeout is then this many times longer. Moving the partitions of a slow node would only add to the load.
+const OVERLOAD_TIMEOUT_FACTOR: u64 = 4;
+
 /// The ticks at which the leader last heard from a member, and last saw it as down.
 struct MemberTicks {
     heartbeat_tick: u64,
     down_tick: u64,
     /// The member has not sent a heartbeat in this term, and was not the previous leader.
     is_connecting: bool,
+}
+
+/// The tick of each member's last late heartbeat.
+#[derive(Default)]
+struct OverloadDetector(BTreeMap<NodeId, u64>);
+
+impl OverloadDetector {
+    /// The silence of a member that was connecting, or that had stopped for long, says nothing about the load.
+    fn record_heartbeat(&mut self, node: NodeId, tick: u64, previous: &MemberTicks) {
+        let late_tick_counts = LATE_TICK_COUNT..FAILURE_TICK_COUNT * OVERLOAD_TIMEOUT_FACTOR;
+        if !previous.is_connecting && late_tick_counts.contains(&(tick - previous.heartbeat_tick)) {
+            self.0.insert(node, tick);
+        }
+    }
+
+    /// Returns the ticks of silence after which a node is down.
+    fn get_timeout(&mut self, tick: u64) -> u64 {
+        self.0.retain(|_, late_tick| tick - *late_tick < OVERLOAD_TICK_COUNT);
+        match self.0.len() {
+            ..OVERLOAD_MEMBER_COUNT => FAILURE_TICK_COUNT,
+            _ => FAILURE_TICK_COUNT * OVERLOAD_TIMEOUT_FACTOR,
+        }
+    }
 }
 
 /// Notices the members that keep restarting, each time before their silence counts as a failure.
@@ -84,6 +115,7 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
     // Polls that were recorded in an earlier term of this node say nothing about the present.
     service.heartbeats.take_nodes();
     let mut restarts = RestartDetector::default();
+    let mut overload = OverloadDetector::default();
     for tick in first_tick.. {
         let state = service.get_applied_state();
         let heartbeats = service.heartbeats.take_nodes();
@@ -96,6 +128,7 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
         let is_silent = |seen: &&MemberTicks| tick - seen.heartbeat_tick > ANNOUNCEMENT_TICK_COUNT;
         let are_most_silent = observations.values().filter(is_silent).count() > member_count / 2;
 
+        let failure_tick_count = overload.get_timeout(tick);
         let mut failed_nodes = Vec::new();
         let mut commands = Vec::new();
         for (&node, member) in &state.membership.members {
@@ -105,11 +138,12 @@ pub async fn detect_failures(service: &ControlService, term: u64) {
                 is_connecting: true,
             });
             if heartbeats.contains(&node) {
+                overload.record_heartbeat(node, tick, observation);
                 observation.heartbeat_tick = tick;
                 observation.is_connecting = false;
             }
             let has_grace = observation.is_connecting || are_most_silent;
-            let timeout_tick_count = FAILURE_TICK_COUNT + if has_grace { grace_tick_count } else { 0 };
+            let timeout_tick_count = failure_tick_count + if has_grace { grace_tick_count } else { 0 };
             let silent_tick_count = tick - observation.heartbeat_tick;
             if tick == first_tick || silent_tick_count > 0 && silent_tick_count.is_multiple_of(ANNOUNCEMENT_TICK_COUNT)
             {
@@ -183,4 +217,29 @@ fn send_announcement(service: &ControlService, term: u64, address: String) {
         address: service.node.address.clone(),
     };
     tokio::spawn(async move { environment.call(&address, &announcement, POLL_DURATION).await });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_grows_only_while_many_members_have_late_heartbeats() {
+        let previous = MemberTicks {
+            heartbeat_tick: 0,
+            down_tick: 0,
+            is_connecting: false,
+        };
+        let mut overload = OverloadDetector::default();
+        (0..100).for_each(|node| overload.record_heartbeat(node, LATE_TICK_COUNT - 1, &previous));
+        for node in 0..OVERLOAD_MEMBER_COUNT as NodeId {
+            assert_eq!(overload.get_timeout(LATE_TICK_COUNT), FAILURE_TICK_COUNT);
+            overload.record_heartbeat(node, LATE_TICK_COUNT, &previous);
+        }
+        assert!(overload.get_timeout(LATE_TICK_COUNT) > FAILURE_TICK_COUNT);
+        assert_eq!(
+            overload.get_timeout(LATE_TICK_COUNT + OVERLOAD_TICK_COUNT),
+            FAILURE_TICK_COUNT
+        );
+    }
 }

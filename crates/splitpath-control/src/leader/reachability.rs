@@ -25,7 +25,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A ping times out after this multiple of the latency of the slowest one that has succeeded, plus [`CALL_TIMEOUT`].
 const PING_LATENCY_FACTOR: u32 = 8;
-const MAX_PING_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_PING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Succeeds if the callee can call this address too.
 #[derive(Serialize, Deserialize)]
@@ -110,19 +110,24 @@ async fn select_candidates(
         .collect()
 }
 
-/// Returns the results of those `pings` that succeed in time. The timeout grows with the latency of the others: in an
-/// overloaded cluster all responses are late, and in a partition they are either prompt or absent.
-async fn collect_responses(mut pings: FuturesUnordered<impl Future<Output = Option<NodeId>>>) -> BTreeSet<NodeId> {
+/// Returns the results of those `pings` that succeed in time, or `None` if one succeeds late. In an overloaded cluster
+/// responses are late, and any probe can time out. In a partition they are either prompt or absent.
+async fn collect_responses(
+    mut pings: FuturesUnordered<impl Future<Output = Option<NodeId>>>,
+) -> Option<BTreeSet<NodeId>> {
     let started_at = Instant::now();
     let mut deadline = started_at + CALL_TIMEOUT;
     let mut responding = BTreeSet::new();
     while let Ok(Some(response)) = timeout_at(deadline, pings.next()).await {
         if let Some(node) = response {
+            if started_at.elapsed() > CALL_TIMEOUT {
+                return None;
+            }
             responding.insert(node);
             deadline = started_at + CALL_TIMEOUT + started_at.elapsed() * PING_LATENCY_FACTOR;
         }
     }
-    responding
+    Some(responding)
 }
 
 /// Returns the voters that reach more of the members with data than this node does.
@@ -156,7 +161,9 @@ async fn list_successors(service: &ControlService) -> Vec<NodeId> {
             .await;
         response.is_ok().then_some(node)
     };
-    let responding = collect_responses(pinged.into_iter().map(ping_member).collect()).await;
+    let Some(responding) = collect_responses(pinged.into_iter().map(ping_member).collect()).await else {
+        return Vec::new();
+    };
     let suspects = Vec::from_iter(members.iter().copied().filter(|node| !responding.contains(node)));
     let unreachable = list_unreachable(service, &suspects).await;
     let count = unreachable.len();
@@ -195,21 +202,21 @@ mod tests {
     use tokio::time::sleep;
 
     /// Returns how many pings with these latencies count as answered, and after what time.
-    async fn count_responses(latencies_ms: &[u64]) -> (usize, Duration) {
+    async fn count_responses(latencies_ms: &[u64]) -> (Option<usize>, Duration) {
         let started_at = Instant::now();
         let ping_node = async |(node, &latency_ms)| {
             sleep(Duration::from_millis(latency_ms)).await;
             Some(node)
         };
         let responding = collect_responses((0..).zip(latencies_ms).map(ping_node).collect()).await;
-        (responding.len(), started_at.elapsed())
+        (responding.map(|nodes| nodes.len()), started_at.elapsed())
     }
 
     #[tokio::test(start_paused = true)]
-    async fn overloaded_members_count_as_reachable_and_a_partition_is_found_within_the_call_timeout() {
-        assert_eq!(count_responses(&[10, 400, 3000, 9000, 20_000]).await.0, 5);
+    async fn overload_gives_no_result_and_a_partition_is_found_within_the_call_timeout() {
+        assert_eq!(count_responses(&[10, 400, 3000, 9000, 20_000]).await.0, None);
         let (response_count, duration) = count_responses(&[1, 2, 30_000, 30_000]).await;
-        assert_eq!(response_count, 2);
+        assert_eq!(response_count, Some(2));
         assert!(duration < CALL_TIMEOUT * 11 / 10, "{duration:?}");
     }
 }
