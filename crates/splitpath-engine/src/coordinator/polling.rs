@@ -1,6 +1,7 @@
 //! Polls the nodes for their reports.
 
 use super::Coordinator;
+use crate::closing::is_report_due;
 use crate::protocol::{ListCopies, PollNode};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -9,7 +10,7 @@ use splitpath_runtime::RpcError;
 use splitpath_state::{ClusterState, Command, Member, MembershipCommand};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 /// Limits the rate of polls while taps replay files faster than real time.
@@ -49,7 +50,10 @@ impl Coordinator {
             known_version = self.fetch_report(PollNode { node, known_version }, POLL_TIMEOUT).await;
             // A crash first closes the connection, and only the next poll is refused.
             if known_version.is_none() && !had_answered {
-                sleep(FAILED_POLL_DELAY).await;
+                let mut states = self.services.control.subscribe();
+                let was_due = is_report_due(&states.borrow());
+                let report_due = states.wait_for(|state| !was_due && is_report_due(state));
+                drop(timeout(FAILED_POLL_DELAY, report_due).await);
             } else if next_poll_at > Instant::now() {
                 sleep_until(next_poll_at).await;
             }
@@ -80,7 +84,7 @@ impl Coordinator {
         let state = control.get_state();
         if self.refusals.lock().record_refusal(&state, node, Instant::now()) {
             let name = &state.membership.members[&node].name;
-            tracing::warn!("node {name:?} is down: it refuses connections at the close of an hour");
+            tracing::warn!("node {name:?} is down: it refuses connections while a report is due");
             let command = Command::Membership(MembershipCommand::MarkDown(vec![node]));
             tokio::spawn(async move { control.propose(command).await });
         }

@@ -2,7 +2,7 @@
 
 use splitpath_record::NodeId;
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{is_closing_slice, is_report_due};
+use splitpath_state::processing::is_report_due;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -29,12 +29,11 @@ impl RefusalDetector {
         self.has_answered.insert(node, true);
     }
 
-    /// Returns whether to mark `node` as down. Before the close of an hour, the timeout lets it restart without moving
-    /// its partitions.
+    /// Returns whether to mark `node` as down. While no report is due, the timeout lets it restart without moving its
+    /// partitions.
     pub fn record_refusal(&mut self, state: &ClusterState, node: NodeId, now: Instant) -> bool {
-        let is_closing = is_report_due(state) || is_closing_slice(state, state.processing.live.ready_until_ms);
         let was_running = (self.has_answered.get(&node).copied()).unwrap_or(now - self.started_at >= STARTUP_DURATION);
-        let is_down = is_closing && was_running && state.membership.is_up(node);
+        let is_down = is_report_due(state) && was_running && state.membership.is_up(node);
         self.has_answered.extend(is_down.then_some((node, false)));
         is_down
     }
@@ -43,18 +42,17 @@ impl RefusalDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_record::time::SLICE_MS;
     use splitpath_state::processing::testing::{StateFixture, get_close_ms};
 
     #[test]
-    fn refusal_marks_a_node_once_and_only_at_the_close() {
+    fn refusal_marks_a_node_once_and_only_while_a_report_is_due() {
         let mut fixture = StateFixture::with_hours(1);
         let node = *fixture.state.membership.members.keys().next().unwrap();
         let started_at = Instant::now();
         let later = started_at + STARTUP_DURATION;
         let mut detector = RefusalDetector::new(started_at);
         assert!(!detector.record_refusal(&fixture.state, node, later));
-        fixture.process_until(get_close_ms(2) - SLICE_MS);
+        fixture.process_until(get_close_ms(2));
         assert!(!detector.record_refusal(&fixture.state, node, started_at));
         assert!(detector.record_refusal(&fixture.state, node, later));
         assert!(!detector.record_refusal(&fixture.state, node, later));
