@@ -12,8 +12,11 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::Semaphore;
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Half of the I/O threads of an event loop. Blobs on a hung disk leave the others for the reports.
+const MAX_CONCURRENT_ACCESS_COUNT: usize = 16;
 
 /// The blobs on one node's disk.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct BlobStore {
     disk_bytes: Arc<AtomicU64>,
     /// Held during a rename or a removal, so that a removal never takes a newer write of the same blob.
     name_lock: Arc<Mutex<()>>,
+    io_permits: Arc<Semaphore>,
 }
 
 /// A synced blob.
@@ -46,6 +50,7 @@ impl BlobStore {
             files: Arc::default(),
             disk_bytes: Arc::default(),
             name_lock: Arc::default(),
+            io_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_ACCESS_COUNT)),
         };
         let result = store.run_blocking(Self::load_directory).await;
         result.with_context(|| format!("cannot open the blobs in {}", store.directory.display()))?;
@@ -211,6 +216,12 @@ impl BlobStore {
         work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let store = self.clone();
-        self.environment.run_blocking(WorkClass::Io, move || work(&store)).await
+        let permit = self.io_permits.clone().acquire_owned().await;
+        let run_work = move || {
+            // The thread keeps the permit, because a caller abandons an access that hangs.
+            let _permit = permit;
+            work(&store)
+        };
+        self.environment.run_blocking(WorkClass::Io, run_work).await
     }
 }
