@@ -75,13 +75,14 @@ fn write_join_seeds() -> Result<()> {
     let mut joiner = create_joiner(SEED_TIME_MS - 4 * SLICE_MS);
     loop {
         let mut builder = BatchBuilder::new(0);
-        let mut scatter = Scatter::new(HASH_SEED);
+        builder.set_hash_seed(HASH_SEED);
+        let mut scatter = Scatter::new(HASH_SEED).forward_blocks(0);
         build_records(joiner.time_ms())
             .iter()
             .for_each(|record| builder.push(record));
         let block = builder.finish(&SourceProgress::default()).payload;
         scatter.add_block(0, &block)?;
-        let input = scatter.finish().extract(&PartitionSet::all()).concat();
+        let input = scatter.finish()?.extract(&PartitionSet::all()).concat();
         if joiner.time_ms() == SEED_TIME_MS {
             write_seed("batches", &block)?;
             write_seed("join_frames", &input)?;

@@ -1,5 +1,6 @@
 //! Copies entries into a summary frame, and translates their dictionary indexes.
 
+use crate::append_value;
 use crate::dictionary::DictionarySubset;
 use crate::entry::{DictionaryIndexes, ENTRY_WINDOW_BYTES, MAX_NARROW_ENTRY_BYTES, Shape, read_indexes};
 use crate::padded::{append_prefix, get_window};
@@ -19,14 +20,38 @@ pub(crate) struct FrameWriter<'a> {
 }
 
 impl<'a> FrameWriter<'a> {
-    /// `output` is from `FrameHeader::encode`.
+    /// `output` is the start of the frame.
     pub fn new(output: Vec<u8>, attributes: DictionarySubset<'a>, mut server_names: DictionarySubset<'a>) -> Self {
-        server_names.translate_indexes(&mut [0; 2], &[0]);
+        server_names.translate_indexes(&mut [0; 2], 0..1);
         Self {
             output,
             attributes,
             server_names,
         }
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.output.extend_from_slice(bytes);
+    }
+
+    pub fn push_value(&mut self, value: &impl serde::Serialize) {
+        append_value(&mut self.output, value);
+    }
+
+    /// Appends the frame's index for each of `indexes`.
+    pub fn push_attributes_indexes(&mut self, indexes: impl Iterator<Item = u16>) {
+        let start = self.output.len();
+        self.output.extend(indexes.flat_map(u16::to_le_bytes));
+        let offsets = (start..self.output.len()).step_by(size_of::<u16>());
+        self.attributes.translate_indexes(&mut self.output, offsets);
+    }
+
+    /// Like `push_attributes_indexes`, for little-endian server name indexes.
+    pub fn push_name_indexes(&mut self, indexes: &[[u8; 2]]) {
+        let start = self.output.len();
+        self.push_bytes(indexes.as_flattened());
+        let offsets = (start..self.output.len()).step_by(size_of::<u16>());
+        self.server_names.translate_indexes(&mut self.output, offsets);
     }
 
     /// Appends the entries at `offsets` of `buffer`. Meanwhile it prefetches `next_buffer` in order, which is faster
@@ -52,8 +77,8 @@ impl<'a> FrameWriter<'a> {
             };
             if !attributes.is_whole() {
                 let count = copy_entries(source, output, index_offsets, Some(|_| true));
-                attributes.translate_indexes(output, &index_offsets[..count]);
-                server_names.translate_indexes(&mut output[size_of::<u16>()..], &index_offsets[..count]);
+                attributes.translate_indexes(output, iter_offsets(&index_offsets[..count]));
+                server_names.translate_indexes(&mut output[size_of::<u16>()..], iter_offsets(&index_offsets[..count]));
             } else if !server_names.is_whole() {
                 let count = copy_entries(
                     source,
@@ -61,7 +86,7 @@ impl<'a> FrameWriter<'a> {
                     index_offsets,
                     Some(|[_, name_index]: DictionaryIndexes| name_index != 0),
                 );
-                server_names.translate_indexes(&mut output[size_of::<u16>()..], &index_offsets[..count]);
+                server_names.translate_indexes(&mut output[size_of::<u16>()..], iter_offsets(&index_offsets[..count]));
             } else {
                 copy_entries(source, output, index_offsets, None::<fn(_) -> _>);
             }
@@ -79,6 +104,10 @@ impl<'a> FrameWriter<'a> {
         server_names.write_to(&mut output);
         output.into()
     }
+}
+
+fn iter_offsets(offsets: &[u32]) -> impl Iterator<Item = usize> {
+    offsets.iter().map(|&offset| offset as usize)
 }
 
 struct EntrySource<'a> {

@@ -31,7 +31,8 @@ impl JoinInput {
                     expected_ms,
                 });
             }
-            self.frames.push(frame);
+            // Forwarded groups can have only the rows of other owners.
+            self.frames.extend((frame.entry_count() > 0).then_some(frame));
         }
         Ok(())
     }

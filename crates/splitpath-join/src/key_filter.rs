@@ -7,9 +7,7 @@ use crate::key::KeyHash;
 use crate::prefetch::prefetch_element;
 use crate::{JoinError, check_version, decode_keys};
 use bytes::Bytes;
-use fearless_simd::{Level, dispatch};
 use splitpath_limits::get_limits;
-use splitpath_record::ROW_GROUP_ENTRY_COUNT;
 
 /// The first byte of a page. A page of the previous version is a list of keys.
 const FORMAT_VERSION: u8 = KEY_LIST_VERSION + 1;
@@ -51,34 +49,9 @@ impl KeyFilter {
         self.words[index] & bits == bits
     }
 
-    /// Replaces `output` with the indexes of the `keys` that pass.
-    #[inline(never)]
-    pub(crate) fn select_keys(&self, keys: &[KeyHash], output: &mut Vec<u16>) {
-        output.resize(keys.len(), 0);
-        let count = dispatch!(Level::new(), _ => self.list_passing_keys(keys, output));
-        output.truncate(count);
-    }
-
-    /// In separate loops, the arithmetic vectorizes and the cache misses overlap.
     #[inline(always)]
-    fn list_passing_keys(&self, keys: &[KeyHash], output: &mut [u16]) -> usize {
-        const MAX_CACHED_BYTES: usize = 256 << 10;
-        let word_indexes = &mut [0; ROW_GROUP_ENTRY_COUNT][..keys.len()];
-        let masks = &mut [0; ROW_GROUP_ENTRY_COUNT][..keys.len()];
-        for ((word_index, bits), &key) in word_indexes.iter_mut().zip(&mut *masks).zip(keys) {
-            (*word_index, *bits) = self.locate_key(key);
-        }
-        if size_of_val(&self.words[..]) > MAX_CACHED_BYTES {
-            word_indexes
-                .iter()
-                .for_each(|&index| prefetch_element(&self.words, index));
-        }
-        let mut count = 0;
-        for (index, (&word_index, &bits)) in (0..).zip(word_indexes.iter().zip(&*masks)) {
-            output[count] = index;
-            count += usize::from(self.words[word_index] & bits == bits);
-        }
-        count
+    pub(crate) fn prefetch_key(&self, key: KeyHash) {
+        prefetch_element(&self.words, self.locate_key(key).0);
     }
 
     /// Returns pages that each have a version byte and little-endian words.

@@ -1,5 +1,6 @@
 //! The batch: the immutable unit that a tap saves on two nodes.
 
+use crate::block::append_in_version_4;
 use crate::block_info::BlockInfo;
 use crate::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
 use crate::{CoverageEvidence, DatedQuality, SequenceSet, SourceQuality};
@@ -16,6 +17,20 @@ const MAX_GAP_COUNT: usize = 8;
 pub struct Batch {
     pub header: BatchHeader,
     pub payload: Bytes,
+}
+
+impl Batch {
+    /// Converts the blocks of a builder's batch to the version that the nodes of cluster version 4 can read.
+    pub fn convert_to_block_version_4(&mut self) {
+        let mut payload = Vec::new();
+        for info in &mut self.header.blocks {
+            let offset = payload.len();
+            append_in_version_4(&self.payload.split_to(info.length as usize), &mut payload);
+            info.length = (payload.len() - offset) as u32;
+            info.checksum = crc32fast::hash(&payload[offset..]);
+        }
+        self.payload = payload.into();
+    }
 }
 
 /// Everything that a node needs to index a batch without decoding its records.

@@ -1,13 +1,13 @@
 //! Selects the saved pieces that new input can repeat.
 
 use crate::prefetch::prefetch_element;
-use crate::record_digest::{combine_endpoints, hash_address};
+use crate::record_digest::hash_both_directions;
 use crate::time::{INTERVAL_MS, SLICE_MS};
-use crate::{BlockError, BlockReader, Checksum, MAX_TIME_UNIT_MS, RecordDigest, RowGroup, SequenceSet, mix_words};
+use crate::{
+    BlockError, BlockReader, Checksum, MAX_BURST_LENGTH, MAX_TIME_UNIT_MS, RecordDigest, SequenceSet, mix_words,
+};
 use bytes::Bytes;
-use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
-use std::hint::select_unpredictable;
 
 /// Bounds the size of a request.
 const MAX_RANGE_COUNT: usize = 1024;
@@ -51,13 +51,6 @@ fn locate_bits(hash: u64, word_count: usize) -> (usize, u64) {
         .iter()
         .fold(0, |mask, shift| mask | 1 << (hash >> shift & 63));
     ((((hash >> 32) * word_count as u64) >> 32) as usize, mask)
-}
-
-#[inline(always)]
-fn compute_masks(hashes: &[u64], masks: &mut [u64]) {
-    for (mask, &hash) in masks.iter_mut().zip(hashes) {
-        *mask = locate_bits(hash, 0).1;
-    }
 }
 
 impl CandidateFilter {
@@ -179,100 +172,49 @@ impl PieceFilter {
         let has_slice = self.times.slices_ms.contains(reader.slice_start_ms());
         let bounds_ms = self.times.ends_ms.get_bounds();
         let words = self.candidates.words.as_chunks::<8>().0;
-        let mut masks = Vec::new();
-        let mut key_hashes = Vec::new();
-        let mut slot_indexes = Vec::new();
-        reader.for_each_row_group(|partial| {
-            // Nearly all pieces fail the first test, so separate loops keep several of its cache misses in flight.
-            let group = partial.get_columns();
-            let get_end_ms = |group: &RowGroup, index: usize| {
-                let [offset_ms, duration_ms] =
-                    [&group.start_offsets_ms, &group.durations_ms].map(|slots| slots[index % 2].get_value(index / 2));
-                reader.slice_start_ms() + u64::from(offset_ms + duration_ms)
-            };
-            key_hashes.clear();
-            key_hashes.extend((0..group.entry_count).map(|index| {
-                let hashes = hash_slot_keys(group, index);
-                hashes
-                    .iter()
-                    .for_each(|&hash| prefetch_element(words, locate_bits(hash, words.len()).0));
-                hashes
-            }));
-            let key_hashes = key_hashes.as_flattened();
-            slot_indexes.clear();
-            masks.resize(key_hashes.len(), 0);
-            dispatch!(Level::new(), _ => compute_masks(key_hashes, &mut masks));
-            for (index, (&key_hash, &mask)) in key_hashes.iter().zip(&masks).enumerate() {
-                let word = words
-                    .get(locate_bits(key_hash, words.len()).0)
-                    .map_or(0, |&word| u64::from_le_bytes(word));
-                let may_have_time = has_slice && {
-                    let end_ms = get_end_ms(group, index);
-                    bounds_ms.contains(&end_ms) | end_ms.is_multiple_of(MAX_TIME_UNIT_MS)
-                };
-                if word & mask == mask || may_have_time {
-                    slot_indexes.push(index);
-                }
+        let first_index = pieces.len();
+        let mut tags = reader.iter_record_tags();
+        let mut key_hashes = [[0; 2]; MAX_BURST_LENGTH];
+        reader.for_each_burst(&mut |entries| {
+            // Nearly all pieces fail the first test, so a separate loop keeps several of its cache misses in flight.
+            for (hashes, entry) in key_hashes.iter_mut().zip(entries) {
+                *hashes = hash_both_directions(entry.protocol, &entry.endpoints);
+                (hashes.iter()).for_each(|&hash| prefetch_element(words, locate_bits(hash, words.len()).0));
             }
-            if slot_indexes.is_empty() {
-                return Some(());
+            for (hashes, entry) in key_hashes.iter().zip(entries) {
+                entry.for_each_record(|record| {
+                    let record_tag = tags.take_tag(record);
+                    let key_hash = hashes[usize::from(record.side) % 2];
+                    let end_ms = reader.slice_start_ms() + u64::from(record.start_offset_ms + record.duration_ms);
+                    let has_time = has_slice
+                        && (end_ms.is_multiple_of(MAX_TIME_UNIT_MS)
+                            || bounds_ms.contains(&end_ms) && self.times.ends_ms.contains(end_ms));
+                    if !has_time && !self.candidates.contains_hash(key_hash) {
+                        return;
+                    }
+                    let attributes = &reader.attributes()[record.attributes_index as usize];
+                    let mut piece = RecordDigest {
+                        key_hash,
+                        end_ms,
+                        duration_ms: record.duration_ms,
+                        byte_count: record.byte_count,
+                        record_tag,
+                        direction: attributes.direction,
+                        packet_checksum: Checksum::from_packet_count(record.packet_count),
+                        evidence_checksum: Checksum::default(),
+                    };
+                    if (has_time || self.candidates.selects_piece(&piece))
+                        && (self.min_key_hash..=self.max_key_hash).contains(&key_hash)
+                    {
+                        let server_name = reader.get_server_name(record.server_name_index as usize);
+                        let evidence = [attributes.app_protocol, server_name, attributes.content_type];
+                        piece.evidence_checksum = Checksum::from_evidence(evidence, attributes.is_bypassed);
+                        pieces.push(piece);
+                    }
+                });
             }
-            let group = partial.decode_counters()?;
-            for &index in &slot_indexes {
-                let record = group.get_record(index / 2, index % 2);
-                let attributes = &reader.attributes()[record.attributes_index as usize];
-                let mut piece = RecordDigest {
-                    key_hash: key_hashes[index],
-                    end_ms: get_end_ms(group, index),
-                    duration_ms: record.duration_ms,
-                    byte_count: record.byte_count,
-                    record_tag: 0,
-                    direction: attributes.direction,
-                    packet_checksum: Checksum::from_packet_count(record.packet_count),
-                    evidence_checksum: Checksum::default(),
-                };
-                let [first_index, second_index] = group
-                    .record_indexes
-                    .each_ref()
-                    .map(|indexes| indexes.get_value(index / 2));
-                let has_time = has_slice
-                    && (piece.end_ms.is_multiple_of(MAX_TIME_UNIT_MS) || self.times.ends_ms.contains(piece.end_ms));
-                if (index % 2 == 0 || first_index != second_index)
-                    && (has_time || self.candidates.selects_piece(&piece))
-                    && (self.min_key_hash..=self.max_key_hash).contains(&piece.key_hash)
-                {
-                    let server_name = reader.get_server_name(record.server_name_index as usize);
-                    let evidence = [attributes.app_protocol, server_name, attributes.content_type];
-                    piece.evidence_checksum = Checksum::from_evidence(evidence, attributes.is_bypassed);
-                    pieces.push(piece);
-                }
-            }
-            Some(())
-        })
+        })?;
+        reader.assign_legacy_tags(&mut pieces[first_index..]);
+        Ok(())
     }
-}
-
-/// Returns the hash of the directed key of each slot of an entry.
-#[inline(always)]
-fn hash_slot_keys(group: &RowGroup, index: usize) -> [u64; 2] {
-    let hash_endpoint = |side: usize| {
-        let get_word = |word_index: usize| {
-            u128::from(group.address_words[side][word_index].get_value(index).swap_bytes()) << (32 * word_index)
-        };
-        let port = (group.ports.get_value(index) >> (16 * side)) as u16;
-        (
-            hash_address(get_word(0) | get_word(1) | get_word(2) | get_word(3)),
-            port,
-        )
-    };
-    let protocol = group.protocols.get_value(index) as u8;
-    let first = hash_endpoint(0);
-    let second = hash_endpoint(1);
-    let forward_hash = combine_endpoints(protocol, first, second);
-    let reverse_hash = combine_endpoints(protocol, second, first);
-    let sides = group.sides.get_value(index);
-    [
-        select_unpredictable(sides & 1 == 0, forward_hash, reverse_hash),
-        select_unpredictable(sides & 2 == 0, forward_hash, reverse_hash),
-    ]
 }

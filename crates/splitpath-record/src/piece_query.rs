@@ -72,9 +72,7 @@ impl BatchPieces {
         for block in blocks {
             let reader = BlockReader::parse(block)?;
             batch.total_count += reader.record_count() as u64;
-            let first_index = batch.pieces.len();
             filter.select_pieces(&reader, &mut batch.pieces)?;
-            reader.assign_record_tags(&mut batch.pieces[first_index..]);
         }
         Ok(batch)
     }

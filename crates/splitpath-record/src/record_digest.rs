@@ -134,20 +134,28 @@ impl RecordDigest {
 /// Ledgers store digests that include this hash, so its definition is part of their format.
 #[inline(always)]
 pub fn hash_directed_key(protocol: u8, source: &Endpoint, destination: &Endpoint) -> u64 {
-    let [source, destination] =
-        [source, destination].map(|endpoint| (hash_address(u128::from_le_bytes(endpoint.address.0)), endpoint.port));
-    combine_endpoints(protocol, source, destination)
+    combine_endpoints(protocol, hash_endpoint(source), hash_endpoint(destination))
 }
 
-/// `bits` has the bytes of an address in little-endian order.
+/// Returns `hash_directed_key` for each of `endpoints` as the source.
 #[inline(always)]
-pub(crate) fn hash_address(bits: u128) -> u64 {
-    mix_words(bits as u64, (bits >> 64) as u64)
+pub(crate) fn hash_both_directions(protocol: u8, endpoints: &[Endpoint; 2]) -> [u64; 2] {
+    let [first, second] = [hash_endpoint(&endpoints[0]), hash_endpoint(&endpoints[1])];
+    [
+        combine_endpoints(protocol, first, second),
+        combine_endpoints(protocol, second, first),
+    ]
 }
 
-/// Takes the hash of each endpoint's address, and its port.
+/// Returns the hash of the address, and the port.
 #[inline(always)]
-pub(crate) fn combine_endpoints(protocol: u8, source: (u64, u16), destination: (u64, u16)) -> u64 {
+fn hash_endpoint(endpoint: &Endpoint) -> (u64, u16) {
+    let bits = u128::from_le_bytes(endpoint.address.0);
+    (mix_words(bits as u64, (bits >> 64) as u64), endpoint.port)
+}
+
+#[inline(always)]
+fn combine_endpoints(protocol: u8, source: (u64, u16), destination: (u64, u16)) -> u64 {
     let ports = u64::from(source.1) << 24 | u64::from(destination.1) << 8 | u64::from(protocol);
     mix_words(source.0 ^ ports, destination.0)
 }

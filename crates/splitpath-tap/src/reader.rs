@@ -172,6 +172,7 @@ impl SourceState {
         if self.cluster_version < 5 {
             (batch.header.blocks.iter_mut()).for_each(|block| block.counters.bytes_without_packets = 0);
             batch.header.totals.gaps_ms = SequenceSet::default();
+            batch.convert_to_block_version_4();
         }
         if !is_final {
             self.extra_delay
@@ -237,6 +238,11 @@ impl SourceReader {
         }
     }
 
+    /// See [`BatchBuilder::set_hash_seed`].
+    pub fn set_hash_seed(&self, hash_seed: u64) {
+        self.input.lock().builder.set_hash_seed(hash_seed);
+    }
+
     /// Tells the source `cluster_version`, and returns a future that updates it until it is the newest.
     pub fn follow_cluster_version<'a>(
         &self,
@@ -259,7 +265,12 @@ impl SourceReader {
                 let withdrawal_count = describe_ledger(&state, tap).ledger.count_withdrawals();
                 let input = input.clone();
                 worker
-                    .run_blocking(move || input.lock().set_cluster_version(cluster_version, withdrawal_count))
+                    .run_blocking(move || {
+                        let mut input = input.lock();
+                        // A leader of 0.4.0 has not told the seed.
+                        input.builder.set_hash_seed(state.settings.hash_seed);
+                        input.set_cluster_version(cluster_version, withdrawal_count);
+                    })
                     .await;
             }
         }

@@ -44,6 +44,7 @@ struct OpenedStream {
     cancellation: Option<PreparedCancellation>,
     destinations: Vec<Destination>,
     cluster_version: u8,
+    hash_seed: u64,
     eligible_version: u64,
     /// `None` if the cluster version does not allow the stream to be paused.
     writer_id: u64,
@@ -78,6 +79,7 @@ pub async fn run_tap(
         cancellation,
         destinations,
         cluster_version,
+        hash_seed,
         eligible_version,
         writer_id,
     } = retry_startup(&config, || open_stream(&client, &config, resend_check.as_ref())).await??;
@@ -136,6 +138,7 @@ pub async fn run_tap(
         prefix_receiver,
         clock_receiver,
     );
+    reader.set_hash_seed(hash_seed);
     let follow_version = reader.follow_cluster_version(&client, stream.tap, &run_start, cluster_version);
     let follow_exporters = reader.follow_exporters(&client, &config);
     let follow_retention = reader.follow_retention(&client, &config);
@@ -407,6 +410,7 @@ async fn open_stream(
         run_start: describe_run_start(&state, stream, kind, tap_position),
         destinations,
         cluster_version: state.cluster_version,
+        hash_seed: state.settings.hash_seed,
         eligible_version: paused.map_or(0, |(_, paused)| paused.get_next_writer_version()),
         writer_id,
     }))

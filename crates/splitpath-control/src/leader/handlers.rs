@@ -15,7 +15,7 @@ use splitpath_runtime::{Access, Authorize, NEWEST_CLUSTER_VERSION, Peer, Request
 use splitpath_state::processing::{CancellationStep, ProcessingCommand};
 use splitpath_state::streams::StreamsCommand;
 use splitpath_state::tap_changes::TapChangeKind;
-use splitpath_state::{ClusterState, Command, MembershipCommand, NodeDescriptor, Rejection};
+use splitpath_state::{ClusterState, Command, MembershipCommand, NodeDescriptor, Rejection, StateScope};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -103,7 +103,12 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
                 scope: request.header.scope.clone(),
             };
             (current != request.header).then(|| {
+                let hash_seed = state.settings.hash_seed;
                 let mut view = Arc::unwrap_or_clone(state).into_client_view(&request.header.scope);
+                // A tap sorts its blocks by partition.
+                if matches!(&request.header.scope, StateScope::Tap(name) if request.peer.authorize_tap(name).is_ok()) {
+                    view.settings.hash_seed = hash_seed;
+                }
                 if request.peer.authorize_access(Access::Confidential).is_err() {
                     view.credentials.tokens = <_>::default();
                 }

@@ -44,7 +44,7 @@ fn read_input(log: &TestLog, time_ms: Range<u64>, keys: Option<&[KeyHash]>) -> J
             .add_frames(
                 HASH_SEED,
                 slice_ms,
-                scatter.finish().extract(&PartitionSet::all()).concat().into(),
+                scatter.finish().unwrap().extract(&PartitionSet::all()).concat().into(),
             )
             .unwrap();
     }

@@ -248,7 +248,7 @@ fn selected_keys_are_joined_as_if_no_other_key_existed() {
     }
     actual
         .process_slices(
-            [(later_ms, scatter.finish().extract(actual.partitions()))].into(),
+            [(later_ms, scatter.finish().unwrap().extract(actual.partitions()))].into(),
             &POLICY,
         )
         .unwrap();

@@ -3,6 +3,7 @@
 mod collisions;
 mod differences;
 mod examples;
+mod forwarding;
 mod harness;
 mod invalid_input;
 mod memory_store;

@@ -40,7 +40,7 @@ proptest! {
                 let read_block = || {
                     let mut scatter = Scatter::new(HASH_SEED).combine_hot_keys(2);
                     scatter.add_block(*tap, block).unwrap();
-                    let frames = scatter.finish().extract(&PartitionSet::all()).concat();
+                    let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
                     let mut read = JoinInput::default();
                     read.add_frames(HASH_SEED, slice_ms, frames.into()).unwrap();
                     read

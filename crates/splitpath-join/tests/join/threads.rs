@@ -115,7 +115,10 @@ fn block_that_overflows_a_scatter_buffer_continues_in_the_next() {
             },
         )
     }));
-    let frames = scatter_blocks(&build_blocks(&records, 50_000)[&START_MS]).extract(&PartitionSet::all());
+    let mut scatter = splitpath_join::Scatter::new(crate::harness::HASH_SEED);
+    let blocks = &build_blocks(&records, 50_000)[&START_MS];
+    (blocks.iter()).for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+    let frames = scatter.finish().unwrap().extract(&PartitionSet::all());
     assert_eq!(frames.len(), 2);
     let mut joiner = create_joiner(START_MS);
     joiner.process_slices([(START_MS, frames)].into(), &POLICY).unwrap();

@@ -56,14 +56,15 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
     let mut trace = TraceWriter::new(Vec::new()).unwrap();
     for slice_index in 0..4 {
         let mut builder = BatchBuilder::new(0);
-        let mut scatter = Scatter::new(HASH_SEED);
+        let mut scatter = Scatter::new(HASH_SEED).forward_blocks(0);
+        builder.set_hash_seed(HASH_SEED);
         for record in list_records(slice_index) {
             builder.push(&record);
             trace.write_record(&record).unwrap();
         }
         let block = builder.finish(&SourceProgress::default()).payload;
         scatter.add_block(slice_index.into(), &block).unwrap();
-        let frames = scatter.finish().extract(&PartitionSet::all()).concat();
+        let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
         append_example("block", &block);
         append_example("cluster", &frames);
         joiner

@@ -18,7 +18,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         "billing/store.rs#BILLING_FORMAT_VERSION;",
         &["#Contracts;", "#IssuedBill;"],
     ),
-    ("block", "block/layout.rs#FORMAT_VERSION;", &["record/src/block/"]),
+    ("block", "block/header.rs#FORMAT_VERSION;", &["record/src/block/"]),
     (
         "checkpoint",
         "join/src/checkpoint.rs#FORMAT_VERSION;",

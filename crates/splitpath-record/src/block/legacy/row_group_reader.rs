@@ -1,26 +1,26 @@
 //! Rebuilds the entries of one row group from its stored columns, eight at a time.
 
 use super::column::{COLUMN_CAPACITY, ColumnBuffer};
-use super::lanes::{LANE_COUNT, count_selected, create_indexes, has_flag, keep_selected, sum_prefixes};
 use super::layout::{
     COMMON_PORTS, ColumnCounts, Columns, HIGH_PORT_SHIFT, IS_INSIDE_SECOND, IS_IPV6, IS_PAIR, IS_SENDER_SECOND,
     PORT_CODE_SHIFT, RowGroupHeader,
 };
 use super::mantissa::{MantissaReader, PADDING_BYTES};
-use super::{BlockEntry, BlockRecord};
+use crate::lanes::{LANE_COUNT, count_selected, create_indexes, has_flag, keep_selected, sum_prefixes};
 use crate::time::{INTERVAL_MS, SLICE_MS};
 use crate::{Address, Endpoint};
+use crate::{BlockEntry, BlockRecord};
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, mask32x8, u32x8};
 use std::cell::Cell;
 
 /// The first three words of an IPv4-mapped address.
-pub const IPV4_MAPPED_WORDS: [u32; 3] = [0, 0, 0xffff];
+const IPV4_MAPPED_WORDS: [u32; 3] = [0, 0, 0xffff];
 
 /// Decoded entries, whose values are in the ranges of [`BlockRecord`].
 ///
 /// An entry has two *slots*: its two records in order of side, or its only record twice.
-pub struct RowGroup {
+pub(super) struct RowGroup {
     pub entry_count: usize,
     pub record_count: usize,
     pub protocols: ColumnBuffer,
@@ -44,7 +44,7 @@ pub struct RowGroup {
 impl RowGroup {
     /// Returns the ascending endpoints of an entry.
     #[inline(always)]
-    pub fn get_endpoints(&self, entry_index: usize) -> [Endpoint; 2] {
+    fn get_endpoints(&self, entry_index: usize) -> [Endpoint; 2] {
         let mut endpoints = [Endpoint::default(); 2];
         for (side, endpoint) in endpoints.iter_mut().enumerate() {
             let mut address = Address::default();
@@ -60,7 +60,7 @@ impl RowGroup {
     }
 
     #[inline(always)]
-    pub fn get_record(&self, entry_index: usize, slot: usize) -> BlockRecord {
+    fn get_record(&self, entry_index: usize, slot: usize) -> BlockRecord {
         let index = self.record_indexes[slot].get_value(entry_index) as usize % COLUMN_CAPACITY;
         BlockRecord {
             side: (self.sides.get_value(entry_index) >> slot) as u8 & 1,
@@ -75,37 +75,14 @@ impl RowGroup {
 
     #[inline(always)]
     pub fn get_entry(&self, index: usize) -> BlockEntry {
+        let endpoints = self.get_endpoints(index);
         BlockEntry {
             protocol: self.protocols.get_value(index) as u8,
-            endpoints: self.get_endpoints(index),
+            endpoints,
+            is_ipv6: !endpoints.iter().all(|endpoint| endpoint.address.is_ipv4()),
             is_pair: self.record_indexes[0].get_value(index) != self.record_indexes[1].get_value(index),
             records: [self.get_record(index, 0), self.get_record(index, 1)],
         }
-    }
-}
-
-/// A row group whose `counters` are not decoded yet, since a caller may want none of its keys.
-pub struct PartialRowGroup<'a> {
-    reader: &'a mut RowGroupReader,
-    /// Up to the end of the block.
-    mantissas: &'a [u8],
-    mantissa_length: usize,
-}
-
-impl<'a> PartialRowGroup<'a> {
-    #[inline(always)]
-    pub fn get_columns(&self) -> &RowGroup {
-        &self.reader.decoded
-    }
-
-    /// Returns `None` if the counters are invalid.
-    #[inline(never)]
-    pub fn decode_counters(self) -> Option<&'a RowGroup> {
-        let RowGroupReader { stored, decoded } = self.reader;
-        let mut mantissas = MantissaReader::new(self.mantissas);
-        let lengths = &stored.counter_lengths;
-        dispatch!(Level::new(), simd => mantissas.read_all_counters(simd, lengths, decoded.record_count, &mut decoded.counters));
-        (mantissas.consumed_length() == self.mantissa_length).then_some(decoded)
     }
 }
 
@@ -155,12 +132,12 @@ impl RowGroupReader {
     /// Consumes the row group at the front of `input`. Returns `None` if it is invalid. `protocols` has the protocol
     /// of each attributes index of the block.
     #[inline(never)]
-    pub fn load_row_group<'a, 'b: 'a>(
-        &'a mut self,
-        input: &mut &'b [u8],
+    pub fn load_row_group(
+        &mut self,
+        input: &mut &[u8],
         protocols: &[u8],
         server_name_count: usize,
-    ) -> Option<PartialRowGroup<'a>> {
+    ) -> Option<&RowGroup> {
         let header: RowGroupHeader;
         (header, *input) = postcard::take_from_bytes(input).ok()?;
         if !header.counts.is_valid() {
@@ -180,11 +157,13 @@ impl RowGroupReader {
         resolve_protocols(protocols, decoded)?;
         let attributes_indexes = decoded.attributes_indexes.list_values(decoded.record_count);
         let max_attributes_index = dispatch!(Level::new(), _ => attributes_indexes.iter().copied().fold(0, u32::max));
-        (counts == header.counts && (max_attributes_index as usize) < protocols.len()).then_some(PartialRowGroup {
-            reader: self,
-            mantissa_length: header.mantissa_length,
-            mantissas,
-        })
+        let mut mantissas = MantissaReader::new(mantissas);
+        let lengths = &stored.counter_lengths;
+        dispatch!(Level::new(), simd => mantissas.read_all_counters(simd, lengths, decoded.record_count, &mut decoded.counters));
+        let is_valid = counts == header.counts
+            && (max_attributes_index as usize) < protocols.len()
+            && mantissas.consumed_length() == header.mantissa_length;
+        is_valid.then_some(decoded)
     }
 }
 

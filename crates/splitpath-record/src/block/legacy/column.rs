@@ -2,7 +2,7 @@
 //!
 //! A chunk is a width byte, then `BitPacker4x` data. A chunk with fewer values omits the zero bytes at its end.
 
-use super::lanes::{LANE_COUNT, create_indexes, keep_selected};
+use crate::lanes::{LANE_COUNT, create_indexes, keep_selected};
 use bitpacking::{BitPacker, BitPacker4x};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
@@ -24,7 +24,7 @@ pub(super) enum Encoding {
 /// Indexes wrap at the capacity, so that counts from an invalid block need no check on each access.
 #[derive(Clone, Copy)]
 #[repr(align(32))]
-pub struct ColumnBuffer([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
+pub(super) struct ColumnBuffer([u32; COLUMN_CAPACITY + CACHE_LINE_VALUE_COUNT]);
 
 impl ColumnBuffer {
     pub const ZEROS: Self = Self([0; _]);

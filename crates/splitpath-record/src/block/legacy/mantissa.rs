@@ -1,7 +1,7 @@
 //! The little-endian bit stream of counter mantissas: each counter's bits below its leading 1.
 
 use super::column::{COLUMN_CAPACITY, ColumnBuffer};
-use super::lanes::{LANE_COUNT, sum_prefixes};
+use crate::lanes::{LANE_COUNT, sum_prefixes};
 use fearless_simd::prelude::*;
 use fearless_simd::{u32x8, u64x8};
 

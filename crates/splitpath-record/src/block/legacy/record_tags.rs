@@ -13,23 +13,9 @@ fn hash_piece(piece: &RecordDigest) -> u64 {
     mix_words(mix_words(piece.key_hash, piece.byte_count), time_hash) & !TAG_MASK
 }
 
-/// The section of the block under construction.
-#[derive(Default)]
-pub(super) struct TagWriter {
-    count: [u8; 4],
-    words: Vec<[u8; 8]>,
-}
-
-impl TagWriter {
-    pub fn add_piece(&mut self, piece: &RecordDigest) {
-        self.words
-            .push((hash_piece(piece) | u64::from(piece.record_tag)).to_le_bytes());
-        self.count = (self.words.len() as u32).to_le_bytes();
-    }
-
-    pub fn list_parts(&self) -> [&[u8]; 2] {
-        [&self.count, self.words.as_flattened()]
-    }
+/// Returns the word of a `piece` that has a tag.
+pub(super) fn encode_tag_word(piece: &RecordDigest) -> [u8; 8] {
+    (hash_piece(piece) | u64::from(piece.record_tag)).to_le_bytes()
 }
 
 /// Consumes the section at the front of `input`, and returns its words.

@@ -1,0 +1,134 @@
+//! Blocks that a holder forwards give the same totals as blocks that it decodes.
+
+use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapBlock, TestRecord, build_blocks, fetch_input};
+use fastrand::Rng;
+use splitpath_join::reference_model::compute_totals;
+use splitpath_join::{JoinError, JoinInput, Joiner, Scatter};
+use splitpath_record::time::SLICE_MS;
+use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, SourceProgress};
+use splitpath_report::Totals;
+use std::net::IpAddr;
+
+/// Returns `flow_count` flows of one slice, of which `hot_percent` have one of three keys.
+fn generate_flows(random: &mut Rng, flow_count: usize, hot_percent: u32) -> Vec<TestRecord<'static>> {
+    let mut records = Vec::new();
+    for _ in 0..flow_count {
+        let key = match random.u32(..100) < hot_percent {
+            true => random.u32(..3),
+            false => random.u32(..) >> 10,
+        };
+        let endpoints = [(key, 40_000), (key % 7, [443, 53, 9][key as usize % 3])].map(|(number, port)| Endpoint {
+            address: match key % 3 {
+                0 => IpAddr::from((u128::from(number) * 0x0123_4567_89ab_cdef).to_be_bytes()).into(),
+                _ => IpAddr::from(number.to_be_bytes()).into(),
+            },
+            port,
+        });
+        let flow_start_ms = START_MS + random.u64(..SLICE_MS - 300);
+        for side in 0..random.usize(1..=2) {
+            let start_ms = flow_start_ms + random.u64(..300);
+            let packet_count = random.u64(1..1000) << (24 * u32::from(random.u8(..) == 0));
+            let record = Record {
+                start_ms,
+                end_ms: start_ms + random.u64(..2) * random.u64(..60_000),
+                protocol: [6, 17][key as usize % 2],
+                source: endpoints[side],
+                destination: endpoints[1 - side],
+                byte_count: packet_count * random.u64(40..1500),
+                packet_count,
+                direction: [Direction::Out, Direction::In][side],
+                server_name: ["", "", "a.test", "b.test", "www.b.test"][random.usize(..5)].as_bytes(),
+                ..Record::default()
+            };
+            records.push((u16::from(random.u8(..4) == 0), record));
+        }
+    }
+    records
+}
+
+fn join_blocks(blocks: Vec<TapBlock>, owner_count: usize) -> Totals {
+    let slices = [(START_MS, blocks)];
+    let mut totals = Totals::default();
+    for owner_index in 0..owner_count {
+        // Each owner has two ranges, whose bounds are not those of groups.
+        let is_owned = |partition: &u16| usize::from(*partition) * 2 * owner_count / 4099 % owner_count == owner_index;
+        let partitions = PartitionSet::all().iter().filter(is_owned).collect();
+        let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, partitions, START_MS);
+        let input = fetch_input(&owner, &slices, 5, 100, None);
+        owner.process_input(input, END_MS, &POLICY).unwrap();
+        totals.merge(&owner.take_totals());
+    }
+    totals
+}
+
+fn build_block(hash_seed: u64, records: &[TestRecord], is_version_4: bool) -> TapBlock {
+    let mut builder = BatchBuilder::new(0);
+    builder.set_hash_seed(hash_seed);
+    records.iter().for_each(|(_, record)| builder.push(record));
+    let mut batch = builder.finish(&SourceProgress::default());
+    if is_version_4 {
+        batch.convert_to_block_version_4();
+    }
+    (records[0].0, batch.payload)
+}
+
+#[test]
+fn any_mix_of_blocks_and_owners_equals_the_model() {
+    for (seed, (hot_percent, owner_count)) in (0..).zip([(0, 1), (10, 3), (90, 5), (10, 40)]) {
+        let mut random = Rng::with_seed(seed);
+        let mut records = generate_flows(&mut random, 20_000, hot_percent);
+        records.sort_by_key(|&(tap, _)| tap);
+        let mut blocks = Vec::new();
+        for mut rest in records.chunk_by(|left, right| left.0 == right.0) {
+            while !rest.is_empty() {
+                let record_count = random.choice([30, 500, 5000]).unwrap().min(rest.len());
+                let hash_seed = HASH_SEED + u64::from(random.u8(..6) == 0);
+                let block_records = rest.split_off(..record_count).unwrap();
+                blocks.push(build_block(hash_seed, block_records, random.u8(..6) == 0));
+            }
+        }
+        let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
+        assert!(join_blocks(blocks, owner_count) == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn forwarded_frames_are_small_and_hot_keys_are_still_combined() {
+    let records = generate_flows(&mut Rng::with_seed(0), 40_000, 20);
+    let blocks = &build_blocks(&records, 30_000)[&START_MS];
+    let [forwarded_bytes, decoded_bytes] = [64, usize::MAX].map(|min_group_count| {
+        let mut scatter = Scatter::new(HASH_SEED)
+            .combine_hot_keys(512)
+            .forward_blocks(min_group_count);
+        (blocks.iter()).for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
+        let frames = scatter.finish().unwrap().extract(&(0..4096).into()).concat();
+        let mut input = JoinInput::default();
+        input.add_frames(HASH_SEED, START_MS, frames.clone().into()).unwrap();
+        assert!(input.has_combined_records());
+        frames.len()
+    });
+    assert!(
+        forwarded_bytes < decoded_bytes * 2 / 3,
+        "{forwarded_bytes} bytes, and {decoded_bytes} decoded"
+    );
+}
+
+#[test]
+fn an_owner_refuses_rows_that_are_not_in_the_group_of_their_key() {
+    let records = generate_flows(&mut Rng::with_seed(0), 2000, 0);
+    let (tap, block) = build_block(HASH_SEED, &records, false);
+    let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
+    scatter.add_block(tap, &block).unwrap();
+    let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
+    let result = JoinInput::default().add_frames(HASH_SEED + 1, START_MS, frames.into());
+    assert_eq!(result, Err(JoinError::InvalidFrame));
+}
+
+#[test]
+fn the_estimate_of_a_frame_falls_with_its_partitions_within_one_group() {
+    let (tap, block) = build_block(HASH_SEED, &generate_flows(&mut Rng::with_seed(0), 50, 0), false);
+    let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
+    scatter.add_block(tap, &block).unwrap();
+    let chunk = scatter.finish().unwrap();
+    assert!(2 * chunk.estimate_bytes(&(0..1024).into()) < chunk.estimate_bytes(&PartitionSet::all()));
+}
