@@ -28,9 +28,19 @@ Before the coverage function, both levels gave the same verdicts on seeds 0 to 7
 | with it, and with assumptions | declared | 1,000 | 8 | not counted |
 | with the fixes below (36132bb7) | declared | 10,000 new | 20 (0.2%) | 825 |
 | the same | undeclared | 4,000 new | 67 (1.7%) | 307 |
+| [with more rules](../bugs/input/model-seeds.md), and without the taps' gap marks | declared | 10,000 new | 9 | 139 |
+| with the rule for those seeds | declared | the same | 3 | 139 |
+| without that rule | undeclared | 2,360 new | 34 (1.4%) | about 55 |
 
-**The goal of 10,000 passing seeds is not met: 9,155 pass.** The command prints a seed's first four failures, and the counts by kind
-come from those.
+**The goal of 10,000 passing seeds is not met: 9,858 pass.** Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
+is not exact, and 10 marks that depend on the order. Four seeds pass with `--real-nodes`.
+
+- The refusals (I3): the state of resent files skips an earlier file that is intact or has no records, and has one unknown time for all
+  domains. It then lacks the totals that the next file continues. Seeds 400186, 400904 and 401987 were short examples.
+- The wrong undeclared seeds: totals in delta elements that are not recognised, unlabelled copies of sampled or few records, a shared
+  domain id, a rate that is announced late or changes, and a stream that starts late. A profile settles each.
+
+The rest of this section describes 36132bb7, where 9,155 passed. The command prints a seed's first four failures, and the counts by kind come from those.
 
 | failure | declared | undeclared | cause |
 |---|---|---|---|
@@ -67,5 +77,5 @@ declared order 63, cold 32, assumption 2 (214 undeclared), duplicate 1.
 
 Its routers are undeclared, and 21 of its 100 seeds failed on the function's marks. Declaring them was not tried: a declaration that a
 fault delays gives a version 2, which its checks forbid. It now reads which marks are derived. All other marks are checked as before,
-and an interval with only a derived mark must be exact. A derived mark needs one of five causes in `status`. One of them, a gap in live
-input that has lost no record (seeds 5, 33, 61), is not explained yet.
+and an interval with only a derived mark must be exact. A derived mark needs one of four causes in `status`. A fifth, a gap in live
+input that had lost no record, was [a bug](../bugs/input/model-seeds.md#a-false-gap-after-two-clock-steps).

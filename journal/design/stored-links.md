@@ -25,6 +25,12 @@ So a mapping applies by arrival time, and a past `--from` is refused.
 - Omitted links and keys stay unchanged, so a partial file cannot remove a billed link.
 - The derived `--max-delay` is one value for the process, the maximum over its links' exporters. An undeclared exporter keeps the default.
 
+## Measurement
+
+One run in real time, with three nodes on four shared cores, 10,000 flows/s over UDP and a declared timeout of 60 s. 100 links were added (`apply`
+took 0.6 s) and remapped three times. No datagram was lost, all 505 samples were measured, and each interval's sum over the links was exact.
+The report came 153 s after the hour's end. The tap used 0.1 to 0.4 cores and 470 MB, against 50 MB for one link.
+
 ## Costs that remain
 
 - A change restarts the SNMP poller, which loses one sample.

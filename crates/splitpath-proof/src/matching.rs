@@ -2,7 +2,7 @@
 
 use crate::doubts::get_domain;
 use crate::run::{MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, is_early_silence, may_be_same_domain};
-use splitpath_record::{ExporterProfile, LinkExporters, SequenceSet, select_profile};
+use splitpath_record::{ExporterProfile, LinkExporters, select_profile};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -200,6 +200,13 @@ impl<'a> Matching<'a> {
     }
 }
 
+/// Whether `time_ms` is in an early silence of `run`, by more than a reordering explains.
+fn is_silent_at(run: &Run, time_ms: u64) -> bool {
+    (run.early_silences.iter()).any(|silence| {
+        (silence.time_ms.start + MAX_REORDER_MS..silence.time_ms.end - MAX_REORDER_MS).contains(&time_ms)
+    })
+}
+
 /// Returns `runs` in the order of their starts, with each copy and the runs whose records it has as one.
 fn merge_copies(runs: &[Run]) -> Vec<Run> {
     let (mut copies, mut merged): (Vec<_>, Vec<_>) = runs.iter().cloned().partition(|run| run.copy_time_ms.is_some());
@@ -209,16 +216,13 @@ fn merge_copies(runs: &[Run]) -> Vec<Run> {
         merged.sort_by_key(get_order);
         let copy_time_ms = copy.copy_time_ms.clone().unwrap_or_default();
         let (stream, mut previous_last_ms) = (copy.stream, 0);
-        let silent_ms = SequenceSet::from_iter(
-            (copy.early_silences.iter())
-                .map(|silence| silence.time_ms.start + MAX_REORDER_MS..silence.time_ms.end - MAX_REORDER_MS),
-        );
         // The originals follow each other. A concurrent run is another router's.
         let is_original = |run: &mut Run| {
             let is_original = may_be_same_domain(run.stream, stream)
-                && (run.first_ms < copy_time_ms.end && copy_time_ms.start <= run.last_ms)
-                // A copy is not silent while its original ends. A reboot with the clock behind is.
-                && !silent_ms.contains(run.last_ms)
+                && !run.list_active_times().is_disjoint(&copy_time_ms.clone().into())
+                // Neither is silent while the other ends, unlike the run after a reboot with the clock behind.
+                && !is_silent_at(&copy, run.last_ms)
+                && !is_silent_at(run, copy.last_ms)
                 && previous_last_ms <= run.first_ms + MAX_REORDER_MS;
             previous_last_ms = if is_original { run.last_ms } else { previous_last_ms };
             is_original

@@ -19,8 +19,15 @@ The model found 20 in 10,000 declared seeds. 26 seeds from 15,000 with faults we
 | After a takeover, the mark of an uncounted total was shorter than the declared active timeout | 110200 | The total is cold |
 | The lagging run began before the run that its reboot ended, and only earlier runs were searched for that reboot | 405074 | Every other run of the stream is searched |
 | A first total that outlasted the active timeout was not cold | 309250 | It is cold |
+| Files with counted totals made the run before a reboot a copy of the run after it, whose stated time enclosed it | 506130, 507821, 507828, 507967, 508032, 508798 | An original is active in the copy's time, and is not silent while the copy ends |
 | A pipe had one message twice in one batch, beside saved ones | 313541 | A repeated digest within a live batch is a duplicate |
 | The model added a lost batch's marks to the taps' sums, where the retraction of a mark in that batch cancelled them | 301116 | A fault of the model. Like `HourLosses::mark_hour`, it now applies a loss after the sums |
+
+Three seeds remain wrong, each after a reboot with the clock behind:
+
+- 500355 and 507993: the lagging messages have no records, and become a run of their own. The first message with the right time continues the
+  old numbers. The restart is marked only up to the start of that joined run, not at its true time.
+- 505346: after three withdrawals, the proof lacks the lagging messages, although their record is saved. The step that loses them was not traced.
 
 ## The premise about clocks
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use splitpath_archive::{fetch_links, fetch_result};
-use splitpath_control::ControlClient;
+use splitpath_control::{CREATION_MARKER_NAME, ControlClient};
 use splitpath_engine::fetch_status;
 use splitpath_node::withdrawal::withdraw_records;
 use splitpath_node::{Node, NodeConfig};
@@ -92,6 +92,9 @@ impl ClusterBackend {
                 ..NodeConfig::default()
             };
             let environment = backend.create_environment(Peer::Node(name.clone()), backend.host.clone());
+            (environment.disk.create_directory(&config.directory))
+                .and_then(|()| (environment.disk).replace_file(&config.directory.join(CREATION_MARKER_NAME), &[]))
+                .expect("a memory disk without faults accepts a file");
             Node::start(environment, config, router)
         };
         backend.nodes = try_join_all(backend.routers.iter().map(start_node)).await?;
