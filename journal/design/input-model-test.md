@@ -30,7 +30,7 @@ Before the coverage function, both levels gave the same verdicts on seeds 0 to 7
 | the same | undeclared | 4,000 new | 67 (1.7%) | 307 |
 | [with more rules](../bugs/input/model-seeds.md), and without the taps' gap marks | declared | 10,000 new | 9 | 139 |
 | with the rule for those seeds | declared | the same | 3 | 139 |
-| without that rule | undeclared | 2,360 new | 34 (1.4%) | about 55 |
+| the same | undeclared | 2,000 new | 29 (1.5%) | 46 |
 
 **The goal of 10,000 passing seeds is not met: 9,858 pass.** Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
 is not exact, and 10 marks that depend on the order. Four seeds pass with `--real-nodes`.
