@@ -39,6 +39,7 @@ data on tmpfs. One run each, at different times and with different disk budgets,
 |---|---|---|---|---|---|---|
 | part 2 | 2,700 | 2.2 to 2.5 | 3.1 | 516 | 45, 38, 39 | no: the full disk expired the log, so late records were not joined |
 | part 4 | 6,000 | 1.2 | 6.7, of which 5.7 for a correction that began at the close | 491 | 33, 31, 30 | yes |
+| part 4, the final join, and `--restart-at 150` | 6,000 | 1.8 | 7.0 | 528 | 50, 26, 49 | yes |
 
 **The whole flood was not run again.** Decoding was a smaller share than we had guessed: filtering an uncompressed part is only 1.6 times as fast, because its
 frames are still validated. In the profile of the second run, decompression was the largest cost of a correction, and a later stage at the lowest priority still took
