@@ -289,7 +289,7 @@ impl LinkProof {
                 };
                 (self.runs.iter_mut())
                     .filter(|run| pattern.matches_stream(run.stream) && run.last_ms == export_ms)
-                    .filter(|run| matches!(run.ending, Ending::Open | Ending::Live))
+                    .filter(|run| run.ending != Ending::Retired)
                     .for_each(|run| run.ending = Ending::Unknown);
             }
             Closure::Until => {

@@ -30,6 +30,8 @@ const MAX_COMPRESSED_STATE_BYTES: usize = 32 << 10;
 const MAX_STATE_BYTES: usize = 512 << 10;
 /// The least time for which a new process waits for an exporter's sequence numbers to prove that nothing was lost.
 const MIN_PROOF_TIMEOUT_MS: u64 = 10_000;
+/// `list_interruptions` must still find a session after the read that has reported its gap. One read covers less time.
+const INTERRUPTION_LIFETIME_MS: u64 = 3 * SESSION_LIFETIME_MS;
 
 /// The part of a live tap's position that a process with another spool can use.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -326,7 +328,10 @@ impl ExportProgress {
             } else {
                 SESSION_LIFETIME_MS
             };
-            session.unproven_until_ms.is_some() || drained_ms < session.received_ms + lifetime_ms
+            let interrupted_ms = session.interrupted_until_ms.filter(|_| session.has_listening_gap);
+            session.unproven_until_ms.is_some()
+                || drained_ms < session.received_ms + lifetime_ms
+                || interrupted_ms.is_some_and(|time_ms| drained_ms < time_ms + INTERRUPTION_LIFETIME_MS)
         });
     }
 

@@ -192,7 +192,7 @@ impl SampleSite {
                 .unwrap()
                 .retain(|key, _| !["digest", "published_at", "batches"].contains(&key.as_str()));
         }
-        // The gap before link03's next start lasts from the recording until now, so it marks the rest of the hour.
+        // The gap before link03's next start lasts from the recording until now, so it marks its last records.
         let quality = hours[2]["taps"][2]["source_quality"].as_object_mut().unwrap();
         quality.retain(|key, _| !["listening_gaps", "loss_marks"].contains(&key.as_str()));
         for options in [
@@ -216,9 +216,9 @@ impl SampleSite {
         let tap_quality = &self.cluster.fetch_status()["taps"][2]["source_quality"];
         // That gap is counted in the hour of its end. 0.1.0 dated its sequence gap only by the hour, which is 12 marks.
         let expected = match self.release {
-            "a523f5e" => [17, 0, 1],
-            "437620a" => [6, 1, 2],
-            _ => [5, 0, 1],
+            "a523f5e" => [12, 0, 1],
+            "437620a" => [2, 1, 2],
+            _ => [1, 0, 1],
         };
         let actual = [
             &hour_quality["loss_marks"],
@@ -226,6 +226,11 @@ impl SampleSite {
             &tap_quality["listening_gaps"],
         ];
         assert_eq!(actual.map(Value::as_u64), expected.map(Some), "{}", self.release);
+        let unproven = &self.cluster.fetch_status()["taps"][2]["unproven"][0];
+        assert_eq!(
+            [&unproven["cause"], &unproven["from"]],
+            ["silence", "2027-01-04T02:35:00Z"]
+        );
 
         expect_success(
             &mut self.build_tap_command(&format!("--name link01 input/link01-late.csv --until {CLOSE_TIME}")),
