@@ -45,6 +45,13 @@ The index has an entry for each 256 sequences of a stream and each segment with 
 | worst of the 8 or 9 appends meanwhile | 21 ms | 27 ms |
 | opening the log | 5.8 s | 5.6 s |
 
+## 240 processes
+
+[measure_scale.py](../experiments/scale/README.md) sent 45 days of sparse traffic from two taps to 240 nodes on four cores, once. With about
+a dozen checkpoints of one part per owner, the state had 38 kB. `status` took 0.95 to 0.99 s and `rules activate` 0.11 s. An idle node
+took 1.1 ms/s, and the leader 26. With a checkpoint every 6 hours, the run reached its memory limit of 11.5 GB after 27 days, at 48 MB
+per process. The likely cause is that each blob's second holder is random, and its connection is never closed.
+
 ## What still grows
 
 - Opening the log reads one index file per segment.

@@ -9,7 +9,7 @@ run --nodes 120 --cores 1 --voter-cores 0 --tap-option=--batch-interval-ms=1000 
     --taps 120 --rate 24000 --start 2027-01-04T00:59:00Z --duration 98s
 run --nodes 12 --zones 3 --kill zone@89.8 --window 35..85 --repair-timeout 60 -- \
     --preset carrier --hot-key-share 0.1 --taps 12 --rate 240000 --start 2027-01-04T00:59:00Z --duration 105s
-run --nodes 240 --history --backlog --engine retention_ms=4000000000 --engine checkpoint_bytes=1 -- \
+run --nodes 240 --history --backlog --engine retention_ms=4000000000 -- \
     --taps 2 --rate 0.05 --services 10 --start 2026-11-20T00:00:00Z --duration 45d
 ```
 
