@@ -15,6 +15,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [ambiguous-input](design/ambiguous-input.md): Ambiguous input: state the assumption, and let a profile settle it
 - [assignment](design/assignment.md): Partition assignment
 - [bills](design/bills.md): Bills
+- [block-and-checkpoint-formats](design/block-and-checkpoint-formats.md): Block 5, frame 3 and checkpoint part 4
 - [block-format](design/block-format.md): Block format: 40 bytes and 150 ns per flow
 - [bounded-work](design/bounded-work.md): Bounded responses and memory
 - [breakdown](design/breakdown.md): Top servers of a label
@@ -33,8 +34,11 @@ time. [The manual](../README.md#manual) describes today's.
 - [data-loss](design/data-loss.md): Continuing after every copy is lost
 - [decoder-speed](design/decoder-speed.md): Decoder speed: from message bytes to a batch
 - [default-rules](design/default-rules.md): Default rules
+- [deferred-spool](design/deferred-spool.md): Longer batches, and a spool that is written only when saving is late
+- [deleted-gap-marks](design/deleted-gap-marks.md): Deleting the taps' gap marks
 - [dispute-fit](design/dispute-fit.md): Fitting a dispute's causes on imperfect samples
 - [disputes](design/disputes.md): Disputes
+- [evidence-before-upgrade](design/evidence-before-upgrade.md): Evidence before `nodes finish-upgrade`
 - [exporter-semantics](design/exporter-semantics.md): Exporter semantics
 - [extra-delay](design/extra-delay.md): A live tap absorbs steady lateness
 - [failover](design/failover.md): Failover time, and faults that the simulator missed
@@ -49,17 +53,21 @@ time. [The manual](../README.md#manual) describes today's.
 - [large-corrections](design/large-corrections.md): Corrections and publications at 240 nodes
 - [late-records](design/late-records.md): Corrections that scale
 - [links](design/links.md): Several links from one export
+- [live-flow-format](design/live-flow-format.md): The format of live flows, and checkpoint part 4
 - [live-taps](design/live-taps.md): Live taps
 - [log-index](design/log-index.md): The log's index and its recovery
+- [long-history](design/long-history.md): Costs that grew with the retained history
 - [memory-budget](design/memory-budget.md): Flows beyond the memory budget
 - [message-ranges](design/message-ranges.md): Message ranges: what a tap saves as proof
 - [message-runs](design/message-runs.md): Runs of messages, and groups of rows
 - [missing-row-files](design/missing-row-files.md): Missing files of nfdump
 - [node-memory](design/node-memory.md): Allocator settings and page faults
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path
+- [object-storage](design/object-storage.md): Object storage
 - [oldest-peer](design/oldest-peer.md): A rolling upgrade starts from 0.4.0
 - [operator-confirmed-recovery](design/operator-confirmed-recovery.md): Recovery asks the operator
 - [overload](design/overload.md): Overload slows a cluster, and never collapses it
+- [overloaded-and-distant-nodes](design/overloaded-and-distant-nodes.md): Overloaded nodes, failures at the close, and three sites
 - [prefetch](design/prefetch.md): Fetching a slice while it fills
 - [query-memory](design/query-memory.md): The memory and priority of queries
 - [rendezvous](design/rendezvous.md): Where the two halves of a flow meet
@@ -72,6 +80,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [save-protocol](design/save-protocol.md): Save protocol
 - [security](design/security.md): Credentials and transport security
 - [segment-io](design/segment-io.md): Buffered, direct or recycled segments
+- [shared-keys](design/shared-keys.md): The join's cost after the 25-byte flows, and a node's memory
 - [shedding](design/shedding.md): Shedding classification
 - [silent-exporters](design/silent-exporters.md): Losses that no sequence number shows
 - [simulator](design/simulator.md): The simulator and what it found
@@ -98,6 +107,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [backlog](measurements/backlog.md): Clearing a backlog
 - [baseline](measurements/baseline.md): Baseline
 - [cluster-delays](measurements/cluster-delays.md): Where the time goes on separate machines
+- [completeness-proof-cost](measurements/completeness-proof-cost.md): The cost of the completeness proof
 - [correction-runs](measurements/correction-runs.md): Runs with late taps, late records, overload and retention
 - [fault-runs](measurements/fault-runs.md): Faults on separate machines
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
