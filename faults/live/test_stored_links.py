@@ -86,6 +86,19 @@ def test_links_are_added_and_remapped_while_messages_arrive(cluster):
     ] * 3
 
 
+def test_added_link_counts_nothing_from_before_the_first_mapping(cluster):
+    cluster.start_nodes()
+    tap = cluster.start_listener()
+    router = Router(cluster, tap)
+    router.send_messages(50)
+    cluster.wait_until_saved(tap)
+    apply_links(cluster, format_links(a=[11], b=[12]))
+    cluster.wait_until(lambda: cluster.get_watermark("b"), "a watermark of the new link")
+    router.send_messages(20)
+    assert stop_and_count_bytes(cluster, tap, "a", "b")["b"] == 20_000
+    assert cluster.get_total_bytes() == 50 * 4000 + 20 * 2000
+
+
 def test_crashed_tap_decodes_each_message_with_the_mapping_of_its_arrival(cluster):
     """The second process starts without the cluster, so it needs its copy."""
     cluster.start_nodes()
