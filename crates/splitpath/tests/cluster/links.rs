@@ -98,7 +98,8 @@ fn one_process_feeds_two_links_by_every_route() {
             &cluster,
             &json!({"a in": 900_000, "a out": 7000, "b in": 7000, "b out": 80_000}),
         );
-        let expected_interface = json!({"interface": "12", "link": "b", "in_bytes": 7000, "out_bytes": 80_000});
+        let expected_interface =
+            json!({"interface": "12", "name": null, "link": "b", "in_bytes": 7000, "out_bytes": 80_000});
         wait_until(|| {
             let taps = &cluster.fetch_status()["taps"];
             let filtered_bytes = [0, 1].map(|index| &taps[index]["source_quality"]["filtered_bytes"]);
