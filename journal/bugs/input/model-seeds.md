@@ -23,11 +23,28 @@ The model found 20 in 10,000 declared seeds. 26 seeds from 15,000 with faults we
 | A pipe had one message twice in one batch, beside saved ones | 313541 | A repeated digest within a live batch is a duplicate |
 | The model added a lost batch's marks to the taps' sums, where the retraction of a mark in that batch cancelled them | 301116 | A fault of the model. Like `HourLosses::mark_hour`, it now applies a loss after the sums |
 
-Three seeds remain wrong, each after a reboot with the clock behind:
+## Four coincidences of numbers
 
-- 500355 and 507993: the lagging messages have no records, and become a run of their own. The first message with the right time continues the
-  old numbers. The restart is marked only up to the start of that joined run, not at its true time.
-- 505346: after three withdrawals, the proof lacks the lagging messages, although their record is saved. The step that loses them was not traced.
+Each follows a reboot with the clock behind. None is indistinguishable from healthy input.
+
+| cause | seeds | rule |
+|---|---|---|
+| The tap's tracker ignores the lagging messages as out of sequence. The first message with the right time repeats the last old number. A step of 0 counts as consecutive, so its range is raised to the old end, and the proof never sees the repeated number | 500355, 507993, 603690 | After a message that is out of sequence, a range starts at its own number |
+| The old numbering wraps to 0 at the stated time of the lagging messages. In withdrawn time each range `is_resent`, so they were subtracted as saved | 505346 | New records under numbers that were already sent again form a run |
+
+Neither rule covers a first message that has exactly the next old number (the blind spot `RestartAtExpectedNumber`), or a wrap like
+that of 505346 beside records that the tap finds saved.
+
+## Marks in the cluster simulator with standbys
+
+Its routers are undeclared, and their datagrams are reordered. In no case is a standby the cause.
+
+| seeds | wrong | cause |
+|---|---|---|
+| 5044, 223 (`restart`) | product | The message that arrives first states a step of the clock. Overtaken messages join the run before it, which then ends at the export time of the step. `mark_clocks_behind` took that predecessor for a run that a reboot had ended |
+| 5065 (`gap`) | product | The first records arrive in the order 1003, 1002, 1000. The step from the template (1000) equals the 3 records of message 1003, so the tap infers own-records numbering. It saves 1000..1003, 1001..1002 and 998..1000, and never 1003..1006. A declared `numbering` overrides that score (not run). 5244 has the same failure, and was not traced |
+| 223 (`export_delay`) | check | The tap assumes an export delay of 720 s for an undeclared router. `EXPECTED_CAUSES` lacks that assumption |
+| 5037, 5159 (version 2) | check, probably | In 5037, the simulated watermark passes a router's last message between bursts, and the next burst lifts the `silence` mark. `check_promises` accepts only versions that add marks. The marks of the two versions were not compared. 5159 passes since the schedule changed |
 
 ## The premise about clocks
 
