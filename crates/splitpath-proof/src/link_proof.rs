@@ -175,7 +175,13 @@ impl LinkProof {
             || is_restoring
             || self.list_saved_overlaps(&part, history).any(|saved| saved.is_resent)
             || !numbered_ms.is_disjoint(&self.unnumbered_ms);
-        let pieces = match is_resent || is_repeated || part.record_time_ms.is_none() {
+        // New records under numbers that were already sent again belong to other messages, such as those after a reboot.
+        let has_reused_numbers = !range.has_saved_records
+            && !is_restoring
+            && (self.withdrawals.iter())
+                .rfind(|withdrawal| withdrawal.has_records(&part))
+                .is_some_and(|withdrawal| withdrawal.later.iter().any(|later| later.may_share_message(&part)));
+        let pieces = match (is_resent || is_repeated || part.record_time_ms.is_none()) && !has_reused_numbers {
             true => self.subtract_saved(&part, history),
             false => None,
         };

@@ -390,6 +390,22 @@ fn reboot_with_the_clock_behind_marks_the_stated_and_the_true_time() {
 }
 
 #[test]
+fn new_records_under_resent_numbers_are_marked() {
+    let (mut link, router) = (Link::default(), create_router(1, 1, 0));
+    link.declare_profiles("[exporter.router]\ndomains = [1]");
+    link.send_minutes(router, 0..END_MINUTE);
+    link.withdraw_minutes(30..60);
+    link.resend_minutes(router, 30..60);
+    assert_eq!(link.close_input(), []);
+    link.send_ranges(vec![MessageRange {
+        digests: [[1; 6]; 2],
+        is_resent: true,
+        ..router.list_ranges(42..43).remove(0)
+    }]);
+    assert_eq!(link.list_marks(), [(40, 45)]);
+}
+
+#[test]
 fn until_closes_no_end_that_a_lost_batch_follows() {
     let mut link = Link::default();
     link.send_minutes(create_router(1, 1, 0), 0..60);
