@@ -216,7 +216,7 @@ impl<'a> Evaluation<'a> {
                     .runs
                     .iter()
                     .enumerate()
-                    .filter(|&(index, _)| index != start);
+                    .filter(|&(index, _)| index != start && !self.matching.precedes_step(index, start));
                 let ends_ms = others
                     .filter(|(_, run)| run.stream == stream)
                     .map(|(_, run)| run.last_ms);

@@ -97,6 +97,12 @@ impl<'a> Matching<'a> {
             .collect()
     }
 
+    /// Whether the run `start` continues `end` after a step of the clock that did not set it back. Both can have one
+    /// export time, since the step is stated by the message that arrives first.
+    pub fn precedes_step(&self, end: usize, start: usize) -> bool {
+        self.step_successors.get(&end) == Some(&start) && self.runs[end].may_precede(&self.runs[start])
+    }
+
     fn add_pair(&mut self, end: usize, start: usize, succession: Succession) {
         // The numbers of a start after a step continue those before the step, and any others only by chance.
         let is_chance = succession == Succession::Join && self.step_successors.values().any(|&next| next == start);

@@ -369,6 +369,18 @@ fn several_clock_steps_without_a_gap_mark_nothing() {
 }
 
 #[test]
+fn clock_step_in_a_reordered_message_is_no_reboot() {
+    let (mut link, mut ranges) = (Link::default(), create_router(1, 1, 0).list_ranges(0..END_MINUTE));
+    ranges[40].export_time_ms = ranges[39].export_time_ms.clone();
+    ranges[40].clock_step_silence_ms = Some(MINUTE_MS);
+    ranges.swap(39, 40);
+    ranges.truncate(41);
+    link.send_ranges(ranges);
+    link.send_minutes(create_router(1, 1, 0u32.wrapping_sub(190)), 60..END_MINUTE);
+    assert_eq!(link.close_input(), []);
+}
+
+#[test]
 fn reboot_with_the_clock_behind_marks_the_stated_and_the_true_time() {
     // The first router exports until minute 60. The reboot takes 5 minutes, and its clock is 20 minutes behind for 5.
     for (profiles, last_minute, expected) in [
