@@ -46,6 +46,8 @@ def test_hour_after_restore_is_complete(cluster, index, offset):
     wait_for_up_count(cluster, 3)
     cluster.write_file("offset", b"+0")
 
+    # The exporter has not returned since the tap's downtime, so only its retirement ends that gap.
+    cluster.run_command("exporters", "retire", "--link", "a", "127.0.0.1/1")
     content = encode_csv(build_records(range(120), 1000, LATER_HOUR))
     cluster.send_file("later.csv", content, "--allow-future", "--until", LATER_HOUR + HOUR + 30)
     cluster.wait_until_published()
