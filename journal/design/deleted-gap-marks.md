@@ -42,6 +42,14 @@ The input model found no wrong interval after the deletion, in 600 seeds. The fa
 | `convert` refused a series by its marks | it runs the coverage function |
 | A message arrives after a later total of its flows. The old mark merely stayed | the tap marks that gap for good. This one came from reading the code |
 
+The full test run found three more:
+
+| input | now |
+|---|---|
+| A file with a gap is sent after an upgrade, for a time before it. The proof ignored every end before the upgrade | it ignores only a gap that reaches the upgrade. That can be a false mark (I10) |
+| The records' clock is over a minute ahead of the export time, so the proof marked the wrong time | the tap marks that gap for good |
+| A tap with `--until` in the past closed its streams before it reported its downtime | `Closure::Interrupted` reopens them |
+
 ## What stays
 
 | heuristic | what the proof cannot see |

@@ -24,6 +24,8 @@ So a mapping applies by arrival time, and a past `--from` is refused.
   5-minute boundary. No new state was needed, and a missing credential delays no other link.
 - Omitted links and keys stay unchanged, so a partial file cannot remove a billed link.
 - The derived `--max-delay` is one value for the process, the maximum over its links' exporters. An undeclared exporter keeps the default.
+- A new link reads the spool from before its mapping. If the tap had no mappings then, the link counted all those records again, unmarked. A trial from the manual found that.
+  Unmapped input now belongs only to the tap's own link.
 
 ## Measurement
 

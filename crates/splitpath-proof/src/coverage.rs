@@ -143,8 +143,11 @@ impl<'a> Evaluation<'a> {
     /// Returns the intervals that lack records if the run `end` lacks its messages up to `until_ms`.
     fn mark_after_end(&self, end: usize, until_ms: u64) -> SequenceSet {
         let run = &self.matching.runs[end];
+        // An earlier release has saved the messages up to the upgrade without ranges. A gap that ends before the upgrade
+        // lies between messages that were sent since, and no other mark shows it.
+        let spans_upgrade = run.last_ms < self.conditions.ranges_from_ms && until_ms >= self.conditions.ranges_from_ms;
         let until_ms = match self.retired_ends.get(&end) {
-            _ if run.ending == Ending::Retired || run.last_ms < self.conditions.ranges_from_ms => {
+            _ if run.ending == Ending::Retired || spans_upgrade => {
                 return SequenceSet::default();
             }
             Some(&retired_ms) if retired_ms <= run.last_ms + MAX_REORDER_MS => return SequenceSet::default(),
