@@ -1,5 +1,6 @@
 """An object store for one test: a directory, or a SeaweedFS server on loopback if $SPLITPATH_WEED_BINARY is set."""
 
+import ctypes
 import json
 import os
 import re
@@ -15,19 +16,35 @@ SECRET = "test-secret"
 # `write_table` writes this file.
 CREDENTIALS = {"credentials_file": "credentials"}
 TABLE_FILE = "store.toml"
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
+
+
+def exchange_paths(first: Path, second: Path) -> None:
+    """Exchanges the two directory entries atomically."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(first), AT_FDCWD, bytes(second), RENAME_EXCHANGE):
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, os.strerror(error_number), str(first), None, str(second))
 
 
 class DirectoryStore:
+    """During an outage, `directory` is a dangling symlink. As below a read-only mount point, it cannot be created."""
+
     def __init__(self, cluster: Cluster) -> None:
         self.directory = cluster.directory / "store"
         self.directory.mkdir()
         self.settings = {"url": self.directory.as_uri()}
 
     def start_outage(self) -> None:
-        self.directory.rename(self.directory.with_name("unmounted"))
+        unmounted = self.directory.with_name("unmounted")
+        unmounted.symlink_to("absent")
+        exchange_paths(self.directory, unmounted)
 
     def end_outage(self) -> None:
-        self.directory.with_name("unmounted").rename(self.directory)
+        unmounted = self.directory.with_name("unmounted")
+        exchange_paths(self.directory, unmounted)
+        unmounted.unlink()
 
     def list_objects(self, pattern: str = "**/*") -> list[Path]:
         """Omits the temporary files of unfinished writes."""
