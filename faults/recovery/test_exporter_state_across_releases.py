@@ -39,7 +39,8 @@ def test_filled_long_gap_keeps_other_mark_in_its_middle(cluster):
     cluster.send_file("missing.ipfix", b"".join(missing))
     cluster.wait_until_published(timeout=180)
 
-    assert not is_marked(cluster)
+    # A mark of an earlier release is permanent.
+    assert is_marked(cluster)
     new_coverage = cluster.get_statement(start=middle, end=middle + HOUR)["range"]
     assert new_coverage["partial_sample_count"] == coverage["partial_sample_count"]
 

@@ -145,7 +145,9 @@ impl<'a> Evaluation<'a> {
         let run = &self.matching.runs[end];
         // An earlier release has saved the messages up to the upgrade without ranges. A gap that ends before the upgrade
         // lies between messages that were sent since, and no other mark shows it.
-        let spans_upgrade = run.last_ms < self.conditions.ranges_from_ms && until_ms >= self.conditions.ranges_from_ms;
+        // That release's last watermark can be later than the first export time after it.
+        let upgrade_ms = self.conditions.ranges_from_ms;
+        let spans_upgrade = run.last_ms < upgrade_ms && until_ms >= upgrade_ms.saturating_sub(BOUNDARY_TOLERANCE_MS);
         let until_ms = match self.retired_ends.get(&end) {
             _ if run.ending == Ending::Retired || spans_upgrade => {
                 return SequenceSet::default();
