@@ -217,6 +217,8 @@ class Router:
             poll_count = self.count_polls()
             self.set_clock(START + index * INTERVAL + offset)
             self.cluster.wait_until(lambda count=poll_count: self.count_polls() > count, f"the poll at {index}")
+            # The agent logs a request before it answers. The tap discards an answer that arrives after a clock step.
+            time.sleep(0.2)
 
     def poll_intervals(self, indexes, percent=100):
         """Adds the traffic of the interval before each boundary, and polls there."""
