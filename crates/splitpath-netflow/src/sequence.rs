@@ -347,12 +347,14 @@ impl SequenceTracker {
     /// Returns the end of the range of the newest message, if no message is missing between that and `next`. It differs
     /// from the start of the numbers of `next` while the numbering is still being learned.
     ///
-    /// After a message from before the newest one, `next` can continue that instead: a reboot has set the clock back.
+    /// After a message from before the newest one, a repeated number can continue that instead: a reboot has set the
+    /// clock back.
     #[inline]
     pub fn find_common_number(&self, next: MessageSummary) -> Option<u32> {
         let newest = self
             .get_newest()
-            .filter(|&newest| self.out_of_sequence_count == 0 && self.is_proven_step(newest, next))?;
+            .filter(|&newest| self.out_of_sequence_count == 0 || next.sequence != newest.sequence)
+            .filter(|&newest| self.is_proven_step(newest, next))?;
         Some(self.raised_end.unwrap_or_else(|| self.compute_numbers(newest).end))
     }
 
