@@ -112,6 +112,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [fault-runs](measurements/fault-runs.md): Faults on separate machines
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
 - [full-load](measurements/full-load.md): Proving the full load, and ten times it
+- [live-ipfix-after-runs-and-sorted-blocks](measurements/live-ipfix-after-runs-and-sorted-blocks.md): Live IPFIX after message runs, longer batches and sorted blocks
 - [promise-audit](measurements/promise-audit.md): Promise audit
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
