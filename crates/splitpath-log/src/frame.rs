@@ -26,7 +26,7 @@ impl LogEntry {
     /// Returns whether a segment of `PREVIOUS_FORMAT_VERSION` would lose a part of it.
     pub fn needs_current_format(&self) -> bool {
         matches!(self, Self::Batch { header, .. } if !header.evidence.is_empty() || !header.totals.gaps_ms.is_empty()
-            || header.blocks.iter().any(|block| block.counters.bytes_without_packets > 0))
+            || header.blocks.iter().any(|block| block.counters.bytes_without_packets > 0 || !block.minute_bytes.is_default()))
     }
 }
 

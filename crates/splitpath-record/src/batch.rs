@@ -3,7 +3,7 @@
 use crate::block::append_in_version_4;
 use crate::block_info::BlockInfo;
 use crate::time::{HOUR_MS, INTERVAL_MS, SLICE_MS};
-use crate::{CoverageEvidence, DatedQuality, SequenceSet, SourceQuality};
+use crate::{CoverageEvidence, DatedQuality, MinuteBytes, SequenceSet, SourceQuality};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -26,6 +26,7 @@ impl Batch {
         for info in &mut self.header.blocks {
             let offset = payload.len();
             append_in_version_4(&self.payload.split_to(info.length as usize), &mut payload);
+            info.minute_bytes = MinuteBytes::default();
             info.length = (payload.len() - offset) as u32;
             info.checksum = crc32fast::hash(&payload[offset..]);
         }

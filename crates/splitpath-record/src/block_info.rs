@@ -1,5 +1,7 @@
 //! What a batch header says about each block.
 
+use crate::time::{MINUTE_MS, align_down};
+use crate::{DirectionBytes, MinuteBytes};
 use serde::{Deserialize, Serialize};
 
 /// Describes the records of one batch that start in one slice and are either all on time or all late.
@@ -17,6 +19,17 @@ pub struct BlockInfo {
     pub counters: TapCounters,
     /// The part of `counters.bytes` that is not exact.
     pub estimated_bytes: u128,
+    #[serde(with = "crate::since_v5")]
+    pub minute_bytes: MinuteBytes,
+}
+
+impl BlockInfo {
+    /// Returns the start and the bytes of each minute that has any. They sum to `counters.bytes`.
+    pub fn iter_minutes(&self) -> impl Iterator<Item = (u64, DirectionBytes)> + use<> {
+        let starts_ms = (align_down(self.slice_start_ms, MINUTE_MS)..).step_by(MINUTE_MS as usize);
+        let minutes = starts_ms.zip(self.minute_bytes.complete_minutes(self.counters.bytes));
+        minutes.filter(|(_, bytes)| *bytes != DirectionBytes::default())
+    }
 }
 
 /// The counters that a tap keeps itself. Reports are checked against them.

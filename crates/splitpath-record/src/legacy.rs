@@ -160,6 +160,7 @@ impl From<BlockInfoV1> for BlockInfo {
             record_count,
             counters: counters.into(),
             estimated_bytes,
+            minute_bytes: Default::default(),
         }
     }
 }

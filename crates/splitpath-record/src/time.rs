@@ -5,6 +5,8 @@ use jiff::{Span, SpanRelativeTo};
 
 /// The unit in which the log indexes records and owners process them.
 pub const SLICE_MS: u64 = 30_000;
+/// The unit of provisional traffic.
+pub const MINUTE_MS: u64 = 60_000;
 /// The unit in which bytes are counted and billed.
 pub const INTERVAL_MS: u64 = 300_000;
 /// The unit in which reports are published.

@@ -3,7 +3,9 @@
 use splitpath_classify::RuleSet;
 use splitpath_join::{Joiner, Scatter, SlicePolicy};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, Role, SourceProgress};
+use splitpath_record::{
+    Batch, BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, Role, SourceProgress,
+};
 use splitpath_source::TraceWriter;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -62,7 +64,8 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
             builder.push(&record);
             trace.write_record(&record).unwrap();
         }
-        let block = builder.finish(&SourceProgress::default()).payload;
+        let Batch { header, payload: block } = builder.finish(&SourceProgress::default());
+        append_example("segment", &postcard::to_vec(&header.blocks[0].minute_bytes).unwrap());
         scatter.add_block(slice_index.into(), &block).unwrap();
         let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
         append_example("block", &block);
