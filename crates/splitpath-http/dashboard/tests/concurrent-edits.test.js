@@ -79,6 +79,19 @@ test("a capacity replaces another tab's scheduled one, or ends, only after a con
   assert.match(await removal.innerText(), /removes the capacity of a, from/);
 });
 
+test("a capacity from now needs no confirmation in the minute in which the current one starts", async () => {
+  for (const capacity of ["100G", "200G"]) cluster.runCommand("links", "set-capacity", capacity, "b");
+  const { history } = queryJson("links", "list");
+  const current = history.find((/** @type {any} */ row) => row.capacity_bits_per_second === 200e9);
+  const tab = await browser.newPage();
+  await tab.clock.setFixedTime(Date.parse(current.period.from) + 1000);
+  await tab.goto(`${cluster.getNodeUrl(2)}#settings`);
+  await tab.getByLabel("Admin token").fill(adminToken);
+  const form = await submitForm("Set capacity", { Links: "b", "Gbit/s": "300" }, tab);
+  assert.equal(await form.locator(".bad, .good, .confirmation").first().innerText(), "Saved.");
+  await tab.close();
+});
+
 test("a contract form that was edited before another tab saved restores no old term", async () => {
   cluster.runCommand("contracts", "set", "a", "--currency=USD", "--price=1", "--tiers=100G=0.15");
   await openBothTabs("contracts?link=a");

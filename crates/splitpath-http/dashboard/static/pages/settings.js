@@ -45,9 +45,11 @@ function createChangeForm({ version }, title, action, fields, describeLoss) {
 
 /** @type {(settings: LinkSettings, input: FormInput) => string | false} */
 function describeReplacedCapacities({ history }, { texts, values }) {
-  const { from = formatInputTime(new Date().toISOString()), to } = texts;
+  const { from, to } = texts;
+  /** Without `from`, the capacity that applies now is not a later one. @type {(time: string) => boolean} */
+  const isLater = (time) => (from ? formatInputTime(time) >= from : Date.parse(time) > Date.now());
   /** @type {(time: string | null) => boolean} */
-  const isReplaced = (time) => time !== null && formatInputTime(time) >= from && !(to && formatInputTime(time) >= to);
+  const isReplaced = (time) => time !== null && isLater(time) && !(to && formatInputTime(time) >= to);
   const links = /** @type {string[]} */ (values.links);
   const rows = history.filter((row) => row.kind === "capacity" && links.includes(row.name));
   const starts = new Set(rows.map((row) => `${row.name} ${row.period.from}`));
