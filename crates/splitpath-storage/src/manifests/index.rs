@@ -119,6 +119,12 @@ impl ManifestIndexes {
             .flat_map(move |index| index.find_entries(digest).map(|entry| index.create_reference(entry)))
     }
 
+    /// Returns the first holders of every reference to the blob `digest`. A node does not report such a copy as
+    /// additional, although the reference of another manifest may not name it.
+    pub fn find_holders(&self, digest: Digest) -> impl Iterator<Item = NodeId> {
+        self.find_blobs(digest).flat_map(|blob| blob.holders)
+    }
+
     /// Returns the blobs that lack first holders with different values of `get_domain`, which is `None` for a node
     /// whose copies do not count.
     pub fn list_exposed_blobs(&self, get_domain: impl Fn(NodeId) -> Option<u64>) -> Vec<BlobRef> {

@@ -6,13 +6,14 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, NodeId};
 use splitpath_runtime::{Request, Router, define_rpc};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::timeout;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the nodes that had an additional copy of a blob in the leader's last repair round.
+/// Returns the nodes whose copies of a blob repair counts besides those of a reference's first holders: the additional
+/// copies of the leader's last round, and the first holders of equal content in any manifest.
 #[derive(Serialize, Deserialize)]
 struct LocateBlob(Digest);
 
@@ -21,8 +22,11 @@ define_rpc!(LocateBlob => Vec<NodeId>, method = 2500, lane = Control, access = N
 pub(super) fn register_handler(storage: &Storage, router: &Router) {
     let storage = storage.clone();
     router.register_handler(move |request: Request<LocateBlob>| {
-        let holders = storage.additional_holders.lock().get(&request.header.0).cloned();
-        std::future::ready(anyhow::Ok(holders.unwrap_or_default()))
+        let digest = request.header.0;
+        let manifests = storage.get_manifest_indexes(&storage.control.get_state());
+        let mut holders = BTreeSet::from_iter(manifests.find_holders(digest));
+        holders.extend(storage.additional_holders.lock().get(&digest).into_iter().flatten());
+        std::future::ready(anyhow::Ok(Vec::from_iter(holders)))
     });
 }
 

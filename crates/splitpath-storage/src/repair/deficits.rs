@@ -210,8 +210,7 @@ fn find_blob_deficits(
         if !has_too_few_copies(&holders) || !saved.has_blob(blob) || !visited.insert(blob.digest) {
             continue;
         }
-        // A node does not report a copy as additional if any manifest names it as a holder of the same content.
-        holders.extend((manifests.find_blobs(blob.digest).flat_map(|other| other.holders)).filter(has_copy));
+        holders.extend(manifests.find_holders(blob.digest).filter(has_copy));
         holders.sort_unstable();
         holders.dedup();
         if has_too_few_copies(&holders) {

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 pub const STREAM: StreamId = StreamId { tap: 0, epoch: 0 };
 /// Detects a hang. No test measures speed.
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct StorageNode {
     pub id: NodeId,

@@ -2,11 +2,12 @@
 
 use crate::cluster::*;
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{BlobRef, PartitionSet};
+use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use splitpath_state::Command;
 use splitpath_state::processing::*;
 use splitpath_storage::StorageConfig;
 use std::path::PathBuf;
+use std::time::Duration;
 
 async fn change_track(node: &StorageNode, change: TrackChange) {
     let revision = node.control.get_state().processing.live.revision;
@@ -110,4 +111,26 @@ async fn checkpoint_is_dropped_once_a_part_of_its_manifest_is_lost() {
     assert!(nodes[0].storage.get_blob(&lost).await.is_err());
     let list_times_ms = || Vec::from_iter(nodes[0].control.get_state().processing.live.checkpoints.keys().copied());
     wait_until(|| list_times_ms() == [0, SLICE_MS, 3 * SLICE_MS]).await;
+}
+
+/// Two checkpoints can have equal parts on different nodes. Repair then counts the copies of both.
+#[tokio::test]
+async fn part_whose_holders_are_gone_is_read_from_those_of_equal_content() {
+    let (nodes, [blob, _]) = start_cluster_with_manifests().await;
+    let is_holder = |node: &&StorageNode| blob.holders.contains(&node.control.node_id());
+    let reader = nodes.iter().find(|node| !is_holder(node)).unwrap();
+    let equal_blob = BlobRef {
+        holders: vec![NodeId::MAX],
+        ..blob.clone()
+    };
+    let read_blob = async {
+        loop {
+            match reader.storage.get_blob(&equal_blob).await {
+                Ok(content) => return content,
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    let content = tokio::time::timeout(TIMEOUT, read_blob).await.unwrap();
+    assert_eq!(content, SLICE_MS.to_string());
 }
