@@ -14,9 +14,11 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -28,6 +30,8 @@ LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug,spli
 TAP_LEAD_S = 10
 ZONE_LOOKUP_LEAD_S = 15
 PAUSE_S = 0.7
+EXPORTER_MOVE_LEAD_S = 3
+PROFILE_FREQUENCY = 499
 
 
 def run_command(*arguments: object) -> str:
@@ -41,6 +45,11 @@ def get_host(node: str) -> str:
 def parse_event(text: str) -> tuple[str, float]:
     node, _, seconds = text.partition("@")
     return node, float(seconds)
+
+
+def parse_period(text: str) -> tuple[float, float]:
+    start_s, end_s = text.split("..")
+    return float(start_s), float(end_s)
 
 
 def prepare_site(options: argparse.Namespace) -> None:
@@ -67,7 +76,11 @@ def prepare_site(options: argparse.Namespace) -> None:
     cores |= {tap: cores[node] for tap, node in tap_nodes.items() if not options.tap_hosts}
     plan = {
         "cores": cores if options.one_core_each else {},
+        "product_cores": options.product_cores,
+        "fine_period": options.fine_samples,
+        "profile_period": options.profile,
         "nodes": nodes,
+        "zones": {get_host(node): zone for node, zone in zones.items()},
         "tap_hosts": {tap: tap_hosts[index % len(tap_hosts)] for index, tap in enumerate(taps)},
         "add_times": dict(options.add),
         "kill_times": dict(options.kill),
@@ -86,14 +99,21 @@ class HostRun:
         self.plan: Json = json.loads((options.site / "plan.json").read_text())
         self.result_directory: Path = options.data_dir / "results"
         self.processes: list[subprocess.Popen[bytes]] = []
+        # The Unix time at which each tap saved the watermark that closes the first hour.
+        self.closing_times: dict[str, float] = {}
+        # CPU milliseconds by thread, mode and function, separated by tabs.
+        self.profile: dict[str, float] = defaultdict(float)
+        cores = sorted(os.sched_getaffinity(0))
+        count = self.plan["product_cores"]
+        self.product_cores, self.other_cores = (cores[:count], cores[count:]) if count else (cores, cores)
 
     def sleep_until(self, seconds_from_start: float) -> None:
         time.sleep(max(0, self.options.start_time + seconds_from_start - time.time()))
 
     def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         command = list(map(str, [self.options.binary, *arguments]))
-        if name in self.plan["cores"]:
-            command = ["taskset", "--cpu-list", str(self.plan["cores"][name]), *command]
+        cores = [self.plan["cores"][name]] if name in self.plan["cores"] else self.product_cores
+        command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
         with (self.options.data_dir / f"{name}.log").open("a") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, "SPLITPATH_LOG": LOG_FILTER})
         self.processes.append(process)
@@ -142,12 +162,31 @@ class HostRun:
         else:
             self.sleep_until(-TAP_LEAD_S)
             arguments += ["--real-time-from", self.options.start_time * 1000]
-        status = self.start_process(tap, "bench", "tap", *arguments).wait()
+        process = self.start_process(tap, "bench", "tap", *arguments)
+        if self.plan["product_cores"]:
+            # The exporter has started its tap by then, which keeps the product's cores.
+            self.sleep_until(-EXPORTER_MOVE_LEAD_S)
+            run_command("taskset", "--all-tasks", "--cpu-list", "-p", ",".join(map(str, self.other_cores)), process.pid)
+        status = process.wait()
         if status != 0:
             raise RuntimeError(f"tap {tap} has exit status {status}")
+        result = json.loads((self.options.data_dir / f"{tap}.json").read_text())
+        self.closing_times[tap] = result["closed_at_ms"] / 1000
         (self.options.data_dir / f"{tap}.json").rename(self.result_directory / f"{tap}.json")
         if tap == next(iter(self.plan["tap_hosts"])):
             self.write_summary()
+
+    def record_profile(self, probes: HostProbes) -> None:
+        start_s, end_s = self.plan["profile_period"]
+        path = self.options.data_dir / "perf.data"
+        self.sleep_until(start_s)
+        command = ["perf", "record", "-qaN", "-e", "cpu-clock", "-F", PROFILE_FREQUENCY, "-o", path]
+        run_command(*command, "sleep", end_s - start_s)
+        samples = run_command("perf", "script", "-i", path, "-F", "comm,pid,ip,sym")
+        for name, process_id, address, symbol in re.findall(r"(?m)^ *(.+?) +(\d+) +([0-9a-f]+) (.*)$", samples):
+            role = probes.roles.get(process_id, "other")
+            mode = "kernel" if int(address, 16) >> 63 else "user"
+            self.profile[f"{role}/{name}\t{mode}\t{symbol}"] += 1000 / PROFILE_FREQUENCY
 
     def write_summary(self) -> None:
         opener = build_opener(ProxyHandler({}))
@@ -167,6 +206,13 @@ class HostRun:
     def write_measurements(self, probes: HostProbes) -> None:
         measurements = {
             "start_time": self.options.start_time,
+            "host": self.options.host,
+            "address": socket.gethostbyname(self.options.host),
+            "zone": self.plan["zones"].get(self.options.host, ""),
+            "processor": re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[:1],
+            "product_core_count": len(self.product_cores),
+            "profile": self.profile,
+            "closing_times": self.closing_times,
             "latencies": probes.latencies,
             "samples": probes.samples,
             "logs": {path.stem: path.read_text() for path in self.options.data_dir.glob("*.log")},
@@ -175,9 +221,10 @@ class HostRun:
         (self.options.output_dir / f"{self.options.host}.json.xz").write_bytes(content)
 
     def run_until_stopped(self) -> None:
-        def start_thread(target: Callable[..., None], *arguments: str) -> None:
+        def start_thread(target: Callable[..., None], *arguments: object) -> None:
             threading.Thread(target=target, args=arguments, daemon=True).start()
 
+        os.sched_setaffinity(0, self.other_cores)
         stop_request = threading.Event()
         signal.signal(signal.SIGTERM, lambda *_: stop_request.set())
         self.result_directory.mkdir(parents=True)
@@ -187,7 +234,10 @@ class HostRun:
         node_hosts = list(dict.fromkeys(map(get_host, self.plan["nodes"])))
         hosts = [*node_hosts, *self.plan["tap_hosts"].values()]
         peer = node_hosts[(hosts.index(self.options.host) + 1) % len(node_hosts)]
-        probes = HostProbes(self.options.data_dir, (peer, self.options.port + 1))
+        fine_start_s, fine_end_s = (self.options.start_time + seconds for seconds in self.plan["fine_period"])
+        probes = HostProbes(self.options.data_dir, (peer, self.options.port + 1), (fine_start_s, fine_end_s))
+        if self.plan["profile_period"]:
+            start_thread(self.record_profile, probes)
         for node in self.plan["nodes"]:
             if get_host(node) == self.options.host:
                 start_thread(self.run_node, node)
@@ -215,6 +265,12 @@ def main() -> None:
     prepare.add_argument("--nodes-without-tap", type=int, default=0, metavar="N", help="the first N nodes get no tap")
     prepare.add_argument("--tap-hosts", type=split_list, metavar="HOST,...", help="default: the hosts of the nodes")
     prepare.add_argument("--one-core-each", action="store_true", help="pin each node and its taps to their own core")
+    prepare.add_argument(
+        "--product-cores", type=int, metavar="N", help="pin nodes and taps to N cores, and live exporters to the others"
+    )
+    period: Json = {"type": parse_period, "metavar": "SECONDS..SECONDS"}
+    prepare.add_argument("--fine-samples", **period, default=(0, 0), help="sample the hosts ten times per second")
+    prepare.add_argument("--profile", **period, help="run `perf record` on every host")
     event: Json = {"type": parse_event, "action": "append", "default": [], "metavar": "NODE@SECONDS"}
     prepare.add_argument("--add", **event, help="start a further node")
     prepare.add_argument("--kill", **event, help="NODE may be `leader`, or `leader-zone` for all nodes of its zone")

@@ -50,6 +50,7 @@ pub(super) async fn commit_output(
         revision,
         time_ms: output.time_ms,
     };
+    let created_at = Instant::now();
     let mut parts = Vec::new();
     let mut transfer_time = Duration::ZERO;
     let mut may_wait = output.kind == OutputKind::LiveFlows;
@@ -80,6 +81,7 @@ pub(super) async fn commit_output(
         transfer_time = started_at.elapsed();
         parts.push(Part { partitions, blob });
     }
+    let size_bytes: u64 = parts.iter().map(|part| part.blob.length).sum();
     let commit = TrackChange::Commit {
         owner: services.control.node_id(),
         output,
@@ -89,6 +91,10 @@ pub(super) async fn commit_output(
     _ = services
         .retry_until_success(activity, || services.change_track(revision, commit.clone()))
         .await;
+    if output.kind == OutputKind::LiveFlows {
+        let until = format_time(output.time_ms);
+        tracing::debug!(until, size_bytes, elapsed = ?created_at.elapsed(), "committed a checkpoint");
+    }
     Ok(())
 }
 
@@ -107,6 +113,7 @@ pub(super) async fn load_live_flows(
     checkpoint: &Checkpoint,
     partitions: PartitionSet,
 ) -> Result<Joiner> {
+    let started_at = Instant::now();
     let joiner = services.create_joiner(JoinRole::Owner, partitions, time_ms);
     let restored = FlowLoader {
         services,
@@ -116,5 +123,6 @@ pub(super) async fn load_live_flows(
     }
     .restore_checkpoint(joiner, checkpoint)
     .await;
+    tracing::debug!(is_successful = restored.is_ok(), elapsed = ?started_at.elapsed(), "loaded a checkpoint");
     restored.with_context(|| format!("cannot read the checkpoint at {}", format_time(time_ms)))
 }
