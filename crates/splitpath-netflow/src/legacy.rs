@@ -148,12 +148,10 @@ pub(crate) fn decode_state(encoded: &[u8]) -> anyhow::Result<(CollectorSettings,
         ..InterimTable::default()
     };
     for generation in stored.generations.into_iter().rev() {
-        table
-            .deltas
-            .rotate_generations(stored.rotated_at_ms, 0, |_| false, |_| {});
+        table.deltas.rotate_generations(stored.rotated_at_ms, |_| false, |_| {});
         table
             .converted_totals
-            .rotate_generations(stored.rotated_at_ms, 0, |_| false, |_| {});
+            .rotate_generations(stored.rotated_at_ms, |_| false, |_| {});
         for (
             key,
             OpenHalf {

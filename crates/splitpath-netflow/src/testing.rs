@@ -216,3 +216,21 @@ fn append_record(content: &mut Vec<u8>, record: &Record) {
         content.extend(text);
     }
 }
+
+/// Returns a TCP record of 100 bytes without flags. Its source address and port follow from `flow_index`.
+pub fn create_flow(flow_index: u32, time_ms: std::ops::Range<u64>) -> Record<'static> {
+    let create_endpoint = |address_bits, port| splitpath_record::Endpoint {
+        address: std::net::IpAddr::from(std::net::Ipv4Addr::from_bits(address_bits)).into(),
+        port,
+    };
+    Record {
+        start_ms: time_ms.start,
+        end_ms: time_ms.end,
+        protocol: splitpath_record::protocol::TCP,
+        source: create_endpoint(0x0a00_0000 + flow_index, flow_index as u16),
+        destination: create_endpoint(0xc000_0201, 443),
+        byte_count: 100,
+        packet_count: 1,
+        ..Record::default()
+    }
+}

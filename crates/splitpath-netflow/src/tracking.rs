@@ -2,16 +2,39 @@
 //!
 //! A look-up costs more than all other decoding of a record, and changes only what an exporter repeats. Once its interim
 //! records have shown what it repeats, only the records that can be affected are looked up, and a sample of the others.
+//! See journal/design/half-tracking.md.
 
+use crate::ambiguity::extend_range;
+use crate::continuation::MAX_ACTIVE_TIMEOUT_MS;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The score from which tracking is partial.
 const MIN_PARTIAL_SCORE: u16 = 1024;
 /// Port reuse after a lost FIN also looks like a repeated SYN, so a rare one only lowers the score.
 const REPEATED_SYN_PENALTY: u16 = 64;
 const MAX_SCORE: u16 = MIN_PARTIAL_SCORE + 3 * REPEATED_SYN_PENALTY;
+/// Under partial tracking, a session adds one entry of each `SampleKind` to the table in this time, on average.
+const SAMPLE_INTERVAL_MS: u64 = 1000;
+const MAX_SAMPLE_BURST_COUNT: u64 = 64;
+/// Half of the usual active timeout.
+const MAX_OMITTED_DURATION_MS: u64 = 30_000;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// Each kind has its own rate limit, so that the concurrent flows of a hot key do not use up that of the other keys.
+#[derive(Clone, Copy)]
+pub(crate) enum SampleKind {
+    NewHalf,
+    ConcurrentFlow,
+}
+
+/// The short records that were not tracked before the exporter had shown what it repeats.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct OmittedRecords {
+    export_ms: Option<Range<u64>>,
+    duration_limit_ms: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HalfTracking {
     /// Rises with each TCP record that continues a half, unless it has both a new start and SYN.
     score: u16,
@@ -19,9 +42,54 @@ pub(crate) struct HalfTracking {
     has_failed: bool,
     /// The shortest record that has left an entry. A record that repeats its start is at least as long.
     pub min_open_duration_ms: Option<u64>,
+    #[serde(with = "splitpath_record::since_v5")]
+    max_open_duration_ms: u64,
+    /// The export time of the latest record that has continued a half with a new start, or 0.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub last_new_start_ms: u64,
+    /// For each `SampleKind`, the export time from which the next entry may be added.
+    #[serde(with = "splitpath_record::since_v5")]
+    sample_due_ms: [u64; 2],
+    #[serde(with = "splitpath_record::since_v5")]
+    omitted: OmittedRecords,
 }
 
 impl HalfTracking {
+    /// Takes the duration of a record that another one may continue.
+    #[inline]
+    pub fn add_open_duration(&mut self, duration_ms: u64) {
+        self.min_open_duration_ms = Some(duration_ms.min(self.min_open_duration_ms.unwrap_or(u64::MAX)));
+        self.max_open_duration_ms = self.max_open_duration_ms.max(duration_ms);
+    }
+
+    /// Returns whether the sample may get an entry of `kind` at `export_ms`, and counts it if so.
+    #[inline]
+    pub fn admit_sample(&mut self, kind: SampleKind, export_ms: u64) -> bool {
+        let due_ms = &mut self.sample_due_ms[kind as usize];
+        let earliest_ms = export_ms.saturating_sub(MAX_SAMPLE_BURST_COUNT * SAMPLE_INTERVAL_MS);
+        *due_ms = (*due_ms).clamp(earliest_ms, export_ms + SAMPLE_INTERVAL_MS);
+        let is_admitted = *due_ms <= export_ms;
+        *due_ms += SAMPLE_INTERVAL_MS * u64::from(is_admitted);
+        is_admitted
+    }
+
+    /// Notes that the records of `export_ms` are tracked only from the returned duration on. That is half of the longest
+    /// open record's, so it includes those that an active timeout has cut.
+    pub fn omit_short_records(&mut self, export_ms: u64) -> u64 {
+        let limit_ms = (self.max_open_duration_ms / 2).min(MAX_OMITTED_DURATION_MS);
+        extend_range(&mut self.omitted.export_ms, export_ms..export_ms);
+        self.omitted.duration_limit_ms = self.omitted.duration_limit_ms.max(limit_ms);
+        limit_ms
+    }
+
+    /// A record of `export_ms` has repeated the start of one that lasted `duration_ms`. If such records were recently
+    /// omitted, returns the first export time of those, once.
+    #[inline]
+    pub fn take_omission_start_ms(&mut self, duration_ms: u64, export_ms: u64) -> Option<u64> {
+        let omitted_ms = (self.omitted.export_ms).take_if(|_| duration_ms < self.omitted.duration_limit_ms)?;
+        (export_ms <= omitted_ms.end + MAX_ACTIVE_TIMEOUT_MS).then_some(omitted_ms.start)
+    }
+
     #[inline]
     pub fn is_partial(&self) -> bool {
         self.score >= MIN_PARTIAL_SCORE && !self.has_failed

@@ -201,6 +201,7 @@ impl FlowConverter<'_, '_> {
             template: chunk.template,
             exporter: (self.destination.identity.first_address.map(Address::from)).or(self.destination.exporter),
             first_export_ms: self.destination.identity.first_export_ms,
+            export_ms: time.unix_ms,
             is_mid_sequence: self.destination.identity.is_mid_sequence,
             sender: self.destination.exporter,
             domain: self.destination.domain,

@@ -59,8 +59,12 @@ impl HalfLookups {
         self.end_reasons = chunk.read_codes(Target::EndReason, 0);
         let row_bits = u64::MAX.unbounded_shr(u64::BITS - chunk.row_count() as u32);
         let open_bits = collect_bits(|index| may_leave_open(self.end_reasons[index])) & row_bits;
-        let lacks_predecessors = table.deltas.is_empty() && open_bits == 0;
-        let filter = rules.create_filter(profile, columns.has_starts && !columns.has_totals, lacks_predecessors);
+        let filter = rules.create_filter(
+            table,
+            profile,
+            columns.has_starts && !columns.has_totals,
+            open_bits != 0,
+        );
         self.tracked_bits =
             filter.find_tracked_rows(&columns.records, open_bits, chunk.get_padded_row_count()) & row_bits;
         // The filter has seen only the forward times.

@@ -4,7 +4,8 @@ use crate::fixture::{LiveFixture, START_MS, create_record};
 use crate::simulated_host::ManualClockHost;
 use crate::tap_host::TapHost;
 use splitpath_netflow::LinkOptions;
-use splitpath_netflow::testing::{TestExporter, encode_set};
+use splitpath_netflow::testing::{TestExporter, create_flow, encode_set};
+use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{Record, Source};
 
 /// Returns a cluster in which the first of two standbys has saved `messages`.
@@ -260,4 +261,34 @@ async fn takeover_beyond_pair_limit_is_marked_unless_the_checkpoint_has_all_choi
         assert_eq!(fixture.quality.has_loss(), !is_current);
         assert_eq!(fixture.saved_byte_counts.len() == 1100, is_current);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_that_are_first_repeated_across_a_takeover_are_marked() {
+    const FLOW_COUNT: u32 = 1100;
+    let mut exporter = TestExporter::new(10, START_MS);
+    let mut messages = vec![exporter.encode_record_templates()];
+    let mut saved_count = 0;
+    // The active timeout is one interval. From the fourth record on, each flow repeats the start of its third.
+    for (start_interval, end_interval) in [(0, 1), (1, 2), (2, 3), (2, 4), (2, 5)] {
+        let time_ms = START_MS + start_interval * INTERVAL_MS..START_MS + end_interval * INTERVAL_MS;
+        exporter.export_seconds = (time_ms.end / 1000) as u32;
+        let records = Vec::from_iter((0..FLOW_COUNT).map(|index| create_flow(index, time_ms.clone())));
+        messages.extend(records.chunks(100).map(|records| exporter.encode_records(records)));
+        if end_interval == 3 {
+            saved_count = messages.len();
+        }
+    }
+    let (mut fixture, mut standby) = save_on_first_host(&messages[..saved_count], 5).await;
+    standby.receive_messages(0, &messages[saved_count - 1..]);
+    standby.take_over(&fixture);
+    standby.save_after(&mut fixture, 30).await;
+    let wrong_intervals = (0..5).map(|index| &fixture.intervals[&(START_MS / INTERVAL_MS + index)]);
+    let wrong_intervals =
+        Vec::from_iter(wrong_intervals.filter(|(byte_count, _)| *byte_count != 100 * u64::from(FLOW_COUNT)));
+    assert!(!wrong_intervals.is_empty());
+    assert!(
+        wrong_intervals.iter().all(|(_, quality)| quality.estimated_bytes > 0),
+        "{wrong_intervals:?}"
+    );
 }

@@ -1,0 +1,42 @@
+# Which halves the interim table remembers
+
+## Problems
+
+| problem | how we knew |
+|---|---|
+| A takeover lacks the sample of halves. Starts that were first repeated across it were found one active timeout late, so the mark missed the earliest wrong interval | `starts_that_are_first_repeated_across_a_takeover_are_marked`, with an active timeout of 5 minutes |
+| An exporter without end reasons has 74% of its records looked up while the tap learns, and 33% inserted | 130 ns per flow of a run of 110 s, 129 MiB of page faults, and snapshots of 16 to 29 MB |
+| From 900,000 entries on, a generation was evicted without a mark. At 62,500 flows/s that is about half of an active timeout | by reading |
+| The sample grew by 5 kB a second for an hour, which ended the [deferred spool](deferred-spool.md) after about 20 minutes | the snapshots' sizes |
+
+## Decisions
+
+**A mark begins at the last proof.** The profile, which the position carries, has the export time of the latest continuation with a new start.
+A first repeated start marks the event times of all records since then. That covers a takeover, a thin sample and a long active timeout with one rule.
+
+**While it learns, a busy live session omits short records.** From 32,768 entries on, it tracks the records of at least half the longest open
+duration or 30 s, the sample, and the TCP records without SYN. An active timeout cuts long records, so an exporter that repeats their starts stays exact.
+If the sample shows that a short record's start is repeated, the omission is marked. The records without SYN are continuations, and end the learning.
+
+**An overflow keeps one entry in 64,** and is marked if a repeated start has waited longer than the evicted entries did.
+
+**The sample has a rate limit:** one new half and one concurrent flow a second for each session. Entries expire after 11 minutes, unless a session
+has long records. Four sessions then have about 45 kB, or at most 740 kB with long records.
+
+| router, 62,500 flows/s, first 110 s | look-ups | most entries |
+|---|---|---|
+| before | 74% of 13.9M records | 1.8M |
+| short records omitted | 1.2M | 470,000, because only long records could end the learning |
+
+## Options
+
+| option | outcome |
+|---|---|
+| a log of all open halves, with a Bloom filter of key and start | exact for any exporter, but 46 MB for one active timeout. Not built |
+| only the sample while learning, and a mark at the first repetition | a busy exporter that repeats starts would get 11 minutes of estimates at each first start. Not built |
+| snapshots without the sample | the table would still reach 128 MB, and a restart would not repeat its decisions |
+| a full sample that takes no more entries | it would be a burst in each generation, so a change could be found too late for its mark |
+
+## Limit
+
+An exporter that repeats the starts of fewer than about 64 short records while they are omitted may go unnoticed, as under partial tracking.
