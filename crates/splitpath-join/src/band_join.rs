@@ -4,13 +4,14 @@
 //! they are still in the cache. Small tiles thus share their bursts.
 
 use crate::entry::{FrameEntry, Shape};
-use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns, iter_bits};
+use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns};
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
 use crate::pair_burst::{PairQueue, RecordPair};
 use crate::run_builder::RunBuilder;
 use crate::summary::RecordDecoder;
 use crate::tile_join::{Tile, TileBuffers, TileJoin, TileOutput};
+use splitpath_record::lanes::iter_bits;
 
 /// A run typically gets one flow for this many entries of its tile.
 const ENTRIES_PER_RESERVED_FLOW: usize = 4;

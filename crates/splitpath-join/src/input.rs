@@ -31,7 +31,7 @@ impl JoinInput {
                     expected_ms,
                 });
             }
-            // Forwarded groups can have only the rows of other owners.
+            // Forwarded units can have only the rows of other owners.
             self.frames.extend((frame.entry_count() > 0).then_some(frame));
         }
         Ok(())

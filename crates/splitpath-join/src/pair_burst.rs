@@ -7,7 +7,6 @@ use crate::accumulator::AdditionColumns;
 use crate::boundary::BoundaryLanes;
 use crate::flow::{FlowExtension, PackedBoundary, get_base_time_ms};
 use crate::flow_id::FlowId;
-use crate::grouping::iter_bits;
 use crate::head::{compute_volume, label_pair};
 use crate::key::{Fingerprint, FlowKey};
 use crate::key_join::KeyJoin;
@@ -17,7 +16,7 @@ use crate::summary::NarrowRecord;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
 use splitpath_classify::MatchedFeatures;
-use splitpath_record::lanes::{LANE_COUNT, create_indexes};
+use splitpath_record::lanes::{LANE_COUNT, create_indexes, iter_bits};
 use std::hint::select_unpredictable;
 
 const BURST_LENGTH: usize = u64::BITS as usize;

@@ -26,8 +26,8 @@ pub struct Limits {
     pub target_chunk_bytes: usize,
     /// A holder combines the records of a key that has this many entries in one slice of a chunk.
     pub hot_key_entry_count: usize,
-    /// A holder forwards a block that has this many groups for every 32 of the owners' ranges of partitions.
-    pub forwarded_group_count: usize,
+    /// A holder forwards a block that has this many records for every 32 of the owners' ranges of partitions.
+    pub forwarded_record_count: usize,
     /// The coordinator has other nodes sum the commits of a span only if there are more than this.
     pub local_commit_count: usize,
     /// The encoded control state. Beyond it, the commands that saving and publishing do not need are refused.
@@ -49,7 +49,7 @@ impl Limits {
         target_page_bytes: 8 << 20,
         target_chunk_bytes: 32 << 20,
         hot_key_entry_count: 512,
-        forwarded_group_count: 64,
+        forwarded_record_count: 3072,
         local_commit_count: 8,
         max_state_bytes: 8 << 20,
         large_cluster_member_count: 64,
@@ -76,7 +76,7 @@ impl Limits {
             target_page_bytes: self.target_page_bytes / divisor,
             target_chunk_bytes: self.target_chunk_bytes / divisor,
             hot_key_entry_count: 2 + (self.hot_key_entry_count - 2) / divisor,
-            forwarded_group_count: self.forwarded_group_count / divisor,
+            forwarded_record_count: self.forwarded_record_count / divisor,
             local_commit_count: self.local_commit_count.div_ceil(divisor),
             max_state_bytes: Self::MIN_STATE_BYTES + (self.max_state_bytes - Self::MIN_STATE_BYTES) / divisor,
             large_cluster_member_count: 7 + (self.large_cluster_member_count - 7) / divisor,

@@ -1,7 +1,8 @@
-//! Vector operations on the columns of eight records.
+//! Vector operations on the columns of eight records, and on those of a unit of a block.
 
+use crate::UNIT_ROW_COUNT;
 use fearless_simd::prelude::*;
-use fearless_simd::{mask32x8, u32x4, u32x8};
+use fearless_simd::{mask32x8, mask32x16, u32x4, u32x8, u32x16};
 
 pub const LANE_COUNT: usize = 8;
 
@@ -81,4 +82,59 @@ fn interleave_halves<S: Simd>(left: u32x8<S>, right: u32x8<S>) -> [u32x8<S>; 2] 
         left_low.zip_low(right_low).combine(left_high.zip_low(right_high)),
         left_low.zip_high(right_low).combine(left_high.zip_high(right_high)),
     ]
+}
+
+/// A word for each row of a unit.
+pub type UnitLanes = [u32; UNIT_ROW_COUNT];
+
+/// Returns the indexes of the bits that are set in `bits`, ascending.
+#[inline(always)]
+pub fn iter_bits(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = std::num::NonZero::new(bits)?.trailing_zeros();
+        bits &= bits - 1;
+        Some(index as usize)
+    })
+}
+
+#[inline(always)]
+pub fn select_first_rows<S: Simd>(simd: S, row_count: usize) -> mask32x16<S> {
+    mask32x16::from_bitmask(simd, (1 << row_count) - 1)
+}
+
+/// Like `sum_prefixes`, for a unit.
+#[inline(always)]
+pub fn sum_row_prefixes<S: Simd>(mut values: u32x16<S>) -> u32x16<S> {
+    values += values.shift_elements_right::<1>(0);
+    values += values.shift_elements_right::<2>(0);
+    values += values.shift_elements_right::<4>(0);
+    values + values.shift_elements_right::<8>(0)
+}
+
+/// Like `transpose_words`, for a unit.
+#[inline(always)]
+pub fn load_rows<S: Simd>(simd: S, get_words: impl Fn(usize) -> [u32; 4]) -> [u32x16<S>; 4] {
+    let mut rows = [u32x16::splat(simd, 0); 4];
+    for (index, row) in rows.iter_mut().enumerate() {
+        let mut words = [u32x4::splat(simd, 0); 4];
+        for (offset, words) in words.iter_mut().enumerate() {
+            *words = u32x4::load_array(simd, get_words(4 * index + offset));
+        }
+        *row = words[0].combine(words[1]).combine(words[2].combine(words[3]));
+    }
+    let (low_even, low_odd) = rows[0].deinterleave(rows[1]);
+    let (high_even, high_odd) = rows[2].deinterleave(rows[3]);
+    let (first, third) = low_even.deinterleave(high_even);
+    let (second, fourth) = low_odd.deinterleave(high_odd);
+    [first, second, third, fourth]
+}
+
+/// Inverts `load_rows`: returns each lane of `columns` as four little-endian words.
+#[inline(always)]
+pub fn store_rows<S: Simd>(columns: [u32x16<S>; 4]) -> [[u8; 16]; UNIT_ROW_COUNT] {
+    let (low_even, high_even) = columns[0].interleave(columns[2]);
+    let (low_odd, high_odd) = columns[1].interleave(columns[3]);
+    let (first, second) = low_even.interleave(low_odd);
+    let (third, fourth) = high_even.interleave(high_odd);
+    bytemuck::must_cast([first.to_array(), second.to_array(), third.to_array(), fourth.to_array()])
 }

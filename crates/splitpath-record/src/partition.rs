@@ -43,6 +43,14 @@ impl PartitionSet {
             .is_some_and(|range| range.start <= partition)
     }
 
+    /// Returns the set's partitions in `bounds`, as ascending ranges.
+    #[inline]
+    pub fn iter_overlaps(&self, bounds: Range<u16>) -> impl Iterator<Item = Range<u16>> {
+        let ranges = self.0[self.0.partition_point(|range| range.end <= bounds.start)..].iter();
+        (ranges.take_while(move |range| range.start < bounds.end))
+            .map(move |range| range.start.max(bounds.start)..range.end.min(bounds.end))
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.combine_with(other, |left, right| left || right)
     }

@@ -96,10 +96,10 @@ fn any_mix_of_blocks_and_owners_equals_the_model() {
 fn forwarded_frames_are_small_and_hot_keys_are_still_combined() {
     let records = generate_flows(&mut Rng::with_seed(0), 40_000, 20);
     let blocks = &build_blocks(&records, 30_000)[&START_MS];
-    let [forwarded_bytes, decoded_bytes] = [64, usize::MAX].map(|min_group_count| {
+    let [forwarded_bytes, decoded_bytes] = [3072, usize::MAX].map(|min_record_count| {
         let mut scatter = Scatter::new(HASH_SEED)
             .combine_hot_keys(512)
-            .forward_blocks(min_group_count);
+            .forward_blocks(min_record_count);
         (blocks.iter()).for_each(|(tap, block)| scatter.add_block(*tap, block).unwrap());
         let frames = scatter.finish().unwrap().extract(&(0..4096).into()).concat();
         let mut input = JoinInput::default();
@@ -114,7 +114,7 @@ fn forwarded_frames_are_small_and_hot_keys_are_still_combined() {
 }
 
 #[test]
-fn an_owner_refuses_rows_that_are_not_in_the_group_of_their_key() {
+fn an_owner_refuses_rows_that_are_not_in_the_unit_of_their_key() {
     let records = generate_flows(&mut Rng::with_seed(0), 2000, 0);
     let (tap, block) = build_block(HASH_SEED, &records, false);
     let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);

@@ -1,168 +1,218 @@
-//! The layout of a block's rows.
+//! The layout of the rows of a [page](super::page).
 //!
-//! A group's rows are in *runs* of one address family, with one record each or with two. A run begins with its
-//! [kind](RUN_KIND_WIDTH), the code of its row count minus 1 and, for `KeyEncoding::Shared`, the key. A row has:
+//! A row has a value in each *column* of its shape. The page stores a `ColumnSpan` for each, and a row has only the bits
+//! that vary within the page. Numbers with a heavy tail have their bit length in a column, and their *mantissa*, which is
+//! their bits below the leading 1, in a bit stream. A *unit* of up to `UNIT_ROW_COUNT` rows is read and written as vectors:
 //!
-//! | field | bits |
+//! | part | content |
 //! |---|---|
-//! | for each record, the attributes index, and whether it has a server name | `attributes_width`; 1 if the block has names |
-//! | the side of a single record. A pair is in order of side | 1 |
-//! | the mantissa width of the first duration plus 1; the first start or end; that mantissa | `duration_length_width`; `time_width`; up to 18 |
-//! | the key: the code of the lower port, whether the second endpoint is inside, the higher port, the lower one if its code is 0 | 2, 1, 16, 16 |
-//! | the words of the inside address, then those of the outside one | their spans |
-//! | for a pair, the zigzag differences of the second start and duration | two codes |
-//! | for each record, the packets and the bytes | two codes |
+//! | word planes | for each 32 bits of the concatenated columns, one word for each row |
+//! | byte planes | the same for each 8 further bits |
+//! | bit planes | for each remaining bit, a 16-bit mask of the rows. A unit has one more byte plane instead if that is no larger |
+//! | excess | only with wide counters: a postcard list of `CounterExcess` |
+//! | ports | the 16-bit lower port of each row whose code is `EXPLICIT_PORT_CODE` |
+//! | mantissas | each row's duration plus 1 and, for a pair, its two differences; then each row's packets and bytes; then those of the second records |
 
-use super::bits::{CounterOrders, count_bits};
 use crate::PARTITION_COUNT;
-use serde::{Deserialize, Serialize};
+use crate::lanes::iter_bits;
+use crate::time::{INTERVAL_MS, SLICE_MS};
+use std::ops::Range;
 
-/// A group has at least this many records on average, and less than twice as many.
-const GROUP_RECORD_COUNT: usize = 48;
+pub const UNIT_ROW_COUNT: usize = 16;
+pub(super) const MAX_PAGE_UNIT_COUNT: usize = 16;
+pub(super) const MAX_PAGE_ROW_COUNT: usize = MAX_PAGE_UNIT_COUNT * UNIT_ROW_COUNT;
 pub(super) const PARTITION_BITS: u32 = PARTITION_COUNT.ilog2();
 
 /// The number of 64-bit words in both addresses of a key.
 pub(super) const IPV4_WORD_COUNT: usize = 1;
 pub(super) const IPV6_WORD_COUNT: usize = 4;
 
-/// 1 for IPv6, plus 2 for pairs, plus 4 times the `KeyEncoding`.
-pub(super) const RUN_KIND_WIDTH: u32 = 4;
-pub(super) const RUN_LENGTH_ORDER: u32 = 4;
-/// The lower port is stored as an index into this table, or as index 0 and an explicit port.
-pub(super) const COMMON_PORTS: [u16; 4] = [0, 443, 53, 80];
 pub(super) const MAX_ATTRIBUTES_WIDTH: u32 = 19;
-const MAX_TIME_WIDTH: u8 = 19;
-pub(super) const MAX_ORDER: u8 = 31;
-/// An upper bound of a row and of a run's header.
-pub(super) const MAX_ROW_BYTES: usize = 192;
+/// A counter's further bits are its excess.
+pub const NARROW_PACKET_WIDTH: u32 = 16;
+pub const NARROW_BYTE_WIDTH: u32 = 28;
+/// The bit lengths of a duration plus 1, and of the zigzag differences of a pair's starts and durations.
+pub(super) const MAX_TIME_LENGTHS: [u32; 3] = [
+    (INTERVAL_MS + 1).ilog2() + 1,
+    (2 * SLICE_MS).ilog2() + 1,
+    (2 * INTERVAL_MS).ilog2() + 1,
+];
+/// The mantissas of one row that are adjacent fit into a word at any bit offset.
+const _: () = assert!(MAX_TIME_LENGTHS[0] + MAX_TIME_LENGTHS[1] + MAX_TIME_LENGTHS[2] - 3 <= u64::BITS - 8);
+/// Added to the difference of two bit lengths.
+pub(super) const LENGTH_BIAS: u32 = 32;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum KeyEncoding {
-    /// The addresses have the spans of the layout.
-    Narrow,
-    Full,
-    /// All rows have the key in the run's header.
-    Shared,
+/// The codes of the lower port: an explicit port, each of `COMMON_PORTS`, and then every port.
+pub(super) const EXPLICIT_PORT_CODE: u32 = 0;
+pub(super) const COMMON_PORTS: [u32; 3] = [443, 53, 80];
+pub(super) const FIRST_LITERAL_PORT_CODE: u32 = 1 + COMMON_PORTS.len() as u32;
+
+/// The codes of a server name, beside 0 for none. Each `OWN_NAME_CODE` has a value in the block's column of names.
+pub(super) const OWN_NAME_CODE: u32 = 1;
+pub(super) const FIRST_RECORD_NAME_CODE: u32 = 2;
+
+/// The indexes of the columns, in stored order. A pair's records are in order of side.
+pub(super) mod column {
+    /// For the inside and the outside address, the most significant word first. IPv4 has only the last.
+    pub const ADDRESSES: [[usize; 4]; 2] = [[0, 1, 2, 3], [4, 5, 6, 7]];
+    /// Only the columns before this one have a shift.
+    pub const IS_INSIDE_SECOND: usize = 8;
+    pub const PORT_CODE: usize = 9;
+    pub const HIGH_PORT: usize = 10;
+    /// The first has the key's protocol.
+    pub const ATTRIBUTES: [usize; 2] = [11, 20];
+    /// The keys need no column from this one on.
+    pub const FIRST_OF_RECORDS: usize = TIME;
+    /// The first record's start or end, as an offset in the slice.
+    pub const TIME: usize = 12;
+    /// Only a single record has it.
+    pub const SIDE: usize = 13;
+    /// See `MAX_TIME_LENGTHS`.
+    pub const TIME_LENGTHS: [usize; 3] = [14, 18, 19];
+    pub const NAME_CODES: [usize; 2] = [15, 21];
+    /// The second is relative to the first.
+    pub const PACKET_LENGTHS: [usize; 2] = [16, 22];
+    /// Relative to the bit length of the record's packets.
+    pub const BYTE_LENGTHS: [usize; 2] = [17, 23];
+    pub const COUNT: usize = 24;
 }
 
-/// The bits of an address word that vary within a block. The others are those of `base`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct BitSpan {
-    pub base: u64,
-    pub shift: u8,
-    pub width: u8,
+/// The most word planes of a unit.
+pub(super) const MAX_PLANE_COUNT: usize = 14;
+
+/// The row and the record, as twice the former plus the latter, and the excess of its packets and of its bytes.
+pub(super) type CounterExcess = (u8, [u64; 2]);
+
+/// What all entries of a page have in common.
+#[derive(Clone, Copy, Default)]
+pub struct EntryShape {
+    pub is_ipv6: bool,
+    pub is_pair: bool,
 }
 
-impl BitSpan {
-    /// Returns the span of words that differ from `word` only in `varying_bits`.
-    pub const fn new(word: u64, varying_bits: u64) -> Self {
-        let shift = varying_bits.trailing_zeros() % u64::BITS;
-        let width = u64::BITS - (varying_bits >> shift).leading_zeros();
+impl EntryShape {
+    #[inline(always)]
+    pub fn get_record_count(self) -> usize {
+        1 + usize::from(self.is_pair)
+    }
+
+    /// Returns the indexes of the shape's columns, ascending.
+    #[inline(always)]
+    pub(super) fn iter_columns(self) -> impl Iterator<Item = usize> {
+        self.iter_columns_in(0..column::COUNT)
+    }
+
+    #[inline(always)]
+    pub(super) fn iter_columns_in(self, indexes: Range<usize>) -> impl Iterator<Item = usize> {
+        let ipv4_bits = 1 << column::ADDRESSES[0][3] | 1 << column::ADDRESSES[1][3];
+        let address_bits: u32 = if self.is_ipv6 { 0xff } else { ipv4_bits };
+        let record_bits = match self.is_pair {
+            true => (1 << column::COUNT) - 1 - (1 << column::SIDE),
+            false => (1 << column::TIME_LENGTHS[1]) - 1,
+        };
+        iter_bits(u64::from(address_bits | record_bits & !0xff) & ((1 << indexes.end) - (1 << indexes.start)))
+    }
+}
+
+/// A column's value is `base` plus its `width` stored bits, shifted left by `shift`.
+///
+/// It is encoded as a byte with the width and with a 2-bit index into `BASE_LENGTHS`, the shift if the column can have
+/// one, and the little-endian base.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ColumnSpan {
+    pub base: u32,
+    pub shift: u32,
+    pub width: u32,
+}
+
+const BASE_LENGTHS: [usize; 4] = [0, 1, 2, 4];
+const BASE_LENGTH_SHIFT: u32 = 6;
+
+impl ColumnSpan {
+    /// Returns the span of values from `min` to `max`, which differ only in `varying_bits`.
+    #[inline(always)]
+    pub fn new(column_index: usize, [min, max]: [u32; 2], varying_bits: u32) -> Self {
+        let shift = varying_bits.trailing_zeros() % u32::BITS * u32::from(column_index < column::IS_INSIDE_SECOND);
         Self {
-            base: word & !(!u64::MAX.unbounded_shl(width) << shift),
-            shift: shift as u8,
-            width: width as u8,
+            base: min,
+            shift,
+            width: u32::BITS - ((max - min) >> shift).leading_zeros(),
         }
     }
 
     #[inline(always)]
-    pub fn extract_bits(self, word: u64) -> u64 {
-        (word ^ self.base).wrapping_shr(self.shift.into())
+    pub fn write_to(self, column_index: usize, output: &mut Vec<u8>) {
+        let length_index = (u32::BITS - self.base.leading_zeros()).div_ceil(8).min(3);
+        output.push((self.width | length_index << BASE_LENGTH_SHIFT) as u8);
+        if column_index < column::IS_INSIDE_SECOND {
+            output.push(self.shift as u8);
+        }
+        let length = output.len() + BASE_LENGTHS[length_index as usize];
+        output.extend_from_slice(&self.base.to_le_bytes());
+        output.truncate(length);
     }
 
+    /// Inverts `write_to` at `offset` of `input`, and advances `offset`. The width can exceed a word.
     #[inline(always)]
-    pub fn restore_word(self, bits: u64) -> u64 {
-        bits.wrapping_shl(self.shift.into()) | self.base
-    }
-
-    fn is_within(self, word_width: u32) -> bool {
-        (u32::from(self.shift) + u32::from(self.width)).max(count_bits(self.base)) <= word_width
+    pub fn read_from(column_index: usize, input: &[u8], offset: &mut usize) -> Self {
+        let bits = u64::from_le_bytes(load_padded(input, *offset));
+        let has_shift = column_index < column::IS_INSIDE_SECOND;
+        let base_offset = 1 + usize::from(has_shift);
+        let base_length = BASE_LENGTHS[usize::from(bits as u8 >> BASE_LENGTH_SHIFT)];
+        *offset += base_offset + base_length;
+        Self {
+            base: ((bits >> (8 * base_offset)) % (1 << (8 * base_length))) as u32,
+            shift: (bits >> 8) as u32 % u32::BITS * u32::from(has_shift),
+            width: bits as u32 % (1 << BASE_LENGTH_SHIFT),
+        }
     }
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct AddressSpans {
-    pub ipv4: [BitSpan; 2],
-    pub ipv6: [BitSpan; IPV6_WORD_COUNT],
+/// The planes of a unit.
+#[derive(Clone, Copy)]
+pub(super) struct PlaneCounts {
+    pub word_count: usize,
+    pub byte_count: usize,
+    pub bit_count: usize,
 }
 
-impl AddressSpans {
-    pub const FULL: Self = Self {
-        ipv4: [BitSpan::new(0, u32::MAX as u64); _],
-        ipv6: [BitSpan::new(0, u64::MAX); _],
-    };
-}
-
-/// What a reader needs beside the dictionaries, for any groups of one block.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct RowLayout {
-    /// A group has 2 to the power of this many partitions.
-    pub(super) group_shift: u8,
-    pub(super) attributes_width: u8,
-    /// The size of a value in the column of server name indexes: 2 or 4, or 0 if the block has no names.
-    pub(super) name_index_bytes: u8,
-    /// A row's time is the end of its first record, not its start. It is stored relative to `time_base_ms`.
-    pub(super) is_time_end: bool,
-    pub(super) time_base_ms: u32,
-    pub(super) time_width: u8,
-    pub(super) duration_length_width: u8,
-    /// The orders of the codes of the start difference and the duration difference.
-    pub(super) difference_orders: [u8; 2],
-    /// The same for the packets, and for the bytes beyond the packets' mantissa width.
-    pub(super) counter_orders: CounterOrders,
-    pub(super) spans: AddressSpans,
-}
-
-impl RowLayout {
-    /// Returns the `group_shift` with which a block of `record_count` records is written.
-    pub fn choose_group_shift(record_count: usize) -> u32 {
-        PARTITION_BITS.saturating_sub((record_count / GROUP_RECORD_COUNT).max(1).ilog2())
-    }
-
-    /// Returns the number of low bits of a partition that do not affect its group.
+impl PlaneCounts {
+    /// Returns those of `row_count` rows with `row_width` bits each.
     #[inline(always)]
-    pub fn get_group_shift(&self) -> u32 {
-        self.group_shift.into()
-    }
-
-    pub fn count_groups(&self) -> usize {
-        usize::from(PARTITION_COUNT) >> self.group_shift
-    }
-
-    #[inline(always)]
-    pub fn get_name_index_bytes(&self) -> usize {
-        self.name_index_bytes.into()
-    }
-
-    /// No other method may be called unless this returns true.
-    pub fn is_valid(&self) -> bool {
-        let mut orders = self.difference_orders.into_iter().chain(self.counter_orders);
-        self.get_group_shift() <= PARTITION_BITS
-            && u32::from(self.attributes_width) <= MAX_ATTRIBUTES_WIDTH
-            && [0, 2, 4].contains(&self.name_index_bytes)
-            && self.time_width <= MAX_TIME_WIDTH
-            && self.duration_length_width <= 5
-            && orders.all(|order| order <= MAX_ORDER)
-            && self.spans.ipv4.iter().all(|span| span.is_within(u32::BITS))
-            && self.spans.ipv6.iter().all(|span| span.is_within(u64::BITS))
-    }
-
-    #[inline(always)]
-    pub(super) fn get_spans(&self, encoding: KeyEncoding) -> &AddressSpans {
-        match encoding {
-            KeyEncoding::Narrow => &self.spans,
-            _ => &AddressSpans::FULL,
+    pub fn new(row_width: u32, row_count: usize) -> Self {
+        let bit_count = (row_width % u8::BITS) as usize;
+        let is_rounded = bit_count * size_of::<u16>() >= row_count;
+        Self {
+            word_count: (row_width / u32::BITS) as usize,
+            byte_count: (row_width % u32::BITS / u8::BITS) as usize + usize::from(is_rounded),
+            bit_count: if is_rounded { 0 } else { bit_count },
         }
     }
 
-    /// A row's time is its start offset plus its duration masked with this.
     #[inline(always)]
-    pub(super) fn get_duration_mask(&self) -> u64 {
-        u64::from(self.is_time_end).wrapping_neg()
+    pub fn count_bytes(self, row_count: usize) -> usize {
+        (self.word_count * size_of::<u32>() + self.byte_count) * row_count + self.bit_count * size_of::<u16>()
     }
 }
 
-/// A flow key without its protocol, as a row stores it.
+/// Returns `N` bytes from `offset` of `input` on, with zeros for those past its end.
+#[inline(always)]
+pub(super) fn load_padded<const N: usize>(input: &[u8], offset: usize) -> [u8; N] {
+    #[cold]
+    #[inline(never)]
+    fn copy_rest<const N: usize>(rest: &[u8]) -> [u8; N] {
+        let mut padded = [0; N];
+        padded[..rest.len()].copy_from_slice(rest);
+        padded
+    }
+    let rest = input.get(offset..).unwrap_or_default();
+    match rest.first_chunk() {
+        Some(bytes) => *bytes,
+        None => copy_rest(rest),
+    }
+}
+
+/// A flow key without its protocol, as it is staged.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct StoredKey<const N: usize> {
     /// The lower port in the low half.
@@ -171,17 +221,4 @@ pub(super) struct StoredKey<const N: usize> {
     /// The inside address first, and the most significant word of each first. Two IPv4 addresses share a word, with the
     /// inside one in the low half.
     pub addresses: [u64; N],
-}
-
-/// Returns `value - base` as an unsigned (zigzag) number that is small when the difference is.
-#[inline(always)]
-pub(super) fn encode_difference(value: u64, base: u64) -> u64 {
-    let difference = value.wrapping_sub(base) as i64;
-    (difference << 1 ^ difference >> 63) as u64
-}
-
-/// Inverts `encode_difference`.
-#[inline(always)]
-pub(super) fn decode_difference(encoded: u64, base: u64) -> u64 {
-    base.wrapping_add(encoded >> 1 ^ (encoded & 1).wrapping_neg())
 }

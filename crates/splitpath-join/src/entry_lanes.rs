@@ -1,0 +1,123 @@
+//! Encodes the rows of a stripe as [entries](crate::entry). Vectors build their 16-byte *pieces*, which overlap in an entry.
+
+use crate::entry::{BYTE_COUNT_SHIFT, DURATION_SHIFT, IS_TCP, NARROW_RECORD_BYTES, SIDE_SHIFT, Shape};
+use crate::key::{FlowKey, IPV4_KEY_BYTES, IPV6_KEY_BYTES};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x16};
+use splitpath_record::lanes::store_rows;
+use splitpath_record::{MAX_STRIPE_UNIT_COUNT, RecordFields, RowColumns, UNIT_ROW_COUNT, protocol};
+
+const PIECE_BYTES: usize = 16;
+
+/// One piece of each row.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Pieces([[[u8; PIECE_BYTES]; UNIT_ROW_COUNT]; MAX_STRIPE_UNIT_COUNT]);
+
+impl Pieces {
+    #[inline(always)]
+    fn get_piece(&self, row_index: usize) -> &[u8; PIECE_BYTES] {
+        &self.0.as_flattened()[row_index]
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct EntryPieces {
+    /// The start of the entry. Its last two bytes are right only for IPv4, and only if the records were unpacked.
+    front: Pieces,
+    /// The first and the last bytes of what an IPv6 key has in addition.
+    ipv6: [Pieces; 2],
+    /// Each ends with its record.
+    records: [Pieces; 2],
+}
+
+/// Returns the words from the middle of `low` to the middle of `high`.
+#[inline(always)]
+fn join_halves<S: Simd>(low: u32x16<S>, high: u32x16<S>) -> u32x16<S> {
+    low >> u16::BITS | high << u16::BITS
+}
+
+#[inline(always)]
+fn count_units(rows: &RowColumns) -> usize {
+    rows.row_count.div_ceil(UNIT_ROW_COUNT).min(MAX_STRIPE_UNIT_COUNT)
+}
+
+impl EntryPieces {
+    /// Sets the shapes and the keys.
+    #[inline(never)]
+    pub fn encode_keys(&mut self, rows: &RowColumns) {
+        let shape = Shape::from_layout(rows.shape.is_ipv6, rows.shape.is_pair);
+        let [first, second] = &rows.addresses;
+        dispatch!(Level::new(), simd => for index in 0..count_units(rows) {
+            let (protocols, ports) = (rows.protocols.load_unit(simd, index), rows.ports.load_unit(simd, index));
+            let shapes = u32x16::splat(simd, shape.0.into());
+            let shapes = protocols.simd_eq(u32::from(protocol::TCP)).select(shapes | u32::from(IS_TCP), shapes);
+            let last_words = [first[3].load_unit(simd, index), second[3].load_unit(simd, index)];
+            self.front.0[index] = store_rows([
+                shapes | protocols << u8::BITS | ports << u16::BITS,
+                join_halves(ports, last_words[0]),
+                join_halves(last_words[0], last_words[1]),
+                join_halves(last_words[1], rows.records[0].attributes_indexes.load_unit(simd, index)),
+            ]);
+            if rows.shape.is_ipv6 {
+                let middle = [first[2].load_unit(simd, index), second[0].load_unit(simd, index)];
+                self.ipv6[0].0[index] =
+                    store_rows([first[0].load_unit(simd, index), first[1].load_unit(simd, index), middle[0], middle[1]]);
+                self.ipv6[1].0[index] =
+                    store_rows([middle[0], middle[1], second[1].load_unit(simd, index), second[2].load_unit(simd, index)]);
+            }
+        });
+    }
+
+    #[inline(never)]
+    pub fn encode_records(&mut self, rows: &RowColumns) {
+        for (pieces, records) in (self.records.iter_mut().zip(&rows.records)).take(rows.shape.get_record_count()) {
+            dispatch!(Level::new(), simd => for index in 0..count_units(rows) {
+                pieces.0[index] = store_rows(encode_fields(simd, records, index));
+            });
+        }
+    }
+
+    /// The row must have an IPv4 key.
+    #[inline(always)]
+    pub fn get_ipv4_key(&self, row_index: usize) -> FlowKey<'_> {
+        FlowKey::take_from(&mut &self.front.get_piece(row_index)[1..], false).expect("a piece has an IPv4 key")
+    }
+
+    /// Writes the shape and the key of a row. For IPv4, it also writes the two bytes after them.
+    #[inline(always)]
+    pub fn write_key(&self, is_ipv6: bool, row_index: usize, entry: &mut [u8]) {
+        entry[..PIECE_BYTES].copy_from_slice(self.front.get_piece(row_index));
+        if is_ipv6 {
+            entry[1 + IPV4_KEY_BYTES..][..PIECE_BYTES].copy_from_slice(self.ipv6[0].get_piece(row_index));
+            entry[1 + IPV6_KEY_BYTES - PIECE_BYTES..][..PIECE_BYTES].copy_from_slice(self.ipv6[1].get_piece(row_index));
+        }
+    }
+
+    /// `layout` is that of the rows, and `entry` has its length.
+    #[inline(always)]
+    pub fn write_entry(&self, layout: Shape, row_index: usize, entry: &mut [u8]) {
+        // Each piece replaces the unused start of the one after it.
+        for record_index in (0..layout.record_count()).rev() {
+            let end = layout.get_record_offset(record_index) + NARROW_RECORD_BYTES;
+            entry[end - PIECE_BYTES..end].copy_from_slice(self.records[record_index].get_piece(row_index));
+        }
+        self.write_key(layout.is_ipv6(), row_index, entry);
+    }
+}
+
+/// Inverts `NarrowFields::decode_lanes`, for one unit.
+#[inline(always)]
+fn encode_fields<S: Simd>(simd: S, records: &RecordFields, index: usize) -> [u32x16<S>; 4] {
+    const BYTE_COUNT_OFFSET: u32 = BYTE_COUNT_SHIFT - DURATION_SHIFT;
+    let byte_counts = records.byte_counts.load_unit(simd, index);
+    [
+        records.attributes_indexes.load_unit(simd, index) << u16::BITS,
+        records.server_name_indexes.load_unit(simd, index)
+            | records.start_offsets_ms.load_unit(simd, index) << u16::BITS,
+        records.durations_ms.load_unit(simd, index)
+            | records.sides.load_unit(simd, index) << (SIDE_SHIFT - DURATION_SHIFT)
+            | byte_counts << BYTE_COUNT_OFFSET,
+        byte_counts >> (u32::BITS - BYTE_COUNT_OFFSET) | records.packet_counts.load_unit(simd, index) << u16::BITS,
+    ]
+}
