@@ -86,3 +86,26 @@ tests:
           - exp_labels: {severity: warning, tap: paired}
             exp_annotations:
               summary: Tap paired no longer has a standby.
+  - interval: 1m
+    input_series:
+      - series: splitpath_alarm{kind="silent_link", tap="east", instance="a"}
+        values: _x5 1x15
+      - series: splitpath_alarm{kind="high_utilization", tap="west", instance="a"}
+        values: _x5 1x15
+      - series: splitpath_alarm{kind="high_utilization", tap="burst", instance="a"}
+        values: _x17 1x3
+    alert_rule_test:
+      - {eval_time: 4m, alertname: SplitpathSilentLink}
+      - eval_time: 5m
+        alertname: SplitpathSilentLink
+        exp_alerts:
+          - exp_labels: {severity: critical, tap: east}
+            exp_annotations:
+              summary: Link east has no records, although its tap is running.
+      - {eval_time: 9m, alertname: SplitpathHighUtilization}
+      - eval_time: 20m
+        alertname: SplitpathHighUtilization
+        exp_alerts:
+          - exp_labels: {severity: warning, tap: west}
+            exp_annotations:
+              summary: Link west uses at least 90% of its capacity.

@@ -89,6 +89,19 @@ groups:
         annotations:
           summary: An exporter of tap {{ $labels.tap }} has stopped sending.
 
+      - alert: SplitpathSilentLink
+        expr: max by (job, tap) (splitpath_alarm{kind="silent_link"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Link {{ $labels.tap }} has no records, although its tap is running.
+
+      - alert: SplitpathHighUtilization
+        expr: max by (job, tap) (splitpath_alarm{kind="high_utilization"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Link {{ $labels.tap }} uses at least 90% of its capacity.
+
       - alert: SplitpathLostInput
         expr: max by (job, tap) (splitpath_alarm{kind="lost_input"}) > 0
         labels: {severity: warning}

@@ -27,6 +27,7 @@ mod node_client;
 mod owner;
 mod preconnection;
 mod protocol;
+mod provisional;
 mod relay;
 mod rule_history;
 mod rules;
@@ -42,6 +43,7 @@ pub use coordinator::benchmark::plan_reads;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use exporters::{GetLinkProof, LinkEvidence};
 pub use interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};
+pub use provisional::{fetch_link_rates, fetch_provisional_traffic};
 pub use rules::{ChangeRules, DryRunResult, GetDryRun, GetRules};
 pub use status::{CorrectionStatus, EngineStatus, GetStatus, TapProgress, fetch_status};
 

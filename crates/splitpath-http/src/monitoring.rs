@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use futures::future::OptionFuture;
 use prometheus::core::Collector;
 use prometheus::{Counter, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use splitpath_archive::{HourQuery, VersionSelection};
@@ -20,6 +21,7 @@ use splitpath_node::zones::get_zone_status;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{AlarmKind, PartitionSet};
 use splitpath_report::output::format_variant;
+use splitpath_report::provisional::ProvisionalLink;
 use splitpath_report::range::{Dimension, RangeParameters, TrafficOptions, TrafficQuery};
 use splitpath_runtime::os::list_longest_polls;
 use std::time::Duration;
@@ -64,11 +66,11 @@ async fn serve_metrics(State(state): State<HttpState>) -> Result<impl IntoRespon
             metrics.add_alarm_metrics(&state, &status).await?;
             metrics.add_report_metrics(&state.node).await
         };
-        if let Err(error) = timeout(CLUSTER_METRICS_TIMEOUT, add_remaining)
-            .await
-            .map_err(Into::into)
-            .flatten()
-        {
+        let has_minutes = state.node.control.get_state().cluster_version >= 5;
+        let fetch_links = OptionFuture::from(has_minutes.then(|| splitpath_engine::fetch_link_rates(&state.client)));
+        let (result, links) = tokio::join!(timeout(CLUSTER_METRICS_TIMEOUT, add_remaining), fetch_links);
+        let links_result = links.map_or(Ok(()), |links| links.map(|links| metrics.add_link_metrics(&links)));
+        if let Err(error) = result.map_err(Into::into).flatten().and(links_result) {
             tracing::warn!("cannot collect the cluster's metrics: {error:#}");
         }
     }
@@ -419,6 +421,28 @@ impl Metrics {
             ["tap", "kind"],
             uncounted,
         );
+    }
+
+    /// A link whose rate is unknown has no sample, rather than 0.
+    fn add_link_metrics(&mut self, links: &[ProvisionalLink]) {
+        let iter_rates = || {
+            links
+                .iter()
+                .filter_map(|link| Some((link.link.as_str(), link.rate.as_ref()?)))
+        };
+        let byte_rates = iter_rates().flat_map(|(link, rate)| {
+            [
+                ("in", rate.in_bits_per_second),
+                ("out", rate.out_bits_per_second),
+                ("unknown", rate.unknown_bits_per_second),
+            ]
+            .map(|(direction, bits_per_second)| ([link, direction], bits_per_second as f64 / 8.0))
+        });
+        let help = "Provisional rate in the latest exported minute";
+        self.add_family("link_bytes_per_second", help, ["link", "direction"], byte_rates);
+        let ratios = iter_rates().filter_map(|(link, rate)| Some(([link], rate.utilization_percent? / 100.0)));
+        let help = "The rate of the busier direction, divided by the capacity";
+        self.add_family("link_utilization_ratio", help, ["link"], ratios);
     }
 
     async fn add_report_metrics(&mut self, node: &Node) -> Result<()> {

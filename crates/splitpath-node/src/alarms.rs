@@ -3,12 +3,15 @@
 use crate::certificates::{CertificateExpiries, EXPIRY_WARNING_MS};
 use crate::zones::ZoneStatus;
 use anyhow::Result;
+use futures::future::OptionFuture;
 use serde::Serialize;
 use splitpath_archive::{fetch_implausible_traffic, fetch_repair_alarms};
 use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
-use splitpath_engine::EngineStatus;
+use splitpath_engine::{EngineStatus, fetch_link_rates};
 use splitpath_record::time::format_time;
 use splitpath_record::{AlarmKind, AlarmSeverity};
+use splitpath_report::output::format_rate;
+use splitpath_report::provisional::{HIGH_UTILIZATION_PERCENT, LinkState, ProvisionalLink};
 use splitpath_state::ClusterState;
 use splitpath_storage::ReplicationStatus;
 
@@ -60,7 +63,11 @@ pub struct AlarmInput<'a> {
 impl AlarmInput<'_> {
     /// Adds the archive's conditions to those of this input, and returns all, the critical ones first.
     pub async fn fetch_alarms(&self, client: &ControlClient) -> Result<Vec<Alarm>> {
-        let (clock, repair_alarms, findings) = tokio::join!(biased; client.fetch_clock(), fetch_repair_alarms(client, self.state), fetch_implausible_traffic(client));
+        // Capacities and declared outages are link settings. A link whose rate is unknown raises no alarm.
+        let has_settings = self.state.cluster_version >= 5 && self.state.links.get_version() > 0;
+        let fetch_links = OptionFuture::from(has_settings.then(|| fetch_link_rates(client)));
+        let (clock, repair_alarms, findings, links) = tokio::join!(biased; client.fetch_clock(), fetch_repair_alarms(client, self.state), fetch_implausible_traffic(client), fetch_links);
+        let links = links.and_then(Result::ok).unwrap_or_default();
         // A lone node, as after a restore, has no cluster clock.
         let now_ms = clock.map_or_else(
             |_| client.environment().host.get_wall_time_ms(),
@@ -82,11 +89,15 @@ impl AlarmInput<'_> {
             .chain(self.iter_expiring_certificates(now_ms))
             .chain(self.iter_fencing_taps(now_ms))
             .chain(self.diagnostics.iter().flat_map(iter_input_alarms))
+            .chain(links.iter().filter_map(find_utilization_alarm))
             .chain(implausible.map(|traffic| Alarm {
                 tap: Some(traffic.link),
                 ..Alarm::new(traffic.kind, traffic.message)
             }))
             .collect();
+        for link in links.iter().filter(|link| link.state == LinkState::Outage) {
+            alarms.retain(|alarm| alarm.kind != AlarmKind::SilentLink || alarm.tap.as_ref() != Some(&link.link));
+        }
         // An active tap and its standby report the same conditions of their exporters.
         let mut messages = std::collections::BTreeSet::new();
         alarms.retain(|alarm| messages.insert(alarm.message.clone()));
@@ -193,6 +204,18 @@ impl AlarmInput<'_> {
     }
 }
 
+fn find_utilization_alarm(link: &ProvisionalLink) -> Option<Alarm> {
+    let rate = link.rate.as_ref()?;
+    let percent = (rate.utilization_percent).filter(|&percent| percent >= HIGH_UTILIZATION_PERCENT)?;
+    let cause = format!(
+        "the link used {percent:.0}% of its capacity of {} in the minute from {}; move traffic, or correct the capacity \
+         with `splitpath links set-capacity`",
+        format_rate(link.capacity_bits_per_second?.into()),
+        rate.time
+    );
+    Some(Alarm::for_tap(AlarmKind::HighUtilization, &link.link, &cause))
+}
+
 fn iter_input_alarms(report: &DiagnosticsReport) -> impl Iterator<Item = Alarm> {
     let is_active = report.is_running && matches!(report.role, ProcessRole::Writer(_));
     let quiet_exporters = report.diagnostics.exporters.iter().filter_map(|exporter| {
@@ -207,7 +230,7 @@ fn iter_input_alarms(report: &DiagnosticsReport) -> impl Iterator<Item = Alarm> 
         Some((AlarmKind::QuietExporter, cause))
     });
     (report.diagnostics.alarms.iter().cloned().chain(quiet_exporters))
-        .filter(move |(kind, _)| is_active || *kind != AlarmKind::QuietExporter)
+        .filter(move |(kind, _)| is_active || !matches!(kind, AlarmKind::QuietExporter | AlarmKind::SilentLink))
         .map(|(kind, cause)| Alarm::for_tap(kind, &report.tap, &cause))
 }
 

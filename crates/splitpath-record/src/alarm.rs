@@ -38,6 +38,9 @@ pub enum AlarmKind {
     CounterMismatch,
     /// A tap cannot poll the interface counters of a link.
     UnreadCounters,
+    /// A link's records have stopped while its live tap is running. Taps send it from cluster version 5 on.
+    SilentLink,
+    HighUtilization,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -54,6 +57,7 @@ impl AlarmKind {
     pub fn get_severity(self) -> AlarmSeverity {
         match self {
             Self::QuietExporter
+            | Self::SilentLink
             | Self::FencingTaps
             | Self::ImpossibleRecord
             | Self::StalledTap

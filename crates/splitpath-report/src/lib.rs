@@ -20,6 +20,7 @@ mod legacy;
 mod link_overview;
 pub mod output;
 mod plausibility;
+pub mod provisional;
 pub mod range;
 mod rollup;
 mod run;

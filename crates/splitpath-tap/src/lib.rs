@@ -31,6 +31,7 @@ mod saved_pieces;
 mod seal;
 mod sender;
 mod sibling_links;
+mod silence;
 mod standby;
 mod watermark;
 mod window;

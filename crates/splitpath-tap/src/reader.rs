@@ -9,6 +9,7 @@ use crate::future_records::FutureRecordFilter;
 use crate::lateness::find_risen_lateness;
 use crate::ledger::{RequestSlot, describe_ledger};
 use crate::pending_evidence::{PendingEvidence, split_evidence};
+use crate::silence::SilenceDetector;
 use crate::watermark::{WatermarkBound, check_final_watermark};
 use crate::window::PendingBatch;
 use anyhow::Result;
@@ -55,6 +56,8 @@ struct SourceState {
     is_batch_complete: bool,
     extra_delay: ExtraDelay,
     future_records: FutureRecordFilter,
+    /// `None` unless the source receives a stream of records.
+    silence: Option<SilenceDetector>,
     /// By how much the cluster's clock has lowered the last watermark of a live source.
     clock_delay_ms: u64,
     cluster_version: u8,
@@ -76,6 +79,7 @@ struct BatchLimits {
     watermark_bound: WatermarkBound,
     /// A live source also finishes at a shutdown, which its late records still follow.
     is_live: bool,
+    wall_time_ms: u64,
 }
 
 impl SourceState {
@@ -130,6 +134,8 @@ impl SourceState {
         let mut diagnostics = self.source.get_diagnostics();
         diagnostics.extra_delay_ms = self.extra_delay.get_delay_ms();
         diagnostics.alarms.extend(self.future_records.get_alarm());
+        let silence = self.silence.as_ref().filter(|_| self.cluster_version >= 5);
+        diagnostics.alarms.extend(silence.and_then(SilenceDetector::get_alarm));
         if let minutes @ 1.. = self.clock_delay_ms / 60_000 {
             let message = format!(
                 "the cluster's clock, which is the median of the nodes' clocks, is {minutes} min behind this tap's \
@@ -174,6 +180,9 @@ impl SourceState {
             batch.header.totals.gaps_ms = SequenceSet::default();
             batch.convert_to_block_version_4();
         }
+        if let Some(silence) = &mut self.silence {
+            silence.add_batch(!batch.header.blocks.is_empty(), Instant::now(), limits.wall_time_ms);
+        }
         if !is_final {
             self.extra_delay
                 .add_batch(&batch.header.blocks, watermark_ms, batch.header.watermark_ms);
@@ -216,6 +225,7 @@ impl SourceReader {
                 builder: BatchBuilder::resume_after(&resume_point),
                 extra_delay: ExtraDelay::default(),
                 future_records: FutureRecordFilter::default(),
+                silence: None,
                 clock_delay_ms: 0,
                 cluster_version: 0,
                 pending_evidence: PendingEvidence::default(),
@@ -377,7 +387,9 @@ impl SourceReader {
         let follows_clock = config.is_live || config.event_time_schedule.is_some();
         let max_delay_ms = if follows_clock { config.max_extra_delay_ms } else { 0 };
         self.input.lock().extra_delay = ExtraDelay::resume_from(&position, max_delay_ms);
+        let silence = config.is_live.then(|| SilenceDetector::new(config.name.clone()));
         self.access_input(move |input| {
+            input.silence = silence.filter(|_| input.source.has_spool());
             input
                 .source
                 .resume_from(&get_source_position(&position), watermark_ms)?;
@@ -576,9 +588,9 @@ impl SourceReader {
                     has_live_tap: self.has_live_tap,
                 },
                 is_live: config.is_live,
+                wall_time_ms: self.host.get_wall_time_ms(),
             };
             let clock = *self.clock.borrow();
-            let wall_time_ms = self.host.get_wall_time_ms();
             let sequence = self.sent_batch_count;
             let undecided_ms = undecided_ms.clone();
             let read_once = move |input: &mut SourceState| {
@@ -586,7 +598,7 @@ impl SourceReader {
                 if let Some(clock) = clock {
                     input.source.set_cluster_time(clock.get_time_ms());
                     if limits.is_live {
-                        let now_ms = clock.get_time_ms().max(wall_time_ms);
+                        let now_ms = clock.get_time_ms().max(limits.wall_time_ms);
                         input.future_records.set_time(now_ms, &mut input.builder);
                     }
                 }

@@ -14,12 +14,14 @@ mod late_arrival;
 mod legacy_defects;
 mod legacy_losses;
 mod losses;
+mod minute_cache;
 mod open_sums;
 mod overload;
 mod planner;
 mod polling;
 mod prefetch_pace;
 mod proof;
+mod provisional;
 mod publication_plan;
 mod publisher;
 mod reads;
@@ -37,6 +39,7 @@ pub(crate) mod withdrawal;
 
 use crate::exporters::GetLinkProof;
 use crate::protocol::ListCopies;
+use crate::provisional::GetProvisionalTraffic;
 use crate::rules::GetDryRun;
 use crate::services::Services;
 use crate::status::GetStatus;
@@ -54,6 +57,7 @@ struct Coordinator {
     /// long one.
     publication_lock: Mutex<()>,
     refusals: parking_lot::Mutex<refusals::RefusalDetector>,
+    minute_cache: minute_cache::MinuteCache,
     proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
     counter_status: parking_lot::Mutex<interface_counters::CounterStatus>,
@@ -67,6 +71,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
         refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
+        minute_cache: Default::default(),
         proofs: Default::default(),
         clock: Default::default(),
         counter_status: Default::default(),
@@ -78,6 +83,10 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     interface_counters::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header));
+    let handle = coordinator.clone();
+    router.register_body_handler(move |request: Request<GetProvisionalTraffic>| {
+        handle.clone().serve_provisional_traffic(request.header)
+    });
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     let handle = coordinator.clone();
@@ -98,6 +107,7 @@ impl Coordinator {
     async fn coordinate_tracks(self: Arc<Self>) {
         loop {
             self.inventories.send_replace(Inventories::default());
+            self.minute_cache.lock().clear();
             tokio::select! {
                 biased;
                 () = self.poll_nodes() => {}

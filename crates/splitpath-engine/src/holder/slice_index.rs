@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// Bounds the memory of a page. One batch of sparse input has thousands of blocks.
-const MAX_PAGE_BLOCK_COUNT: u64 = 1 << 15;
+pub(super) const MAX_PAGE_BLOCK_COUNT: u64 = 1 << 15;
 /// A page ends before the first batch after this many slices, and leaves out the time after them.
 const MAX_PAGE_SLICE_COUNT: usize = 1 << 15;
 /// A page also ends before the first batch after this many additions to its slices, which bounds its CPU time.

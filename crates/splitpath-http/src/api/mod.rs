@@ -72,6 +72,7 @@ pub fn build_routes(memory_budget: MemoryBudget, large_query_count: usize) -> Ro
                 .routes(routes!(ranges::get_traffic))
                 .route_layer(create_admission()),
         )
+        .routes(routes!(ranges::get_provisional_traffic))
         .routes(routes!(ranges::get_breakdown))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))

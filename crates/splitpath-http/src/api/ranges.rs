@@ -7,11 +7,12 @@ use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
 use splitpath_breakdown::{Breakdown, BreakdownOptions};
-use splitpath_engine::BreakdownQuery;
+use splitpath_engine::{BreakdownQuery, fetch_provisional_traffic};
 use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery};
 use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
+use splitpath_report::provisional::{ProvisionalOptions, ProvisionalTraffic};
 use splitpath_report::range::{
     RangeParameters, Reconciliation, ReconciliationOptions, ReconciliationQuery, Statement, StatementOptions,
     StatementQuery, TrafficOptions, TrafficQuery, TrafficReport,
@@ -39,6 +40,18 @@ pub async fn get_traffic(
             state.node.archive.run_query(TrafficQuery { range, options }).await?,
         )
         .await
+}
+
+/// Each link's recent traffic and current rate, from its tap's saved counters. It can change, and is never billed
+#[utoipa::path(get, path = "/api/v1/traffic/provisional", params(ProvisionalOptions, OutputParameters),
+    responses((status = OK, body = ProvisionalTraffic), ApiError))]
+pub async fn get_provisional_traffic(
+    State(state): State<HttpState>,
+    Query(options): Query<ProvisionalOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let traffic = fetch_provisional_traffic(&state.client, options).await?;
+    output.build_response(&state, "provisional-traffic", traffic).await
 }
 
 /// The 95th percentile, utilisation and busy hour of each link and group

@@ -4,6 +4,7 @@ mod coverage;
 mod history;
 mod hours;
 mod links;
+mod provisional;
 mod reconciliation;
 mod sheet;
 mod statement;

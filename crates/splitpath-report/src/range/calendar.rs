@@ -6,7 +6,9 @@ use jiff::civil::{Date, DateTime, ISOWeekDate};
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
+use splitpath_record::time::{
+    DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, MINUTE_MS, align_down, format_time,
+};
 
 use super::QueryError;
 
@@ -205,13 +207,17 @@ pub enum Step {
     Day,
     Week,
     Month,
+    /// Only for provisional traffic
+    #[value(name = "1m")]
+    #[serde(rename = "1m")]
+    Minute,
 }
 
-/// A non-empty range of whole 5-minute intervals, and the zone in which it is divided and displayed.
+/// A non-empty range of whole 5-minute intervals, or minutes if it is provisional, and the zone in which it is divided and displayed.
 #[derive(Clone, Debug)]
 pub struct TimeRange {
     pub time_ms: Range<u64>,
-    zone: TimeZone,
+    pub(crate) zone: TimeZone,
 }
 
 impl TimeRange {
@@ -244,8 +250,9 @@ impl TimeRange {
     fn find_next_start(&self, time_ms: u64, step: Step) -> Option<u64> {
         let local = self.zone.to_datetime(convert_to_timestamp(time_ms));
         let (first_day, length) = match step {
+            Step::Minute => return Some(time_ms + MINUTE_MS),
             Step::Interval => return Some(time_ms + INTERVAL_MS),
-            Step::Hour => return Some(time_ms + HOUR_MS - local.minute() as u64 * 60_000),
+            Step::Hour => return Some(time_ms + HOUR_MS - local.minute() as u64 * MINUTE_MS),
             Step::Day => (local.date(), 1.day()),
             Step::Week => (local.date(), (7 - local.weekday().to_monday_zero_offset()).days()),
             Step::Month => (local.date().first_of_month(), 1.month()),

@@ -116,6 +116,11 @@ impl RangeQuery for TrafficQuery {
     }
 
     fn create_aggregator(self, context: RangeContext) -> Result<TrafficAggregator, QueryError> {
+        if self.options.step == Some(Step::Minute) {
+            return Err(QueryError(
+                "only provisional traffic has the step 1m: add --provisional, or use 5m".into(),
+            ));
+        }
         let collector = CoverageCollector::new(context, self.options.link.as_deref())?;
         Ok(TrafficAggregator {
             groups: TrafficGroups::new(self.options, &collector.context),

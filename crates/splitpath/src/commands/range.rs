@@ -3,11 +3,12 @@
 use anyhow::{Context, Result};
 use splitpath_archive::fetch_result;
 use splitpath_breakdown::BreakdownOptions;
-use splitpath_engine::BreakdownQuery;
+use splitpath_engine::{BreakdownQuery, fetch_provisional_traffic};
 use splitpath_planning::billing::AnnotatedStatementQuery;
 use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
+use splitpath_report::provisional::ProvisionalOptions;
 use splitpath_report::range::{
     RangeParameters, ReconciliationOptions, ReconciliationQuery, StatementOptions, StatementQuery, TrafficOptions,
     TrafficQuery,
@@ -30,7 +31,25 @@ pub struct Arguments<Options: clap::Args> {
     options: Options,
 }
 
-pub type TrafficArguments = Arguments<TrafficOptions>;
+#[derive(clap::Args)]
+pub struct TrafficSelection {
+    #[command(flatten)]
+    options: TrafficOptions,
+    /// Show what the taps have saved so far, without waiting for the hour's report. It is never billed. The default
+    /// grouping is link, direction and label
+    #[arg(long, help_heading = "Provisional traffic")]
+    provisional: bool,
+    /// The time before now, up to 6h. Default: 30m
+    #[arg(
+        long,
+        value_name = "DURATION",
+        requires = "provisional",
+        help_heading = "Provisional traffic"
+    )]
+    last: Option<String>,
+}
+
+pub type TrafficArguments = Arguments<TrafficSelection>;
 pub type StatementArguments = Arguments<StatementOptions>;
 pub type CapacityArguments = Arguments<CapacityOptions>;
 pub type ComparisonArguments = Arguments<ComparisonOptions>;
@@ -56,6 +75,15 @@ pub async fn print_traffic(
         options,
     }: TrafficArguments,
 ) -> Result<()> {
+    let TrafficSelection {
+        options,
+        provisional,
+        last,
+    } = options;
+    if provisional {
+        let options = ProvisionalOptions::from_arguments(last, range, options)?;
+        return output.write_report(&fetch_provisional_traffic(&cluster.connect()?, options).await?);
+    }
     output.write_report(&fetch_result(&cluster.connect()?, TrafficQuery { range, options }).await?)
 }
 
