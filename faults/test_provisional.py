@@ -129,7 +129,9 @@ def test_complete_time_equals_version_1_across_failover_restart_and_takeover(clu
     assert sum_rows(answers[-1], *columns, "label") == sum_rows(published, *columns, "label")
     complete_times = set()
     for answer in answers:
-        bounds = {link["link"]: parse_time(link["complete_until"]) for link in answer["links"] if link["complete_until"]}
+        bounds = {
+            link["link"]: parse_time(link["complete_until"]) for link in answer["links"] if link["complete_until"]
+        }
         complete_times.update(bounds.values())
         actual, expected = (
             {key: value for key, value in sum_rows(traffic, *columns).items() if key[0] < bounds.get(key[1], 0)}
@@ -160,7 +162,7 @@ def test_counters_wait_for_no_other_tap_and_labels_follow_the_join(cluster):
     cluster.publish_hours()
     labels = sum_rows(query_provisional(cluster, *RANGE, "--group-by", "label"), "label")
     assert labels == {("video",): 2**62 + 6000, ("unclassified-one-sided",): 7}
-    assert not cluster.query_json("status")["alarms"]
+    assert [alarm["kind"] for alarm in cluster.query_json("status")["conditions"]] == ["impossible_record"]
 
 
 def test_open_hour_has_labels_as_far_as_the_join_has_come(cluster):
@@ -218,11 +220,11 @@ def test_invalid_query_is_refused_with_its_cause(cluster):
     assert "only provisional" in cluster.run_command("traffic", "--step", "1m", check=False).stderr
 
 
-def start_prometheus(cluster):
+def start_prometheus(cluster, interval="5s"):
     """Returns a function that evaluates a query, and returns the value of each series by its labels."""
     targets = [get_http_address(cluster, index) for index in (1, 2, 3)]
     config = {
-        "global": {"scrape_interval": "5s", "evaluation_interval": "5s"},
+        "global": {"scrape_interval": interval, "evaluation_interval": interval},
         "rule_files": [str(RULES_PATH)],
         "scrape_configs": [{"job_name": "splitpath", "static_configs": [{"targets": targets}]}],
     }

@@ -144,6 +144,11 @@ def test_link_is_pending_until_a_reissued_credential_covers_it(cluster):
     assert stop_and_count_bytes(cluster, tap, "a", "b")["b"] > 0
 
 
+def test_credential_of_cluster_up_lacks_no_link(cluster):
+    cluster.start_nodes()
+    assert "credential" not in apply_links(cluster, format_links(a=[11], b=[12])).stderr
+
+
 def test_pending_link_delays_no_report(cluster):
     cluster.start_nodes()
     apply_links(cluster, "[link.b]\ninterfaces = [{ index = 12 }]")
@@ -168,7 +173,7 @@ def test_interfaces_are_listed_and_selected_by_name_without_being_counted(cluste
         return {row["interface"]: (row["name"], row["in_rate"]) for row in cluster.query_json("exporters", "list")}
 
     cluster.wait_until(lambda: get_rows().get("11") == ("Te0/1.200", 8800), "the rate")
-    assert get_rows()["40"] == ("Te0/4", None)
+    assert get_rows()["40"] == ("Te0/4", None) and "Te0/1.200" in cluster.run_command("status").stdout
     apply_links(cluster, '[link.a]\ninterfaces = [{ exporter = "127.0.0.1", name = "Te0/1.200" }]')
     assert 'name = "Te0/1.200", index = 11' in cluster.run_command("links", "export").stdout
     cluster.wait_until(lambda: not get_rows().get("11", (None, None))[1], "the new mapping")

@@ -12,7 +12,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes,packets,tcp_flags,direction,role,\
+pub(crate) const HEADER: &str = "start,end,protocol,src_ip,dst_ip,src_port,dst_port,bytes,packets,tcp_flags,direction,role,\
                       inspected,app_protocol,server_name,content_type\n";
 /// Rows are sorted by `start` in groups of about this many.
 const GROUP_RECORD_COUNT: usize = 16_384;
@@ -152,7 +152,7 @@ fn write_sorted_rows(
 }
 
 /// The generated evidence has no character that needs quoting.
-fn append_row(text: &mut Vec<u8>, record: &Record) {
+pub(crate) fn append_row(text: &mut Vec<u8>, record: &Record) {
     let append_numbers = |text: &mut Vec<u8>, numbers: &[u64]| {
         for &number in numbers {
             text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());

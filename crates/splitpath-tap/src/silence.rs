@@ -137,9 +137,9 @@ mod tests {
 
     #[test]
     fn start_up_and_a_paused_tap_are_no_silence() {
-        assert_eq!(list_alarm_seconds(0..900, |second| second >= 590), []);
+        assert!(list_alarm_seconds(0..900, |second| second >= 590).is_empty());
         assert_eq!(list_alarm_seconds(0..900, |_| false), [600]);
-        assert_eq!(list_alarm_seconds((0..100).chain(800..900), |second| second != 800), []);
+        assert!(list_alarm_seconds((0..100).chain(800..900), |second| second != 800).is_empty());
     }
 
     #[test]

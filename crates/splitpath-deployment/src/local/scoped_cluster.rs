@@ -17,7 +17,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Child;
+use tokio::process::{Child, ChildStdin};
 use tokio::time::{Instant, sleep};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -118,6 +118,18 @@ impl LocalCluster<'_> {
         };
         try_join_all(self.taps.iter_mut().zip(taps).map(wait_for_tap)).await?;
         Ok(())
+    }
+
+    /// Starts a live tap that runs until the cluster stops or `run_taps` is called, and returns its standard input.
+    pub fn start_piped_tap(&mut self, name: &str, arguments: &[OsString]) -> Result<ChildStdin> {
+        let mut command = build_command(Lifetime::Attached)?;
+        command
+            .args(["tap", "--stdin", &format!("--name={name}")])
+            .args(arguments);
+        command.arg("--cluster").arg(self.layout.get_client_path());
+        let tap = command.stdin(Stdio::piped()).spawn();
+        let tap = self.taps.push_mut(tap.context("cannot start a tap process")?);
+        tap.stdin.take().context("the tap has no input pipe")
     }
 
     /// Waits until the published reports include every saved record, and no correction is pending.

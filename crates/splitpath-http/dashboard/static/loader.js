@@ -16,6 +16,7 @@ export const loaded = { pageName: "", isLoading: true };
 let pendingLoad;
 /** The versions of the cluster's data when the newest load began. */
 let loadedDataVersions = "";
+let loadStartedAtMs = 0;
 
 /** @returns {string} */
 function getDataVersions() {
@@ -28,6 +29,7 @@ export function loadPage() {
   const page = findPage();
   const isReload = !loaded.isLoading && !loaded.error;
   loadedDataVersions = getDataVersions();
+  loadStartedAtMs = performance.now();
   /** @type {(result: {view?: View, error?: Error, reloadError?: Error}) => void} */
   const storeResult = (result) => {
     if (pendingLoad !== load) return;
@@ -51,7 +53,9 @@ export function loadPage() {
 export function isStale() {
   if (pendingLoad) return false;
   const canRetry = loaded.reloadError || (loaded.error && !(loaded.error instanceof InvalidRequestError));
-  return Boolean(findPage().showsStatus || (!health.error && (canRetry || loadedDataVersions !== getDataVersions())));
+  const { showsStatus, reloadIntervalMs = Infinity } = findPage();
+  const isDue = !loaded.error && performance.now() - loadStartedAtMs >= reloadIntervalMs;
+  return Boolean(showsStatus || (!health.error && (canRetry || isDue || loadedDataVersions !== getDataVersions())));
 }
 
 /** @type {(name: string, format: string) => Promise<void>} */

@@ -11,6 +11,7 @@ import { loadDispute } from "./pages/dispute.js";
 import { loadHour } from "./pages/hour.js";
 import { loadHours } from "./pages/hours.js";
 import { loadLinks } from "./pages/links.js";
+import { createLiveControls, loadLive } from "./pages/live.js";
 import { loadSettings } from "./pages/settings.js";
 import { loadTraffic } from "./pages/traffic.js";
 import { createRangeControls } from "./range.js";
@@ -25,6 +26,7 @@ import { getRoute } from "./route.js";
  * @property {() => Child[]} [createControls] The controls that it has before its first result.
  * @property {boolean} [needsReports] Whether it fails until the first hour is published.
  * @property {boolean} [showsStatus] Whether it changes with every status.
+ * @property {number} [reloadIntervalMs] Set if it changes without a new publication.
  */
 
 /** @type {Page[]} */
@@ -38,6 +40,7 @@ export const PAGES = [
     needsReports: true,
     parent: "traffic",
   },
+  { name: "live", title: "Live", load: loadLive, createControls: createLiveControls, reloadIntervalMs: 8000 },
   {
     name: "changes",
     title: "What changed",

@@ -29,7 +29,7 @@ import {
 before(() => cluster.startNodes());
 
 test("every page renders before anything is published", async () => {
-  for (const fragment of ["traffic", "links", "hours", "cluster"]) {
+  for (const fragment of ["traffic", "live", "links", "hours", "cluster"]) {
     await openPage(fragment);
     await page.getByText(/No tap has sent records yet.*splitpath tap/).waitFor();
     assert.doesNotMatch(await page.locator("main").innerText(), /cannot be shown|Incomplete|bit\/s|0 links/);

@@ -14,7 +14,7 @@ interface TapStatus {
     bytes: bigint;
     quiet_seconds: number | null;
     counted_from: string | null;
-    interfaces: { interface: string; link: string | null; in_bytes: bigint; out_bytes: bigint }[];
+    interfaces: { interface: string; name: string | null; link: string | null; in_bytes: bigint; out_bytes: bigint }[];
   }[];
 }
 

@@ -124,6 +124,13 @@ fn check_credentials(
         return Ok(());
     }
     let mut certificates = AuthorityDirectory::new(path).list_certificates()?;
+    // As after `cluster up`, whose taps use the admin's credential. That covers every link.
+    if certificates
+        .iter()
+        .all(|issued| issued.peer.list_tap_links().is_empty())
+    {
+        return Ok(());
+    }
     certificates.retain(|issued| issued.expiry_ms > now_ms && !state.credentials.revoked_ids.contains(&issued.id));
     for (tap, links) in links_by_tap {
         let issued = certificates
@@ -140,9 +147,10 @@ fn check_credentials(
                 names if names.is_empty() => names,
                 names => format!(" --extra-links {names}"),
             };
-            let subject = newest.map_or(format!("Tap {tap:?} has no credential for"), |issued| {
-                format!("The credential {:.12} of tap {tap:?} lacks", issued.id)
-            });
+            let subject = newest.map_or(
+                format!("Unless it uses an admin's, tap {tap:?} has no credential for"),
+                |issued| format!("The credential {:.12} of tap {tap:?} lacks", issued.id),
+            );
             eprintln!(
                 "{subject} the links {missing:?}, which stay pending. Replace its file, without a restart: \
                  `splitpath credential issue --role tap --name {tap}{option} --output PEM_FILE`"

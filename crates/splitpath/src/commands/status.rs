@@ -83,7 +83,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
         rows.push(
             [
                 &names[..],
-                &[const { Value::Empty }; 4],
+                &[const { Value::Empty }; 5],
                 &[Value::Bytes(exporter.bytes.cast_signed()), quiet, counted_from.clone()],
             ]
             .concat(),
@@ -91,6 +91,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
         rows.extend(exporter.interfaces.iter().map(|interface| {
             let mapping = [
                 Value::from(&interface.interface),
+                interface.name.as_ref().map_or(Value::Empty, Value::from),
                 interface.link.as_ref().map_or(Value::Empty, Value::from),
             ];
             let bytes = [interface.in_bytes, interface.out_bytes].map(|bytes| Value::Bytes(bytes.cast_signed()));
@@ -109,6 +110,7 @@ fn build_exporter_sheet(status: &ClusterStatus) -> Sheet {
             "tap",
             "exporter",
             "interface",
+            "name",
             "link",
             "in",
             "out",

@@ -1,6 +1,6 @@
 //! `splitpath demo`.
 
-use crate::support::{Process, build_command, count_processes, expect_failure};
+use crate::support::{Process, build_command, count_processes, expect_failure, expect_success, wait_until};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Write, read_to_string};
 use std::net::TcpStream;
@@ -53,6 +53,18 @@ fn demo_prints_a_corrected_day_and_serves_the_dashboard_until_interrupted() {
     )
     .unwrap();
     assert!(read_to_string(connection).unwrap().contains("<title>splitpath</title>"));
+    let client_path = output.split("SPLITPATH_CLUSTER=").nth(1).unwrap();
+    wait_until(|| {
+        let mut query = build_command("traffic --provisional --format json --cluster");
+        let traffic: serde_json::Value = serde_json::from_str(&expect_success(query.arg(client_path))).unwrap();
+        let [links, rows] = ["links", "rows"].map(|name| traffic[name].as_array().unwrap());
+        let is_live = |link: &&serde_json::Value| {
+            link["state"] == "live" && link["rate"]["in_bits_per_second"].as_u64() > Some(0)
+        };
+        (links.iter().filter(is_live).count() == 4 && rows.iter().any(|row| row["label"] == "video-streaming"))
+            .then_some(())
+            .ok_or(format!("the links are {links:?}"))
+    });
     demo.send_signal(Signal::INT);
     demo.wait_for_success();
     assert_eq!(

@@ -67,6 +67,7 @@ function createExporterSection(taps) {
   ]);
   const interfaceTable = createTable(interfaces, [
     { title: "Interface", isText: true, render: (row) => `${row.exporter}/${row.interface}` },
+    { title: "Name", isText: true, render: (row) => row.name ?? "–" },
     { title: "Link", isText: true, render: (row) => row.link ?? "not mapped" },
     { title: "In", render: (row) => formatBytes(row.in_bytes) },
     { title: "Out", render: (row) => formatBytes(row.out_bytes) },

@@ -1,5 +1,6 @@
 //! `splitpath demo`: a day of synthetic traffic, with an overload and a correction, through a real local cluster.
 
+mod live;
 mod planning;
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +20,6 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// The group and the capacity in Gbit/s of each link.
 const LINKS: [(&str, u64); 4] = [
@@ -37,8 +37,6 @@ const OVERLOAD_HOURS: Range<u64> = 17..19;
 const LATE_TAP_INDEX: usize = 1;
 /// The late tap sends the records of this part of the day after all hours are published.
 const LATE_PERIOD_MS: Range<u64> = 14 * HOUR_MS + 2 * INTERVAL_MS..14 * HOUR_MS + 6 * INTERVAL_MS;
-/// Below the time after which an unchanged watermark raises an alarm.
-const WATERMARK_INTERVAL: Duration = Duration::from_mins(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -255,24 +253,26 @@ async fn print_breakdown(cluster: &LocalCluster<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Advances the watermarks until an error occurs, as the taps of idle links do.
-async fn advance_watermarks(cluster: &mut LocalCluster<'_>, trace: &Trace) -> Result<()> {
-    let mut watermark_ms = trace.get_final_watermark_ms();
-    loop {
-        tokio::time::sleep(WATERMARK_INTERVAL).await;
-        watermark_ms += 1000;
-        let arguments = vec![format!("--until={watermark_ms}").into(), "--allow-future".into()];
-        cluster
-            .run_taps(&Vec::from_iter(
-                trace.tap_names().iter().map(|name| (name.clone(), arguments.clone())),
-            ))
-            .await?;
-    }
-}
-
-async fn serve_dashboard(cluster: &mut LocalCluster<'_>, trace: &Trace, keeps_data: bool) -> Result<()> {
+async fn serve_dashboard(cluster: &mut LocalCluster<'_>, day: &Trace, keeps_data: bool) -> Result<()> {
+    let publication = cluster.client.fetch_state().await?.get_publication_number();
+    let host = cluster.client.environment().host.clone();
+    let now_ms = host.get_wall_time_ms();
+    let trace = live::create_trace(day, now_ms)?;
+    let mut taps = match &trace {
+        Some(trace) => live::LiveTaps::start_taps(cluster, trace, now_ms).await?,
+        None => live::LiveTaps::default(),
+    };
     let termination = wait_for_termination()?;
-    println!("\nDashboard: {}", cluster.layout.read_dashboard_url()?);
+    let url = cluster.layout.read_dashboard_url()?;
+    println!("\nDashboard: {url}#traffic?as_of={publication}");
+    if trace.is_some() {
+        println!("Live traffic: {url}#live?as_of={publication}\n  splitpath traffic --last 30m --provisional");
+        println!(
+            "The live taps publish further hours. `--as-of {publication}` leaves them out, as these addresses do."
+        );
+    } else {
+        println!("There is no live traffic, because this machine's clock is not past the synthetic day.");
+    }
     println!(
         "For the commands: export SPLITPATH_CLUSTER={}",
         cluster.layout.get_client_path().display()
@@ -286,6 +286,6 @@ async fn serve_dashboard(cluster: &mut LocalCluster<'_>, trace: &Trace, keeps_da
     tokio::select! {
         biased;
         () = termination => Ok(()),
-        result = advance_watermarks(cluster, trace) => result,
+        never = taps.send_records(|| host.get_wall_time_ms()) => match never {},
     }
 }
