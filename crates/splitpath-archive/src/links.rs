@@ -42,7 +42,7 @@ async fn read_exporters(archive: &Archive, ExportersQuery(link): ExportersQuery)
     Ok(links.exporters.get(&link).cloned().unwrap_or_default())
 }
 
-/// Returns the declarations of `link`. Unlike `fetch_links`, it is small enough for every live tap to poll.
+/// Returns the declarations of `link`. Unlike `fetch_links`, it is small enough for every live tap to fetch.
 pub async fn fetch_exporters(client: &ControlClient, link: &str) -> Result<LinkExporters> {
     fetch_result(client, ExportersQuery(link.to_owned())).await
 }

@@ -1,9 +1,11 @@
 //! The settings of one tap process.
 
+use crate::PollTimer;
 use crate::watermark::WatermarkOptions;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -40,6 +42,10 @@ pub struct TapConfig {
     pub startup_timeout: Option<Duration>,
     /// Cancel it to stop reading. The tap then saves what it has read, seals its stream and returns.
     pub shutdown: CancellationToken,
+    pub poll_timer: PollTimer,
+    /// The version of the link settings, which a live tap's process polls once for all links. After each change, a link
+    /// fetches its declarations.
+    pub links_version: watch::Sender<u32>,
 }
 
 impl TapConfig {
@@ -61,6 +67,8 @@ impl TapConfig {
             cross_zone_batch_interval: Duration::from_millis(DEFAULT_BATCH_INTERVAL_MS),
             startup_timeout: Some(Duration::from_secs(30)),
             shutdown: CancellationToken::new(),
+            poll_timer: PollTimer::default(),
+            links_version: watch::Sender::default(),
         }
     }
 }

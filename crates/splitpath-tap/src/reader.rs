@@ -36,7 +36,7 @@ const IDLE_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const RETENTION_POLL_INTERVAL: Duration = Duration::from_secs(60);
-const EXPORTERS_POLL_INTERVAL: Duration = Duration::from_secs(3);
+const EXPORTERS_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const FORWARDED_INPUT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -291,23 +291,20 @@ impl SourceReader {
         &self,
         client: &'a ControlClient,
         config: &'a TapConfig,
+        mut links_version: watch::Receiver<u32>,
     ) -> impl Future<Output = ()> + use<'a> {
         let (worker, input) = (self.worker.clone(), self.input.clone());
         async move {
-            if !config.is_live {
-                return;
-            }
-            let mut known = None;
-            loop {
-                tokio::time::sleep(EXPORTERS_POLL_INTERVAL).await;
-                if let Ok(exporters) = fetch_exporters(client, &config.name).await.map(Arc::new)
-                    && known.replace(exporters.clone()).as_ref() != Some(&exporters)
-                {
-                    let input = input.clone();
-                    let result = worker.run_blocking(move || input.lock().source.set_exporters(exporters));
-                    if let Err(error) = result.await {
-                        tracing::warn!("{error:#}");
-                    }
+            while links_version.changed().await.is_ok() {
+                let Ok(exporters) = fetch_exporters(client, &config.name).await else {
+                    links_version.mark_changed();
+                    tokio::time::sleep(EXPORTERS_RETRY_INTERVAL).await;
+                    continue;
+                };
+                let input = input.clone();
+                let result = worker.run_blocking(move || input.lock().source.set_exporters(Arc::new(exporters)));
+                if let Err(error) = result.await {
+                    tracing::warn!("{error:#}");
                 }
             }
         }
@@ -344,12 +341,13 @@ impl SourceReader {
     pub fn follow_forwarded_input<'a>(
         &self,
         client: &'a ControlClient,
+        config: &'a TapConfig,
         stream: StreamId,
     ) -> impl Future<Output = Infallible> + use<'a> {
         let (worker, input) = (self.worker.clone(), self.input.clone());
         async move {
             loop {
-                tokio::time::sleep(FORWARDED_INPUT_INTERVAL).await;
+                config.poll_timer.wait_for_period(FORWARDED_INPUT_INTERVAL).await;
                 let state = input.clone();
                 if !worker.run_blocking(move || state.lock().source.lacks_input()).await {
                     continue;
@@ -404,7 +402,7 @@ impl SourceReader {
             self.access_input(move |input| input.source.restore_checkpoint(&checkpoint))
                 .await;
         }
-        let write_checkpoints = self.write_checkpoints(&mut checkpoints);
+        let write_checkpoints = self.write_checkpoints(config, &mut checkpoints);
         tokio::select! {
             biased;
             result = self.read_until_end(config, &output, gate) => result?,
@@ -431,13 +429,14 @@ impl SourceReader {
     /// Returns a future that stores the source's checkpoint whenever it has changed.
     fn write_checkpoints<'a, 'b>(
         &self,
+        config: &'a TapConfig,
         store: &'a mut CheckpointStore<'b>,
     ) -> impl Future<Output = Infallible> + use<'a, 'b> {
         let worker = self.worker.clone();
         let input = self.input.clone();
         async move {
             loop {
-                tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+                config.poll_timer.wait_for_period(CHECKPOINT_INTERVAL).await;
                 let input = input.clone();
                 if let Some(checkpoint) = worker
                     .run_blocking(move || input.lock().source.encode_checkpoint(false))

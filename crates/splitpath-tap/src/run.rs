@@ -95,6 +95,7 @@ pub async fn run_tap(
         resume_point: &resume_point,
     });
 
+    let links_version = config.links_version.subscribe();
     let exporters = match cluster_version {
         ..5 => <_>::default(),
         _ => retry_startup(&config, || fetch_exporters(&client, &config.name)).await?,
@@ -140,9 +141,9 @@ pub async fn run_tap(
     );
     reader.set_hash_seed(hash_seed);
     let follow_version = reader.follow_cluster_version(&client, stream.tap, &run_start, cluster_version);
-    let follow_exporters = reader.follow_exporters(&client, &config);
+    let follow_exporters = reader.follow_exporters(&client, &config, links_version);
     let follow_retention = reader.follow_retention(&client, &config);
-    let follow_forwarded_input = reader.follow_forwarded_input(&client, stream);
+    let follow_forwarded_input = reader.follow_forwarded_input(&client, &config, stream);
     let read_diagnostics = reader.create_diagnostics_reader();
     let mut reporter = DiagnosticsReporter::new(
         &client,
@@ -160,6 +161,7 @@ pub async fn run_tap(
         node_suspected: Notify::new(),
         saved_prefix,
         observer,
+        poll_timer: config.poll_timer.clone(),
     };
 
     let (batch_sender, batch_receiver) = mpsc::channel(1);
@@ -186,7 +188,11 @@ pub async fn run_tap(
     let report_periodically = async {
         let mut acknowledged_id = gate.acknowledged_id.subscribe();
         loop {
-            _ = tokio::time::timeout(DIAGNOSTICS_INTERVAL, acknowledged_id.changed()).await;
+            tokio::select! {
+                biased;
+                _ = acknowledged_id.changed() => {}
+                () = config.poll_timer.wait_for_period(DIAGNOSTICS_INTERVAL) => {}
+            }
             reporter.update_losses(sender.saved_prefix.borrow().cumulative_quality);
             let mut diagnostics = read_diagnostics().await;
             diagnostics.last_pause = Some((stream.epoch, *acknowledged_id.borrow()));

@@ -1,7 +1,7 @@
 //! Carries out the window's requests, and reports what they save.
 
 use crate::window::{OutgoingRequest, PendingBatch, SendWindow};
-use crate::{TapEvent, TapObserver, TapSummary};
+use crate::{PollTimer, TapEvent, TapObserver, TapSummary};
 use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -53,6 +53,7 @@ pub(crate) struct Sender {
     pub node_suspected: Notify,
     pub saved_prefix: watch::Sender<SavedPrefix>,
     pub observer: TapObserver,
+    pub poll_timer: PollTimer,
 }
 
 impl Sender {
@@ -220,6 +221,7 @@ impl Sender {
                 completed_fraction,
             });
             self.saved_prefix.send_replace(window.saved_prefix().clone());
+            self.poll_timer.record_save();
         }
     }
 

@@ -228,7 +228,7 @@ fn trim_heap() {
 pub fn release_memory_near_budget(budget_bytes: usize) {
     /// About the rate at which one thread touches fresh pages.
     const GROWTH_BYTES_PER_MS: usize = 1 << 20;
-    const POLL_INTERVAL_MS: RangeInclusive<usize> = 25..=1000;
+    const POLL_INTERVAL_MS: RangeInclusive<usize> = 25..=5000;
     // After a release, a smaller growth cannot have left much to release.
     let min_growth_bytes = (budget_bytes / 32).max(4 << 20);
     let max_bytes = budget_bytes / 8 * 7;

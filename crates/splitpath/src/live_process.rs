@@ -54,7 +54,13 @@ pub async fn run_live_process(
         .spool_dir
         .as_ref()
         .context("a live tap needs --spool-dir")?;
-    let mut stored = StoredLinks::open(&command.sender.cluster, client, settings, spool_directory)?;
+    let mut stored = StoredLinks::open(
+        &command.sender.cluster,
+        client,
+        command.config.clone(),
+        settings,
+        spool_directory,
+    )?;
     // A spool that is in use without a copy is from a release that stored no links.
     let is_new_spool = std::fs::read_dir(spool_directory).map_or(true, |mut entries| entries.next().is_none());
     let is_watching = command.live.watch.is_some();

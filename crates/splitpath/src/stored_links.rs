@@ -11,6 +11,7 @@ use splitpath_runtime::{Authorize, Peer, WorkClass};
 use splitpath_state::Command;
 use splitpath_state::streams::StreamsCommand;
 use splitpath_state::tap_changes::{TapChange, TapChangeKind};
+use splitpath_tap::TapConfig;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -35,6 +36,8 @@ pub struct StoredLinks<'a> {
     /// Has the credential of `holder`.
     pub client: ControlClient,
     holder: Peer,
+    /// Shares its timer and `links_version` with the links.
+    config: TapConfig,
     /// From the options.
     settings: TapSettings,
     copy_path: PathBuf,
@@ -55,6 +58,7 @@ impl<'a> StoredLinks<'a> {
     pub fn open(
         cluster: &'a ClusterArguments,
         client: ControlClient,
+        config: TapConfig,
         settings: TapSettings,
         spool_directory: &Path,
     ) -> Result<Self> {
@@ -71,6 +75,7 @@ impl<'a> StoredLinks<'a> {
             cluster,
             client,
             holder: cluster.read_credential()?.certificate.peer,
+            config,
             settings,
             copy_path,
             inputs: copied_inputs.clone().unwrap_or_default(),
@@ -101,6 +106,7 @@ impl<'a> StoredLinks<'a> {
     async fn fetch_inputs(&mut self) -> Result<()> {
         let state = self.client.fetch_state().await?;
         let version = state.links.get_version();
+        (self.config.links_version).send_if_modified(|known| std::mem::replace(known, version) != version);
         if self.version != Some(version) {
             self.inputs = match (state.cluster_version, version) {
                 (..5, _) | (_, 0) => LinkInputs::new(),
@@ -198,12 +204,10 @@ impl<'a> StoredLinks<'a> {
             // A scheduled change must not wait for the cluster.
             delay_ms if delay_ms <= 2 * POLL_INTERVAL_MS => sleep(Duration::from_millis(delay_ms + 1)).await,
             _ => {
-                sleep(if self.version.is_some() {
-                    poll_interval
-                } else {
-                    RETRY_INTERVAL
-                })
-                .await;
+                match self.version {
+                    Some(_) => self.config.poll_timer.wait_for_period(poll_interval).await,
+                    None => sleep(RETRY_INTERVAL).await,
+                }
                 self.refresh_inputs(poll_interval).await;
             }
         }
