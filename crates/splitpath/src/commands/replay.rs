@@ -1,5 +1,7 @@
 //! `splitpath replay`: record files in, reports out, through a real local cluster.
 
+mod tap_threads;
+
 use crate::arguments::DecodeArguments;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, fetch_reports};
@@ -15,8 +17,6 @@ use std::path::PathBuf;
 const FINAL_WATERMARK: &str = "--until=2099-12-31T23:59:59Z";
 /// Input up to this size is sent in seconds, so the nodes need no watermark before its end to keep their logs small.
 const MAX_SINGLE_PASS_BYTES: u64 = 8 << 30;
-/// Each tap process takes about 10 MB, and its connections and polls load the nodes for as long as it runs.
-const MAX_SINGLE_PASS_PROCESS_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -70,14 +70,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     };
     let reports = run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         // Larger input must be joined while it is sent, which needs the watermarks of all taps.
-        let max_process_count = if is_single_pass {
-            MAX_SINGLE_PASS_PROCESS_COUNT
-        } else {
-            usize::MAX
-        };
-        for taps in Vec::from_iter(taps).chunks(max_process_count) {
-            cluster.run_taps(taps).await?;
-        }
+        tap_threads::run_taps(cluster.layout, plan.node_count, taps, !is_single_pass).await?;
         cluster.wait_for_reports().await?;
         fetch_reports(&cluster.client, HourQuery::default()).await
     });

@@ -70,6 +70,15 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let client = arguments.sender.cluster.connect()?.with_tap_proxy();
+    run_with_client(client, &arguments, &|| arguments.sender.create_observer()).await
+}
+
+/// `create_observer` returns the observer of the files of the link that has the tap's name.
+pub async fn run_with_client(
+    client: ControlClient,
+    arguments: &Arguments,
+    create_observer: &dyn Fn() -> TapObserver,
+) -> Result<()> {
     let mut config = TapConfig {
         records_per_second: arguments.rate,
         ..arguments
@@ -118,11 +127,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
     if settings.mappings.is_empty() && !arguments.files.is_empty() && !arguments.all_interfaces {
         fetch_join_settings(&client, &config).await?;
-        settings = apply_to_files(&client, settings).await?;
+        settings = apply_to_files(&client.for_tap(&config.name), settings).await?;
     }
     settings.validate_settings()?;
     options.decode.link = settings.to_link_options()?;
-    send_files(&client, &list_links(&config, &options.decode.link), &arguments, options).await
+    let links = list_links(&config, &options.decode.link);
+    send_files(&client, &links, arguments, options, create_observer).await
 }
 
 impl Arguments {
@@ -160,6 +170,7 @@ async fn send_files(
     links: &[TapLink],
     arguments: &Arguments,
     mut options: FileOptions,
+    create_observer: &dyn Fn() -> TapObserver,
 ) -> Result<()> {
     // This also checks that all links are registered, before any of them saves a record.
     let settings = try_join_all(links.iter().map(|link| fetch_join_settings(client, &link.config))).await?;
@@ -182,7 +193,7 @@ async fn send_files(
             SharedPositionSource::new(SourceKind::Files, source).with_unread_spool(arguments.live.spool_dir.clone()),
         );
         let observer: TapObserver = if link.extra_link_name().is_none() {
-            arguments.sender.create_observer()
+            create_observer()
         } else {
             Arc::new(|_| {})
         };
