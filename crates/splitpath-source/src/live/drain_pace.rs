@@ -8,13 +8,15 @@ use std::time::Duration;
 const BUFFER_PART_COUNT: usize = 8;
 /// About what the kernel counts for a datagram besides its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 1024;
+/// Below this share of that part, the pause may grow by a quarter.
+const MAX_GROWING_FILL_RATIO: f64 = 0.8;
 const MIN_PAUSE: Duration = Duration::from_micros(250);
 /// Routers export in bursts, so a pause stays short for this long after the last one that needed it.
 const BURST_MEMORY: Duration = Duration::from_secs(60);
 
 pub(super) struct DrainPace {
     target_bytes: usize,
-    max_pause: Duration,
+    pub max_pause: Duration,
     pause: Duration,
     /// Since the previous drain.
     received_bytes: usize,
@@ -43,7 +45,7 @@ impl DrainPace {
     pub fn finish_drain(&mut self, elapsed: Duration) -> Duration {
         let fill_ratio = std::mem::take(&mut self.received_bytes) as f64 / self.target_bytes.max(1) as f64;
         self.hold_duration = self.hold_duration.saturating_sub(elapsed);
-        if fill_ratio > 0.5 {
+        if fill_ratio > MAX_GROWING_FILL_RATIO {
             // After a wait for input, most of `elapsed` was idle.
             let filling_duration = elapsed.min(2 * self.pause);
             self.pause = self.pause.min(filling_duration.div_f64(fill_ratio)).max(MIN_PAUSE);

@@ -20,11 +20,13 @@ use splitpath_record::SequenceSet;
 use splitpath_record::SourceQuality;
 use splitpath_runtime::Host;
 use staging_file::StagingFile;
+pub(super) use staging_file::get_staging_path;
+pub(super) use staging_recovery::append_staged_messages;
 use staging_recovery::recover_staged_frames;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
@@ -142,6 +144,8 @@ pub(super) struct Intake {
     pub is_spool_full: AtomicBool,
     /// Input that is saved in time is not written to a segment.
     pub defers_writes: AtomicBool,
+    /// By how much the longest pause of any receiver has exceeded the usual limit.
+    pub extra_pause_ms: AtomicU64,
     /// Overrides a longer `LiveInputs::sync_interval`.
     pub max_sync_interval: OnceLock<std::time::Duration>,
     /// The monotonic time at which the receivers were told to stop.
@@ -218,6 +222,7 @@ impl Intake {
             synced_changed: Condvar::new(),
             is_spool_full: AtomicBool::new(false),
             defers_writes: AtomicBool::new(false),
+            extra_pause_ms: AtomicU64::new(0),
             max_sync_interval: OnceLock::new(),
             stopped_ms: OnceLock::new(),
             withdrawn_ms: OnceLock::new(),

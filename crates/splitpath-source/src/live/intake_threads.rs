@@ -5,12 +5,16 @@ use super::spool_writer::SpoolWriter;
 use super::unsaved_deliveries::MAX_DEFERRAL_MS;
 use super::{POLL_TIMEOUT, spawn_thread, stream_receiver, udp_receiver};
 use ipnet::IpNet;
+use std::ffi::OsString;
 use std::fs::File;
 use std::net::{TcpListener, UdpSocket};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(20);
+/// A long pause of a receiver is a small part of these, and leaves the time to save or write a delivery within 1 s.
+const LONG_PAUSE_SYNC_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_millis(800);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,6 +35,8 @@ pub struct LiveInputs {
     pub ignored_exporters: Vec<IpNet>,
     /// The time between two deliveries of input to the readers. It is kept between 20 ms and 1 s.
     pub sync_interval: Duration,
+    /// The arguments with which this program calls [`run_socket_guard`](super::run_socket_guard). Empty if it cannot.
+    pub guard_arguments: Vec<OsString>,
 }
 
 impl LiveInputs {
@@ -49,6 +55,7 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
         allowed_exporters,
         ignored_exporters,
         sync_interval,
+        guard_arguments,
     } = inputs;
     let intake = writer.intake.clone();
     let has_sockets = udp_sockets.len() + inherited_udp_sockets.len() + tcp_listeners.len() > 0;
@@ -58,6 +65,8 @@ pub(super) fn start_threads(writer: SpoolWriter, inputs: LiveInputs) {
         intake,
         allowed_exporters,
         ignored_exporters,
+        guard_arguments,
+        allows_long_pauses: LONG_PAUSE_SYNC_INTERVALS.contains(&sync_interval),
         drained_times_ms: Default::default(),
     });
     for (sockets, is_inherited) in [(udp_sockets, false), (inherited_udp_sockets, true)] {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
+use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +17,9 @@ use std::time::Duration;
 /// with a margin of 4, since the kernel counts its own overhead.
 const BUFFER_BYTES_PER_PAUSE_MS: usize = 64 << 10;
 /// A crash of the process loses the input of this time, which is still in the kernel's buffer.
-const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(20);
+pub(super) const MAX_RECEIVE_PAUSE: Duration = Duration::from_millis(20);
+/// The limit for a busy socket that outlives the process.
+pub(super) const MAX_LONG_PAUSE: Duration = Duration::from_millis(80);
 /// How long an idle receiver takes to notice a stop.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long receivers go on reading queued input after a stop.
@@ -28,9 +31,9 @@ pub fn is_exporter_allowed(allowed_exporters: &[IpNet], address: IpAddr) -> bool
         || allowed_exporters.is_empty() && address.is_loopback()
 }
 
-/// Returns the longest pause of a receiver whose kernel buffer has `buffer_bytes`.
-pub(super) fn compute_max_pause(buffer_bytes: usize) -> Duration {
-    Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64).min(MAX_RECEIVE_PAUSE)
+/// Returns the longest pause of a receiver whose kernel buffer has `buffer_bytes`, up to `limit`.
+pub(super) fn compute_max_pause(buffer_bytes: usize, limit: Duration) -> Duration {
+    Duration::from_millis((buffer_bytes / BUFFER_BYTES_PER_PAUSE_MS) as u64).min(limit)
 }
 
 /// The receivers of one spool.
@@ -38,6 +41,9 @@ pub(super) struct ReceiverSet {
     pub intake: Arc<Intake>,
     pub allowed_exporters: Vec<IpNet>,
     pub ignored_exporters: Vec<IpNet>,
+    /// See `LiveInputs::guard_arguments`.
+    pub guard_arguments: Vec<OsString>,
+    pub allows_long_pauses: bool,
     /// For each running receiver, the time before which it has appended all of its input.
     pub drained_times_ms: Mutex<Vec<Weak<AtomicU64>>>,
 }

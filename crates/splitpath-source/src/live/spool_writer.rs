@@ -41,7 +41,7 @@ pub struct SpoolWriter {
     frame_count: u64,
     /// The monotonic time at which the buffer was last emptied.
     taken_ms: u64,
-    /// The previous value of `taken_ms`, after which the input of `groups` has arrived.
+    /// The input of `groups` has arrived after this time, but for the usual pause of a receiver.
     arrival_ms: u64,
     has_reached_until: bool,
 }
@@ -200,7 +200,8 @@ impl SpoolWriter {
             Ok(()) => {
                 let mut buffer = self.intake.buffer.lock();
                 self.intake.buffer_changed.notify_all();
-                self.arrival_ms = std::mem::replace(&mut self.taken_ms, now_ms);
+                let extra_pause_ms = self.intake.extra_pause_ms.load(Ordering::Relaxed);
+                self.arrival_ms = std::mem::replace(&mut self.taken_ms, now_ms).saturating_sub(extra_pause_ms);
                 std::mem::take(&mut buffer.groups)
             }
         };

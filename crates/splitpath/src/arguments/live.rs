@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use ipnet::IpNet;
 use splitpath_record::time::parse_duration_ms;
-use splitpath_source::live::{DirectorySource, LiveInputs, LiveOptions, SpoolSource};
+use splitpath_source::live::{DirectorySource, LiveInputs, LiveOptions, SpoolSource, wait_for_socket_guard};
 use splitpath_source::{DecodeOptions, FileOptions};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -124,6 +124,7 @@ impl LiveArguments {
                 file_options,
             )?));
         }
+        wait_for_socket_guard(&options.spool_directory);
         let inputs = LiveInputs {
             stream: self
                 .stdin
@@ -133,6 +134,7 @@ impl LiveArguments {
             allowed_exporters: self.allowed_exporters.clone(),
             ignored_exporters: self.ignored_exporters.clone(),
             sync_interval: config.batch_interval,
+            guard_arguments: vec!["guard-socket".into()],
             ..open_sockets(&self.listen_udp, &self.listen_tcp)?
         };
         let source = Box::new(SpoolSource::open(options, inputs)?);

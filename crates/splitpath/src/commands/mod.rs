@@ -103,6 +103,9 @@ pub enum CliCommand {
     FaultTest(splitpath_fault_test::Arguments),
     /// Validate record files and write them as binary traces, the fastest input
     Convert(convert::Arguments),
+    /// Hold the UDP socket of the parent tap, and spool its queued datagrams if that crashes
+    #[command(hide = true)]
+    GuardSocket,
 }
 
 pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
@@ -140,6 +143,7 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Convert(arguments) => convert::run_command(arguments).await,
         CliCommand::Bench(arguments) => splitpath_bench::run_command(*arguments).await,
         CliCommand::FaultTest(arguments) => splitpath_fault_test::run_command(arguments).await,
+        CliCommand::GuardSocket => splitpath_source::live::run_socket_guard(),
         CliCommand::Generate(arguments) => generate::run_command(arguments).await,
     }
 }

@@ -77,6 +77,11 @@ impl FrameGroup {
         self.slot.commit_frames(start..self.end, self.digest);
     }
 
+    /// Returns the committed part of the slot.
+    pub fn get_slot_content(&self) -> &[u8] {
+        &self.slot.memory[..self.committed_end]
+    }
+
     /// Returns whether a later process can restore this group at `start`, so that it need not be written yet.
     pub fn commit_placement(&mut self, start: SpoolOffset) -> bool {
         self.get_size_bytes() > 0 && self.slot.commit_placement(start)

@@ -4,7 +4,7 @@
 //! disk, and the decoder reads them.
 
 use super::staging_slot::{GROUP_OFFSET, SLOT_MAGIC, StagingSlot};
-use crate::live::spool_directory::SpoolDirectory;
+use crate::live::spool_directory::{SpoolDirectory, ignore_not_found};
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -23,7 +23,7 @@ const MAX_SLOT_COUNT: usize = 48;
 /// Input continues to arrive while the writer wakes up for a full group.
 const SLOT_MARGIN_BYTES: usize = 256 << 10;
 
-pub(super) fn get_staging_path(directory: &SpoolDirectory) -> PathBuf {
+pub(in crate::live) fn get_staging_path(directory: &SpoolDirectory) -> PathBuf {
     directory.path.join("staging")
 }
 
@@ -103,8 +103,10 @@ impl StagingFile {
 
     /// `directory` must be locked, and its earlier staging file recovered.
     pub fn create(directory: &SpoolDirectory, group_bytes: usize) -> io::Result<Self> {
+        // The socket guard of an earlier run may still write to the earlier file.
+        ignore_not_found(directory.disk.remove_file(&get_staging_path(directory)))?;
         let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(true).mode(0o600);
+        options.read(true).write(true).create_new(true).mode(0o600);
         let file = options.open(get_staging_path(directory))?;
         let mut staging = Self::new(group_bytes);
         // Recovery tells the format by the first bytes. On a full disk, the first commit repeats this.

@@ -1,6 +1,6 @@
 //! Moves the frames that a crash left in the staging file to their segments.
 
-use super::frame_group::FrameGroup;
+use super::frame_group::{FrameGroup, MAX_GROUP_BYTES};
 use super::staging_file::{StagingFile, get_staging_path};
 use super::staging_slot::{SLOT_MAGIC, parse_placement, parse_slot};
 use crate::live::recent_frames::PlacedGroup;
@@ -8,9 +8,12 @@ use crate::live::spool_directory::{SpoolDirectory, SpoolSegmentId};
 use crate::live::spool_entry::{FRAME_MARKER, FRAME_PREFIX_BYTES, SpoolEntry, get_frame_length, parse_frame};
 use crate::live::spool_position::SpoolOffset;
 use crate::live::spool_reader::{SpoolFrame, SpoolSegmentReader};
+use splitpath_netflow::Exporter;
 use splitpath_runtime::DIRECT_IO_ALIGNMENT;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 
 /// Restores the deferred groups of the last run, appends its later frames to its last segment, and updates `segment_lengths`.
 pub(in crate::live) fn recover_staged_frames(
@@ -21,10 +24,7 @@ pub(in crate::live) fn recover_staged_frames(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         result => result?,
     };
-    let pages = (0..content.len())
-        .step_by(DIRECT_IO_ALIGNMENT as usize)
-        .map(|offset| &content[offset..]);
-    let slots = Vec::from_iter(pages.filter(|rest| rest.starts_with(SLOT_MAGIC)));
+    let slots = list_slots(&content);
     let deferred_slots = BTreeMap::from_iter(slots.iter().filter_map(|&slot| Some((parse_placement(slot)?, slot))));
     restore_deferred_groups(directory, &deferred_slots, segment_lengths)?;
     let Some((&segment, &length)) = segment_lengths.last_key_value() else {
@@ -34,11 +34,7 @@ pub(in crate::live) fn recover_staged_frames(
         return Ok(());
     };
     let frames = if content.starts_with(SLOT_MAGIC) {
-        slots
-            .iter()
-            .filter_map(|slot| parse_slot(slot, segment.run_id))
-            .flatten()
-            .collect()
+        collect_frames(&slots, segment.run_id)
     } else {
         parse_tagged_frames(&content, segment.run_id)
     };
@@ -58,6 +54,53 @@ pub(in crate::live) fn recover_staged_frames(
             },
         );
         write_group(directory, group, segment_lengths)?;
+    }
+    Ok(())
+}
+
+/// Returns the rest of the staging file's `content` from each slot on.
+fn list_slots(content: &[u8]) -> Vec<&[u8]> {
+    let offsets = (0..content.len()).step_by(DIRECT_IO_ALIGNMENT as usize);
+    let pages = offsets.map(|offset| &content[offset..]);
+    pages.filter(|rest| rest.starts_with(SLOT_MAGIC)).collect()
+}
+
+/// Returns the frames of the run by their numbers.
+fn collect_frames<'a>(slots: &[&'a [u8]], run_id: u64) -> BTreeMap<u64, &'a [u8]> {
+    let groups = slots.iter().filter_map(|slot| parse_slot(slot, run_id));
+    groups.flatten().collect()
+}
+
+/// Adds slots to the staging `file` of a run that has crashed, as if it had received `messages` with its last input.
+pub(in crate::live) fn append_staged_messages(
+    file: &File,
+    run_id: u64,
+    messages: &[(Exporter, Vec<u8>)],
+) -> io::Result<()> {
+    let mut end = file.metadata()?.len();
+    let content = splitpath_runtime::File::read_at(file, 0, end as usize)?;
+    let frames = collect_frames(&list_slots(&content), run_id);
+    let entries = frames.values().filter_map(|frame| parse_frame(frame, run_id));
+    let latest_ms = entries.fold(None, |latest_ms: Option<u64>, (entry, _)| match entry {
+        SpoolEntry::Message { received_ms, .. } => Some(received_ms),
+        SpoolEntry::Drained(time_ms) => latest_ms.max(Some(time_ms)),
+        SpoolEntry::ClockStep(step) => Some(step.to_ms),
+        _ => latest_ms,
+    });
+    let Some((received_ms, (last_number, _))) = latest_ms.zip(frames.last_key_value()) else {
+        return Ok(());
+    };
+    let mut frame_count = last_number + 1;
+    let mut messages = messages.iter().peekable();
+    while messages.peek().is_some() {
+        let mut group = FrameGroup::new(&mut StagingFile::new(MAX_GROUP_BYTES), frame_count, 0);
+        while let Some(&(exporter, ref message)) = messages.next_if(|_| group.get_size_bytes() < MAX_GROUP_BYTES) {
+            group.append_frame(run_id, &SpoolEntry::Message { exporter, received_ms }.encode(), message);
+        }
+        group.commit_frames();
+        let offset = end.next_multiple_of(DIRECT_IO_ALIGNMENT);
+        file.write_all_at(group.get_slot_content(), offset)?;
+        (end, frame_count) = (offset + group.get_slot_content().len() as u64, group.frame_count);
     }
     Ok(())
 }
