@@ -20,6 +20,7 @@ pub static POLICY: LazyLock<SlicePolicy> = LazyLock::new(|| {
     SlicePolicy {
         rules: Arc::new(RuleSet::parse(rules).unwrap()),
         is_shed: false,
+        dimensions_from_ms: u64::MAX,
     }
 });
 

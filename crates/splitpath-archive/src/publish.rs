@@ -84,6 +84,18 @@ impl PublicationDraft<'_> {
         merge_counters(&mut self.added_counters, counters);
     }
 
+    /// Returns the starts of the hours whose new versions do not list every network.
+    pub fn list_unlisted_hours(&self) -> Vec<u64> {
+        let versions = self.versions.iter().filter(|version| version.can_restore_networks());
+        versions.map(|version| version.header.hour_start_ms).collect()
+    }
+
+    /// Whether the last new version is of the hour `hour_start_ms`, and does not list every network.
+    pub fn has_unlisted_networks(&self, hour_start_ms: u64) -> bool {
+        (self.versions.last())
+            .is_some_and(|version| version.header.hour_start_ms == hour_start_ms && version.can_restore_networks())
+    }
+
     pub fn has_versions(&self) -> bool {
         !self.versions.is_empty()
     }

@@ -66,7 +66,7 @@ define_query!(
     method = 412, timeout_seconds = 30, access = Read, size = Small
 );
 define_query!(
-    TrafficQuery => TrafficReport, Archive::aggregate_range,
+    TrafficQuery => TrafficReport, Archive::query_traffic,
     method = 413, timeout_seconds = 300, access = Read
 );
 define_query!(

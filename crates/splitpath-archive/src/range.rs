@@ -95,6 +95,7 @@ impl Archive {
         state: &ClusterState,
         parameters: &RangeParameters,
     ) -> Result<(RangeContext, Vec<Arc<ArchivedVersion>>), QueryError> {
+        let parameters = &parameters.replace_last_month(self.environment.host.get_wall_time_ms())?;
         let as_of = parameters.as_of.unwrap_or(state.get_publication_number());
         check_publication_number(state, "as_of", as_of)?;
         let links_version = parameters.links_version.unwrap_or(state.links.get_version());

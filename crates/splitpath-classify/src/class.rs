@@ -1,5 +1,7 @@
 //! The result of classification, and the classes that every rule set has.
 
+use splitpath_record::Evidence;
+
 /// An index into [`RuleSet::classes`].
 pub type ClassIndex = u16;
 
@@ -15,9 +17,10 @@ pub const OTHER_LABEL: &str = "other";
 pub const ONE_SIDED_LABEL: &str = "unclassified-one-sided";
 pub const OVERLOAD_LABEL: &str = "unclassified-overload";
 
-/// A report row and its drill-down.
+/// A report row, its drill-down, and what decided them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Class {
     pub label: String,
     pub application: String,
+    pub evidence: Evidence,
 }

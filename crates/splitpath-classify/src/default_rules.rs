@@ -21,6 +21,7 @@ pub const DEFAULT_RULES: &str = concat!(
     include_str!("../default-rules/content.toml"),
     include_str!("../default-rules/web.toml"),
     include_str!("../default-rules/prefixes.toml"),
+    include_str!("../default-rules/networks.toml"),
     include_str!("../default-rules/ports.toml"),
 );
 

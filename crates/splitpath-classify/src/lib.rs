@@ -12,11 +12,14 @@ mod default_rules;
 mod index_list;
 mod lint;
 mod name_match;
+mod network_index;
+mod network_list;
 mod parser;
 mod range_index;
 mod range_tree;
 mod regex_index;
 mod rule_set;
+mod server_as;
 mod suffix_index;
 
 pub use attribute_index::HalfMatch;
@@ -27,6 +30,11 @@ pub use classifier::{Classifier, Features, MatchedFeatures};
 pub use default_rules::DEFAULT_RULES;
 pub use lint::list_rule_warnings;
 pub use name_match::NameMatch;
+pub use network_index::NetworkIndex;
+pub use network_list::{
+    MAX_ENCODED_NETWORK_BYTES, MAX_NETWORK_NAME_BYTES, MAX_PREFIX_COUNT, NetworkList, NetworkNames,
+    decode_network_names,
+};
 pub use rule_set::{RuleError, RuleSet};
 pub use suffix_index::NameWindow;
 

@@ -70,6 +70,7 @@ fn covers_other_conditions(earlier: &RuleDefinition, later: &RuleDefinition) -> 
             &later.server_name_patterns,
             PartialEq::eq,
         )
+        && covers_list(&earlier.server_as_numbers, &later.server_as_numbers, PartialEq::eq)
         && covers_list(&earlier.client_protocols, &later.client_protocols, PartialEq::eq)
         && covers_list(&earlier.server_protocols, &later.server_protocols, PartialEq::eq)
         && covers_list(&earlier.content_types, &later.content_types, |outer, inner| {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ipnet::IpNet;
 use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, Hir, HirKind};
 use serde::Deserialize;
-use splitpath_record::{MAX_SERVER_NAME_BYTES, protocol, trim_server_name};
+use splitpath_record::{Evidence, MAX_SERVER_NAME_BYTES, parse_as_number, protocol, trim_server_name};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use toml::{Spanned, Table, Value};
@@ -13,8 +13,9 @@ const MAX_TEXT_BYTES: usize = 4 << 20;
 const MAX_RULE_COUNT: usize = 20_000;
 const MAX_LABEL_BYTES: usize = 128;
 const MAX_PATTERN_BYTES: usize = 4096;
-const KEYS: &str = "label, application, server_name, server_name_regex, server_prefix, server_port, protocol, \
-                    client_protocol, server_protocol, content_type, min_download_percent, max_download_percent, min_bytes";
+const KEYS: &str = "label, application, server_name, server_name_regex, server_prefix, server_as, server_port, \
+                    protocol, client_protocol, server_protocol, content_type, min_download_percent, \
+                    max_download_percent, min_bytes";
 /// Download shares are integers in this unit, so that comparisons are exact.
 const PARTS_PER_MILLION: u32 = 1_000_000;
 
@@ -31,12 +32,33 @@ pub(crate) struct RuleDefinition {
     /// Valid for [`parse_pattern`]. They are kept as text, because a parsed Unicode class takes kilobytes.
     pub server_name_patterns: Vec<String>,
     pub server_prefixes: Vec<IpNet>,
+    pub server_as_numbers: Vec<u32>,
     pub server_ports: Vec<RangeInclusive<u16>>,
     pub protocols: Vec<RangeInclusive<u16>>,
     pub client_protocols: Vec<Vec<u8>>,
     pub server_protocols: Vec<Vec<u8>>,
     pub content_types: Vec<Vec<u8>>,
     pub volume: Option<VolumeCondition>,
+}
+
+impl RuleDefinition {
+    /// A rule with a volume is a guess, unless it also knows the server by name or by address.
+    pub fn get_evidence(&self) -> Evidence {
+        let has_payload_protocol =
+            !(self.client_protocols.is_empty() && self.server_protocols.is_empty() && self.content_types.is_empty());
+        let candidates = [
+            (
+                !self.server_names.is_empty() || !self.server_name_patterns.is_empty(),
+                Evidence::ServerName,
+            ),
+            (!self.server_prefixes.is_empty(), Evidence::Network),
+            (self.volume.is_some(), Evidence::Volume),
+            (has_payload_protocol, Evidence::Protocol),
+            (!self.server_ports.is_empty(), Evidence::Port),
+            (!self.protocols.is_empty(), Evidence::Protocol),
+        ];
+        (candidates.into_iter().find(|(is_present, _)| *is_present)).map_or(Evidence::None, |(_, evidence)| evidence)
+    }
 }
 
 /// The three conditions on the bytes of a flow's first join window.
@@ -133,6 +155,7 @@ fn parse_field(rule: &mut RuleDefinition, key: &str, value: &Value) -> Result<()
         "server_name" => rule.server_names = parse_list(value, parse_server_name)?,
         "server_name_regex" => rule.server_name_patterns = parse_list(value, check_pattern)?,
         "server_prefix" => rule.server_prefixes = parse_list(value, parse_prefix)?,
+        "server_as" => rule.server_as_numbers = parse_list(value, |value| parse_as_number(&format_scalar(value)))?,
         "server_port" => rule.server_ports = parse_list(value, parse_port_range)?,
         "protocol" => rule.protocols = parse_list(value, parse_protocol)?,
         "client_protocol" => rule.client_protocols = parse_list(value, parse_evidence)?,

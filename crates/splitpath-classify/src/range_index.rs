@@ -62,7 +62,9 @@ impl FamilyIndex {
         let nameless_rules = Vec::from_iter(subranges.iter().map(find_nameless));
         let tree = RangeTree::build(&Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start)));
         Self {
-            nameless_rules: tree.map_subranges(|subrange| nameless_rules[subrange].unwrap_or(RuleIndex::MAX)),
+            nameless_rules: tree
+                .clone()
+                .map_subranges(|subrange| nameless_rules[subrange].unwrap_or(RuleIndex::MAX).into()),
             tree,
             rules: subranges.into_iter().map(|subrange| subrange.rules).collect(),
         }

@@ -94,13 +94,18 @@ impl RangeTree {
         slot
     }
 
-    /// Returns a tree whose `find_subrange` returns the value of `get_value` for this tree's result.
-    pub fn map_subranges(&self, get_value: impl Fn(usize) -> u16) -> Self {
-        let mut tree = self.clone();
-        for slot in tree.slots.iter_mut().filter(|slot| **slot & IS_NODE == 0) {
-            *slot = get_value(*slot as usize).into();
+    /// Returns a tree whose `find_subrange` returns the value of `get_value` for this tree's result, which is below 2^31.
+    pub fn map_subranges(mut self, get_value: impl Fn(usize) -> u32) -> Self {
+        for slot in self.slots.iter_mut().filter(|slot| **slot & IS_NODE == 0) {
+            *slot = get_value(*slot as usize);
         }
-        tree
+        self.slots.shrink_to_fit();
+        self.nodes.shrink_to_fit();
+        self
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.nodes[..]) + size_of_val(&self.slots[..])
     }
 
     #[inline(always)]

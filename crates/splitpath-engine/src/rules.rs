@@ -1,10 +1,12 @@
 //! The requests with which an operator changes the rules. Any node serves them.
 
+use crate::networks::format_upgrade_refusal;
 use crate::services::Services;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_classify::RuleSet;
 use splitpath_control::ControlError;
+use splitpath_record::Digest;
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_report::HourDiff;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, WorkClass, define_rpc};
@@ -40,7 +42,7 @@ impl Rpc for ChangeRules {
             until_ms,
             ..
         } = self;
-        let digest = splitpath_record::Digest::from_content(text.as_bytes());
+        let digest = Digest::from_content(text.as_bytes());
         format!("ChangeRules {{ rules: {digest}, mode: {mode:?}, from_ms: {from_ms:?}, until_ms: {until_ms:?} }}")
     }
 }
@@ -74,6 +76,7 @@ pub struct GetRules;
 define_rpc!(GetRules => Arc<str>, method = 308, lane = Bulk, access = Confidential);
 
 pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
+    crate::networks::register_handler(services.clone(), router);
     let handle = services.clone();
     router.register_handler(move |_: Request<GetRules>| get_rules(handle.clone()));
     let handle = services.clone();
@@ -86,8 +89,9 @@ pub(crate) fn register_handlers(services: &Arc<Services>, router: &Router) {
 
 async fn get_rules(services: Arc<Services>) -> Result<Arc<str>> {
     let state = services.control.fetch_state().await?;
-    let digest = get_rules_at(&state.processing.rules.schedule, u64::MAX);
-    services.archive.read_rules_text(&state, digest).await
+    let rules = &state.processing.rules;
+    let sources = rules.get_sources(get_rules_at(&rules.schedule, u64::MAX));
+    services.archive.read_rules_text(&state, sources.text).await
 }
 
 async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<Result<u64, String>> {
@@ -98,15 +102,19 @@ async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<R
         until_ms,
         request_id,
     } = request;
-    let check_text = move || RuleSet::parse(&text).map(|_| text);
-    let text = match services.environment.run_blocking(WorkClass::Urgent, check_text).await {
-        Ok(text) => text,
+    let check_text = move || RuleSet::parse(&text).map(|rules| (text, rules.has_server_as()));
+    let (text, has_server_as) = match services.environment.run_blocking(WorkClass::Urgent, check_text).await {
+        Ok(checked) => checked,
         Err(error) => return Ok(Err(format!("invalid rules: {error}"))),
     };
     let state = services.control.fetch_state().await?;
     if let Some(response) = state.requests.find_response(request_id).transpose() {
         return Ok(response.map_err(|rejection| rejection.to_string()));
     }
+    if has_server_as && state.cluster_version < 5 {
+        return Ok(Err(format_upgrade_refusal("rules with server_as")));
+    }
+    let given = [(Digest::from_content(text.as_bytes()), text.as_bytes().to_vec().into())];
     let from_ms = from_ms.unwrap_or_else(|| match mode {
         RuleChangeMode::Activate => state.processing.live.ready_until_ms.next_multiple_of(INTERVAL_MS),
         RuleChangeMode::Reclassify | RuleChangeMode::DryRun { .. } => get_reclassifiable_from_ms(&state),
@@ -119,6 +127,14 @@ async fn change_rules(services: Arc<Services>, request: ChangeRules) -> Result<R
         until_ms,
     };
     let command = Command::Processing(ProcessingCommand::ChangeRules(change));
+    // Only `server_as` can make valid rules fail with a table.
+    if has_server_as
+        && let Err(cause) = services
+            .check_rule_change(&state, command.clone(), given.into())
+            .await?
+    {
+        return Ok(Err(cause));
+    }
     match services.control.propose_request(request_id, command, from_ms).await {
         Ok(from_ms) => Ok(Ok(from_ms)),
         Err(ControlError::Rejected(rejection)) => Ok(Err(rejection.to_string())),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use splitpath_archive::Archive;
 use splitpath_classify::RuleSet;
 use splitpath_control::{Control, ControlError};
-use splitpath_join::{ClockSamples, KeyFilter, MemoryPool};
+use splitpath_join::{ClockSamples, KeyFilter, MemoryPool, SlicePolicy};
 use splitpath_record::{BlobRef, Digest};
 use splitpath_runtime::{Backoff, Environment, MemoryBudget, RetryPolicy, WorkClass, is_permanent};
 use splitpath_state::processing::{
@@ -96,12 +96,22 @@ impl Services {
         if let Some(rules) = self.compiled_rules.lock().get(&digest).and_then(Weak::upgrade) {
             return Ok(rules);
         }
-        let text = self.archive.read_rules_text(&self.control.get_state(), digest).await?;
-        let rules = Arc::new(self.run_computation(revision, move || RuleSet::parse(&text)).await?);
+        let state = self.control.get_state();
+        let sources = self.archive.read_rule_sources(&state, digest).await?;
+        let compile = self.prepare_rules(&state, sources, &BTreeMap::new()).await?;
+        let rules = Arc::new(self.run_computation(revision, compile).await?);
         let mut compiled = self.compiled_rules.lock();
         compiled.retain(|_, rules| rules.strong_count() > 0);
         compiled.insert(digest, Arc::downgrade(&rules));
         Ok(rules)
+    }
+
+    pub fn create_policy(&self, rules: Arc<RuleSet>, is_shed: bool) -> SlicePolicy {
+        SlicePolicy {
+            rules,
+            is_shed,
+            dimensions_from_ms: self.control.get_state().processing.rules.get_dimensions_from_ms(),
+        }
     }
 
     /// Runs `computation` on a thread of the scheduling class of `revision`.

@@ -29,7 +29,7 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
         "pages/contracts.js", "pages/dispute.js", "pages/hour-versions.js", "pages/hour.js", "pages/hours.js",
         "pages/links.js", "pages/settings.js", "pages/traffic.js", "vendor/preact.js", "vendor/uplot.js",
         "pages/breakdown.js", "parse.js", "billing-change.js", "change-request.js", "fields.js", "pages/live.js",
-        "pages/live-links.js",
+        "pages/live-links.js", "pages/savings.js",
     ],
 };
 

@@ -1,14 +1,17 @@
 //! Dense counters for one interval, which are added to the exact totals once per cell.
 
-use crate::label::{ClassTable, FIXED_CLASS_COUNT, Label};
+use crate::label::{ClassTable, FIXED_CLASS_COUNT, Label, SlicePolicy, split_evidence};
 use crate::prefetch::prefetch_element;
 use crate::record_lanes::RecordLanes;
+use crate::sparse_counter::{LabelGroups, SparseContext, SparseCounter};
 use crate::summary::{Link, RecordSummary};
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x8, u32x8};
+use splitpath_record::Evidence;
 use splitpath_record::lanes::{LANE_COUNT, store_transposed};
 use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_report::{ClassId, Counters, Totals};
+use splitpath_report::{ClassId, Counters, SparseDimension, Totals};
+use std::sync::Arc;
 
 /// The cells are emptied after at most this many additions. With the limits on a record, no sum of cells overflows.
 const MAX_ADDITION_COUNT: usize = 1 << 23;
@@ -43,6 +46,7 @@ pub(crate) struct CellMatrix {
     /// Sums that do not fit into their cell, by its index.
     overflows: Vec<(usize, Counters)>,
     deltas: Vec<Delta>,
+    pub sparse: SparseCounter,
 }
 
 impl Default for CellMatrix {
@@ -55,6 +59,7 @@ impl Default for CellMatrix {
             applied_count: 0,
             overflows,
             deltas,
+            sparse: SparseCounter::default(),
         }
     }
 }
@@ -228,12 +233,13 @@ pub(crate) struct Accumulator {
     row_offsets: Vec<[Option<usize>; 3]>,
     links: Vec<Link>,
     matrices: Vec<CellMatrix>,
+    sparse_context: SparseContext,
     totals: ClassTotals,
 }
 
 impl Accumulator {
     /// Prepares for the records of one slice. Invalidates earlier row offsets.
-    pub fn start_slice(&mut self, slice_start_ms: u64, classes: &ClassTable) {
+    pub fn start_slice(&mut self, slice_start_ms: u64, classes: &ClassTable, policy: &SlicePolicy) {
         let interval_start_ms = align_down(slice_start_ms, INTERVAL_MS);
         if interval_start_ms != self.interval_start_ms || classes.label_count() != self.label_count {
             self.flush_cells(classes);
@@ -243,12 +249,18 @@ impl Accumulator {
             self.label_count = classes.label_count();
             self.row_offsets.clear();
             self.links.clear();
+            self.sparse_context.groups = Arc::new(LabelGroups::new(classes));
         }
         add_deltas(
             &mut self.totals,
             classes,
+            &self.sparse_context,
             self.matrices.iter_mut().flat_map(|matrix| matrix.deltas.drain(..)),
         );
+        let context = &mut self.sparse_context;
+        context.interval_start_ms = interval_start_ms;
+        context.rules = policy.rules.get_networks().map(|_| policy.rules.clone());
+        context.has_flow_dimensions = slice_start_ms >= policy.dimensions_from_ms;
     }
 
     /// Returns the offset of the row of `link`, and adds the row if it is new.
@@ -275,9 +287,10 @@ impl Accumulator {
         let count = max_count.min(1 + MAX_PARALLEL_BYTES / (cell_count * size_of::<NarrowSums>()).max(1));
         self.matrices
             .resize_with(self.matrices.len().max(count), CellMatrix::default);
-        self.matrices[..count]
-            .iter_mut()
-            .for_each(|matrix| matrix.cells.resize(cell_count, NarrowSums::default()));
+        for matrix in &mut self.matrices[..count] {
+            matrix.cells.resize(cell_count, NarrowSums::default());
+            matrix.sparse.start_slice(&self.sparse_context);
+        }
         &mut self.matrices[..count]
     }
 
@@ -295,7 +308,8 @@ impl Accumulator {
                 .drain(..)
                 .map(create_delta)
                 .chain(matrix.deltas.drain(..));
-            add_deltas(&mut self.totals, classes, deltas);
+            add_deltas(&mut self.totals, classes, &self.sparse_context, deltas);
+            self.totals.totals.merge(&matrix.sparse.take_totals());
         }
         let mut used_matrices = self
             .matrices
@@ -310,7 +324,7 @@ impl Accumulator {
             }
             matrix.applied_count = 0;
             for (row, &link) in matrix.cells.chunks_mut(self.label_count).zip(&self.links) {
-                self.totals.take_row(classes, self.interval_start_ms, link, row);
+                self.totals.take_row(classes, &self.sparse_context, link, row);
             }
         }
     }
@@ -326,6 +340,11 @@ impl Accumulator {
         let previous = self.take_totals(classes);
         self.totals.totals = totals;
         previous
+    }
+
+    pub fn count_sparse_bytes(&self) -> usize {
+        let counter_bytes: usize = self.matrices.iter().map(|matrix| matrix.sparse.memory_bytes()).sum();
+        counter_bytes + self.totals.totals.count_sparse_bytes()
     }
 
     pub fn add_totals(&mut self, other: &Totals) {
@@ -348,11 +367,50 @@ impl ClassTotals {
         }
         self.class_ids.resize(classes.names().len(), None);
         let (row, application) = &classes.names()[class_index];
-        *self.class_ids[class_index].insert(self.totals.intern_class(row, application))
+        *self.class_ids[class_index].insert(self.totals.intern_class(row, split_evidence(application).0))
+    }
+
+    /// Counts `cells` of one interval and link by evidence. Each has the index of its class.
+    fn add_evidence(
+        &mut self,
+        classes: &ClassTable,
+        context: &SparseContext,
+        (time_ms, (tap, direction)): (u64, Link),
+        cells: &[(usize, Counters)],
+    ) {
+        if !context.has_flow_dimensions {
+            return;
+        }
+        let mut sums = vec![[Counters::default(); Evidence::None as usize + 1]; context.groups.names.len()];
+        for &(class_index, counters) in cells {
+            let evidence = match class_index {
+                ..FIXED_CLASS_COUNT => Evidence::None,
+                _ => split_evidence(&classes.names()[class_index].1).1,
+            };
+            sums[context.groups.indexes[class_index] as usize][evidence as usize] += counters;
+        }
+        for (label, sums) in context.groups.names.iter().zip(sums) {
+            if sums.iter().any(|sum| !sum.is_zero()) {
+                let known_cells = (0..).zip(sums).skip(1);
+                (self.totals).add_sparse_cells(
+                    SparseDimension::Evidence,
+                    (time_ms, tap, direction),
+                    label,
+                    known_cells,
+                );
+            }
+        }
     }
 
     /// Empties the cells of one `row` of a matrix into the totals.
-    fn take_row(&mut self, classes: &ClassTable, time_ms: u64, (tap, direction): Link, row: &mut [NarrowSums]) {
+    fn take_row(
+        &mut self,
+        classes: &ClassTable,
+        context: &SparseContext,
+        (tap, direction): Link,
+        row: &mut [NarrowSums],
+    ) {
+        let time_ms = context.interval_start_ms;
         let mut cells = Vec::with_capacity(row.len() / 2);
         // All labels from the last two of these on have the outcomes of those two.
         let mut label_sums = [NarrowSums::default(); 2 * (FIXED_CLASS_COUNT + 1)];
@@ -360,7 +418,7 @@ impl ClassTotals {
             let Some(counters) = take_counters(&mut add_sums(pair[0], pair[1])) else {
                 continue;
             };
-            cells.push((self.find_class_id(classes, class_index), counters));
+            cells.push((class_index, counters));
             for (sum, cell) in label_sums[2 * class_index.min(FIXED_CLASS_COUNT)..]
                 .iter_mut()
                 .zip(pair)
@@ -368,6 +426,9 @@ impl ClassTotals {
                 *sum = add_sums(*sum, std::mem::take(cell));
             }
         }
+        self.add_evidence(classes, context, (time_ms, (tap, direction)), &cells);
+        let identify_class = |(class_index, counters)| (self.find_class_id(classes, class_index), counters);
+        let cells = Vec::from_iter(cells.into_iter().map(identify_class));
         self.totals.add_link_traffic(time_ms, tap, direction, &cells);
         for (label, sum) in (0..).map(Label).zip(&mut label_sums) {
             if let Some(counters) = take_counters(sum) {
@@ -384,13 +445,20 @@ fn add_sums(left: NarrowSums, right: NarrowSums) -> NarrowSums {
     [left[0] + right[0], left[1] + right[1]]
 }
 
-fn add_deltas(output: &mut ClassTotals, classes: &ClassTable, deltas: impl Iterator<Item = Delta>) {
+fn add_deltas(
+    output: &mut ClassTotals,
+    classes: &ClassTable,
+    context: &SparseContext,
+    deltas: impl Iterator<Item = Delta>,
+) {
     for delta in deltas {
         let (tap, direction) = delta.link;
         let class = output.find_class_id(classes, delta.label.class_index());
         output
             .totals
             .add_traffic(delta.time_ms, tap, direction, class, delta.counters);
+        let cell = (delta.label.class_index(), delta.counters);
+        output.add_evidence(classes, context, (delta.time_ms, delta.link), &[cell]);
         for &outcome in delta.label.get_outcomes() {
             output.totals.add_outcome(delta.time_ms, tap, outcome, delta.counters);
         }
@@ -406,7 +474,12 @@ mod tests {
     fn largest_additions_never_overflow_a_cell() {
         let mut accumulator = Accumulator::default();
         let classes = ClassTable::default();
-        accumulator.start_slice(0, &classes);
+        let policy = SlicePolicy {
+            rules: splitpath_classify::RuleSet::parse("").unwrap().into(),
+            is_shed: false,
+            dimensions_from_ms: 0,
+        };
+        accumulator.start_slice(0, &classes, &policy);
         let cell_index = accumulator.find_row((0, Direction::In));
         let mut expected = Counters::default();
         let largest = std::iter::repeat_n((MAX_ADDED_BYTES, MAX_ADDED_PACKETS), 2 * MAX_ADDITION_COUNT + 1);

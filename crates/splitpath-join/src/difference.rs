@@ -171,6 +171,7 @@ impl Joiner {
             let Flow {
                 boundary,
                 label,
+                split_taps,
                 pending_join,
             } = flow;
             let expiry_ms = boundary.get_expiry_ms(&self.settings);
@@ -183,6 +184,8 @@ impl Joiner {
             let class = (&classes.names()[label.class_index()], label.get_outcomes());
             let sides = (boundary.side_flags, boundary.name_digests);
             encoded.clear();
+            let counted_networks = pending_join.as_ref().map(|join| &join.counted_networks);
+            append_value(&mut encoded, &(split_taps, counted_networks));
             append_value(
                 &mut encoded,
                 &(stored.get_id().0, expiry_ms, times_ms, sides, class, pending_join),

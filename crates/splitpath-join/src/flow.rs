@@ -2,7 +2,7 @@
 //!
 //! A flow is a *row*: its id, and a state word with two time offsets, both sides' flags, whether it is TCP and its
 //! label. Some flows also have an *extension*: a layout byte, and then those that it names of a wide label,
-//! each side's name digest, the kept key and a postcard `PendingJoin`.
+//! each side's name digest, the taps of a split flow, the kept key, and a postcard `PendingJoin` and its networks.
 
 use crate::boundary::{BoundaryLanes, FlowBoundary, MAX_REQUEST_DURATION_MS};
 use crate::flow_id::{FLOW_ID_BYTES, FlowId};
@@ -15,9 +15,10 @@ use crate::{append_value, take_array, take_value};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 use serde::{Deserialize, Serialize};
+use splitpath_record::TapId;
 use splitpath_record::lanes::keep_selected;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
-use splitpath_report::Counters;
+use splitpath_report::{Counters, UNKNOWN_VALUE};
 use std::hint::select_unpredictable;
 
 const TIME_OFFSET_BITS: u32 = 20;
@@ -34,6 +35,8 @@ const ROW_LABEL_BITS: u32 = u64::BITS - LABEL_SHIFT;
 const HAS_WIDE_LABEL: u8 = 4;
 const HAS_KEPT_KEY: u8 = 8;
 const HAS_PENDING_JOIN: u8 = 16;
+const HAS_SPLIT_TAPS: u8 = 32;
+const HAS_PENDING_NETWORKS: u8 = 64;
 
 /// No flow has 2^40 records in an interval, so a larger stored counter is corrupt.
 const MAX_STORED_COUNTER: i128 = 1 << 104;
@@ -43,6 +46,8 @@ pub(crate) type FlowRow = [u8; FLOW_ID_BYTES + size_of::<u64>()];
 pub(crate) struct Flow<'a> {
     pub boundary: FlowBoundary,
     pub label: Label,
+    /// Of a split flow: the tap of each side's first record.
+    pub split_taps: Option<[TapId; 2]>,
     /// Present while the flow has one side only.
     pub pending_join: Option<Box<PendingJoin<'a>>>,
 }
@@ -54,7 +59,31 @@ pub(crate) struct PendingJoin<'a> {
     #[serde(borrow)]
     pub head: FlowHead<'a>,
     /// What was counted under the first label in the flow's latest hour, by interval start and link.
-    counted: Vec<(u64, Link, Counters)>,
+    counted: Vec<CountedCell<Link>>,
+    /// The part of `counted` that has a remote AS, also by that.
+    #[serde(skip)]
+    pub counted_networks: Vec<CountedCell<(Link, u32)>>,
+}
+
+/// The start of an interval, a key and its counters.
+type CountedCell<K> = (u64, K, Counters);
+
+fn add_to_cell<K: Copy + PartialEq>(cells: &mut Vec<CountedCell<K>>, time_ms: u64, key: K, counters: Counters) {
+    let interval_start_ms = align_down(time_ms, INTERVAL_MS);
+    match cells
+        .iter_mut()
+        .rfind(|cell| (cell.0, cell.1) == (interval_start_ms, key))
+    {
+        Some((_, _, sum)) => *sum += counters,
+        None => cells.push((interval_start_ms, key, counters)),
+    }
+}
+
+fn is_valid_cell<K>(&(time_ms, _, Counters { bytes, packets, flows }): &CountedCell<K>) -> bool {
+    time_ms < MAX_TIME_MS
+        && [bytes, packets, flows]
+            .iter()
+            .all(|sum| (0..MAX_STORED_COUNTER).contains(sum))
 }
 
 impl<'a> PendingJoin<'a> {
@@ -63,38 +92,34 @@ impl<'a> PendingJoin<'a> {
         take_value(input).filter(Self::is_valid).map(Box::new)
     }
 
-    /// Notes the `counters` of a record that starts at `time_ms`.
-    pub fn add_counters(&mut self, time_ms: u64, link: Link, counters: Counters) {
-        let interval_start_ms = align_down(time_ms, INTERVAL_MS);
-        match self
-            .counted
-            .iter_mut()
-            .rfind(|cell| (cell.0, cell.1) == (interval_start_ms, link))
-        {
-            Some((_, _, sum)) => *sum += counters,
-            None => {
-                self.retain_hour(time_ms);
-                self.counted.push((interval_start_ms, link, counters));
-            }
+    #[inline(never)]
+    fn take_networks_from(&mut self, input: &mut &[u8]) -> Option<()> {
+        self.counted_networks = take_value(input)?;
+        let is_valid = |cell: &CountedCell<(Link, u32)>| is_valid_cell(cell) && cell.1.1 != UNKNOWN_VALUE;
+        self.counted_networks.iter().all(is_valid).then_some(())
+    }
+
+    /// Notes the `counters` of a record that starts at `time_ms`, and has the remote AS `network`.
+    pub fn add_counters(&mut self, time_ms: u64, link: Link, network: u32, counters: Counters) {
+        if (self.counted.first()).is_some_and(|cell| cell.0 < align_down(time_ms, HOUR_MS)) {
+            self.retain_hour(time_ms);
+        }
+        add_to_cell(&mut self.counted, time_ms, link, counters);
+        if network != UNKNOWN_VALUE {
+            add_to_cell(&mut self.counted_networks, time_ms, (link, network), counters);
         }
     }
 
     /// Drops the counters of the hours before that of `time_ms`, and returns the rest.
-    pub fn retain_hour(&mut self, time_ms: u64) -> &[(u64, Link, Counters)] {
-        self.counted
-            .retain(|&(interval_start_ms, ..)| interval_start_ms >= align_down(time_ms, HOUR_MS));
+    pub fn retain_hour(&mut self, time_ms: u64) -> &[CountedCell<Link>] {
+        let hour_start_ms = align_down(time_ms, HOUR_MS);
+        self.counted.retain(|cell| cell.0 >= hour_start_ms);
+        self.counted_networks.retain(|cell| cell.0 >= hour_start_ms);
         &self.counted
     }
 
     fn is_valid(&self) -> bool {
-        self.counted
-            .iter()
-            .all(|&(time_ms, _, Counters { bytes, packets, flows })| {
-                time_ms < MAX_TIME_MS
-                    && [bytes, packets, flows]
-                        .iter()
-                        .all(|sum| (0..MAX_STORED_COUNTER).contains(sum))
-            })
+        self.counted.iter().all(is_valid_cell)
     }
 }
 
@@ -174,6 +199,7 @@ impl PackedBoundary {
 pub(crate) struct FlowExtension<'a> {
     pub label: Label,
     pub name_digests: [u64; 2],
+    pub split_taps: Option<[TapId; 2]>,
     pub kept_key: Option<FlowKey<'a>>,
     pub pending_join: Option<&'a PendingJoin<'a>>,
 }
@@ -187,6 +213,8 @@ impl FlowExtension<'_> {
             | (u8::from(self.label.0 >> ROW_LABEL_BITS != 0) * HAS_WIDE_LABEL)
             | (u8::from(self.kept_key.is_some()) * HAS_KEPT_KEY)
             | (u8::from(self.pending_join.is_some()) * HAS_PENDING_JOIN)
+            | (u8::from(self.split_taps.is_some()) * HAS_SPLIT_TAPS)
+            | (u8::from(self.pending_join.is_some_and(|join| !join.counted_networks.is_empty())) * HAS_PENDING_NETWORKS)
     }
 
     #[inline(always)]
@@ -203,6 +231,13 @@ impl FlowExtension<'_> {
                 ),
                 (&self.name_digests[0].to_le_bytes(), get_length(1, size_of::<u64>())),
                 (&self.name_digests[1].to_le_bytes(), get_length(2, size_of::<u64>())),
+                (
+                    self.split_taps
+                        .unwrap_or_default()
+                        .map(TapId::to_le_bytes)
+                        .as_flattened(),
+                    get_length(HAS_SPLIT_TAPS, size_of::<[TapId; 2]>()),
+                ),
             ],
         );
         if let Some(key) = self.kept_key {
@@ -210,6 +245,9 @@ impl FlowExtension<'_> {
         }
         if let Some(pending_join) = self.pending_join {
             append_value(output, pending_join);
+            if layout & HAS_PENDING_NETWORKS != 0 {
+                append_value(output, &pending_join.counted_networks);
+            }
         }
     }
 }
@@ -245,6 +283,7 @@ impl<'a> StoredFlow<'a> {
         let mut flow = Flow {
             boundary: PackedBoundary(self.get_state()).unpack_boundary(slice_start_ms),
             label: Label((self.get_state() >> LABEL_SHIFT) as u32),
+            split_taps: None,
             pending_join: None,
         };
         let mut kept_key = None;
@@ -255,11 +294,17 @@ impl<'a> StoredFlow<'a> {
             for side in (0..2).filter(|side| layout >> side & 1 == 1) {
                 flow.boundary.name_digests[side] = u64::from_le_bytes(take_array(&mut input)?);
             }
+            if layout & HAS_SPLIT_TAPS != 0 {
+                flow.split_taps = Some([take_array(&mut input)?, take_array(&mut input)?].map(TapId::from_le_bytes));
+            }
             if layout & HAS_KEPT_KEY != 0 {
                 kept_key = Some(FlowKey::take_from(&mut input, true)?);
             }
             if layout & HAS_PENDING_JOIN != 0 {
                 flow.pending_join = Some(PendingJoin::take_from(&mut input)?);
+            }
+            if layout & HAS_PENDING_NETWORKS != 0 {
+                flow.pending_join.as_mut()?.take_networks_from(&mut input)?;
             }
         }
         Some((flow, kept_key))

@@ -55,7 +55,9 @@ pub struct Joiner {
     used_class_count: usize,
     /// One for each thread.
     labellers: Vec<Labeller>,
-    accumulator: Accumulator,
+    pub(crate) accumulator: Accumulator,
+    /// For the accumulator's sums by network, which grow with the traffic.
+    pub(crate) sparse_reservation: Option<crate::Reservation>,
     clock_samples: ClockSamples,
 }
 
@@ -80,6 +82,7 @@ impl Joiner {
             used_class_count: 0,
             labellers: Vec::new(),
             accumulator: Accumulator::default(),
+            sparse_reservation: None,
             clock_samples: ClockSamples::default(),
         }
     }
@@ -257,7 +260,13 @@ impl Joiner {
         let hash_seed = self.hash_seed;
         let end_ms = slice_end_ms + self.settings.get_lookahead_ms();
         let thread_count = choose_thread_count(self.frames.iter().map(IndexedFrame::entry_count).sum(), 0);
-        let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
+        let labellers = Labeller::get_or_create(
+            &mut self.labellers,
+            thread_count,
+            policy,
+            slice_end_ms - 1,
+            &mut self.classes,
+        );
         let frames = self.frames.iter_mut().filter(|frame| frame.slice_start_ms < end_ms);
         map_in_parallel(labellers, frames, |labeller, frame| {
             frame.resolve_names(hash_seed, Some(labeller))
@@ -282,11 +291,17 @@ impl Joiner {
             slice_frames.map(IndexedFrame::entry_count).sum(),
             self.accumulator.cell_count(),
         );
-        let labellers = Labeller::get_or_create(&mut self.labellers, thread_count, policy, &mut self.classes);
+        let labellers = Labeller::get_or_create(
+            &mut self.labellers,
+            thread_count,
+            policy,
+            slice_ms.start,
+            &mut self.classes,
+        );
         map_in_parallel(labellers, frames.iter_mut(), |labeller, frame| {
             frame.resolve_names(hash_seed, Some(labeller))
         });
-        self.accumulator.start_slice(slice_ms.start, &self.classes);
+        self.accumulator.start_slice(slice_ms.start, &self.classes, policy);
         let measured_heads = &self.measured_heads;
         let live_flows = &self.live_flows;
         SliceJoin {

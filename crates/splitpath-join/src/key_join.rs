@@ -10,9 +10,10 @@ use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
 use crate::live_flows::SHORT_LIFETIME_MS;
 use crate::run_builder::RunBuilder;
+use crate::sparse_counter::Addend;
 use crate::summary::RecordSummary;
-use splitpath_record::JoinSettings;
-use splitpath_report::Counters;
+use splitpath_record::{JoinSettings, TapId};
+use splitpath_report::SparseDimension;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
@@ -46,7 +47,32 @@ impl KeyJoin<'_> {
         } else {
             Label::ONE_SIDED
         };
-        self.cells.add_record(&record, label, true);
+        self.count_record(key, &record, label, None, true);
+    }
+
+    #[inline(always)]
+    fn count_record(
+        &mut self,
+        key: FlowKey,
+        record: &RecordSummary,
+        label: Label,
+        split_taps: Option<[TapId; 2]>,
+        is_first: bool,
+    ) {
+        self.cells.add_record(record, label, is_first);
+        let (sparse, link) = (&mut self.cells.sparse, record.origin.get_link());
+        if let Some(taps) = split_taps {
+            sparse.add_to_reverse_link(link, taps[1 - record.side()], Addend::from_record(record, is_first));
+        }
+        if sparse.has_networks() {
+            sparse.add_to_network(key, record.side(), link, label, Addend::from_record(record, is_first));
+        }
+    }
+
+    /// Returns the result of `get_taps` if a flow with `label` must remember its taps.
+    #[inline(always)]
+    fn select_split_taps(&self, label: Label, get_taps: impl FnOnce() -> [TapId; 2]) -> Option<[TapId; 2]> {
+        (label.is_split() & self.cells.sparse.has_flow_dimensions()).then(get_taps)
     }
 
     /// A faster `join_records` for the slice's unsorted `records`, if none of them can begin a flow or change a label.
@@ -54,6 +80,7 @@ impl KeyJoin<'_> {
     #[inline(always)]
     pub fn try_continue(
         &mut self,
+        key: FlowKey,
         identity: FlowIdentity,
         flow: &mut Flow,
         records: &[RecordSummary],
@@ -63,7 +90,7 @@ impl KeyJoin<'_> {
         if is_continued {
             for record in records {
                 flow.boundary.add_record(record);
-                self.cells.add_record(record, flow.label, false);
+                self.count_record(key, record, flow.label, flow.split_taps, false);
             }
             let expiry_ms = flow.boundary.get_expiry_ms(&self.settings);
             if has_lookahead || expiry_ms >= self.lookahead_end_ms {
@@ -90,6 +117,8 @@ impl KeyJoin<'_> {
             left.start_ms
                 .cmp(&right.start_ms)
                 .then_with(|| left.compare_order(right))
+                // The first record decides under which remote AS the flow is counted.
+                .then_with(|| left.side().cmp(&right.side()))
         });
         let slice_count = records
             .iter()
@@ -100,6 +129,7 @@ impl KeyJoin<'_> {
         let mut new_flow = Flow {
             boundary: FlowBoundary::default(),
             label: Label::ONE_SIDED,
+            split_taps: None,
             pending_join: None,
         };
         let flow = match live_flow {
@@ -164,7 +194,8 @@ impl KeyJoin<'_> {
         } = *self;
         let get_volumes = || compute_volumes(key, head, measured_heads, &settings);
         flow.label = label_pair::<true>(key, halves, get_volumes, self.labeller);
-        self.count_records(flow, &records[..flow_count], true);
+        flow.split_taps = self.select_split_taps(flow.label, || halves.map(|half| half.origin.tap));
+        self.count_records(key, flow, &records[..flow_count], true);
     }
 
     #[inline(never)]
@@ -183,13 +214,14 @@ impl KeyJoin<'_> {
             head,
             compute_volumes(key, head, self.measured_heads, &self.settings),
         );
+        flow.split_taps = self.select_split_taps(flow.label, || [0, 1].map(|side| find_first_tap(head, side)));
         let head_count = head.len().min(flow_count);
         let next_start_ms = records
             .get(flow_count)
             .map_or(self.lookahead_end_ms, |record| record.start_ms);
         let may_continue = head_count < flow_count || flow.boundary.get_expiry_ms(&self.settings) >= next_start_ms;
         flow.pending_join = (may_continue && !evidence.is_two_sided()).then(Box::default);
-        self.count_records(flow, &records[..head_count], true);
+        self.count_records(key, flow, &records[..head_count], true);
         self.count_continuation(key, flow, &records[head_count..], flow_count - head_count);
     }
 
@@ -209,14 +241,14 @@ impl KeyJoin<'_> {
                 .find(|record| !pending_join.head.has_side(record.side()))
         {
             start = records.partition_point(|record| record.start_ms < other.start_ms);
-            self.count_records(flow, &records[..start], false);
+            self.count_records(key, flow, &records[..start], false);
             self.join_late(
                 key,
                 flow,
                 self.find_head(&flow.boundary, &records[start..], flow_count - start),
             );
         }
-        self.count_records(flow, &records[start..flow_count], false);
+        self.count_records(key, flow, &records[start..flow_count], false);
     }
 
     /// Relabels `flow`, whose second side appears at the start of `head`, and moves the counters of that hour.
@@ -225,10 +257,25 @@ impl KeyJoin<'_> {
         let Some(mut pending_join) = flow.pending_join.take() else {
             return;
         };
+        let late_side = usize::from(pending_join.head.has_side(0));
+        let mut taps = [pending_join.head.get_first_tap().unwrap_or_default(); 2];
+        taps[late_side] = find_first_tap(head, late_side);
         let label = self.label_head(key, &mut pending_join.head, head, [0; 2]);
+        flow.split_taps = self.select_split_taps(label, || taps);
         for &(time_ms, link, counters) in pending_join.retain_hour(head[0].start_ms) {
             self.cells.add_delta(time_ms, link, flow.label, -counters);
             self.cells.add_delta(time_ms, link, label, counters);
+            if flow.split_taps.is_some() {
+                let value = (SparseDimension::ReverseLink, u32::from(taps[late_side]) + 1);
+                self.cells.sparse.add_delta(value, (time_ms, link), label, counters);
+            }
+        }
+        for &(time_ms, (link, network), counters) in &pending_join.counted_networks {
+            let value = (SparseDimension::RemoteAs, network);
+            self.cells
+                .sparse
+                .add_delta(value, (time_ms, link), flow.label, -counters);
+            self.cells.sparse.add_delta(value, (time_ms, link), label, counters);
         }
         flow.label = label;
     }
@@ -273,28 +320,35 @@ impl KeyJoin<'_> {
     }
 
     #[inline(always)]
-    fn count_records<'a>(&mut self, flow: &mut Flow<'a>, records: &[RecordSummary<'a>], starts_flow: bool) {
+    fn count_records<'a>(
+        &mut self,
+        key: FlowKey,
+        flow: &mut Flow<'a>,
+        records: &[RecordSummary<'a>],
+        starts_flow: bool,
+    ) {
         for (index, record) in records.iter().enumerate() {
             let is_first = starts_flow && index == 0;
-            self.cells.add_record(record, flow.label, is_first);
+            self.count_record(key, record, flow.label, flow.split_taps, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
-                let RecordSummary {
-                    start_ms,
-                    byte_count,
-                    packet_count,
-                    origin,
-                    ..
-                } = *record;
-                let counters = Counters {
-                    bytes: byte_count.into(),
-                    packets: packet_count.into(),
-                    flows: is_first.into(),
-                };
-                pending_join.add_counters(start_ms, origin.get_link(), counters);
+                let link = record.origin.get_link();
+                let network = self.cells.sparse.find_network(key, record.side(), link.1);
+                pending_join.add_counters(
+                    record.start_ms,
+                    link,
+                    network,
+                    Addend::from_record(record, is_first).into(),
+                );
                 pending_join.head.add_record(record);
             }
         }
     }
+}
+
+/// Returns the tap of the first record from `side` of `head`, which has one.
+fn find_first_tap(head: &[RecordSummary], side: usize) -> TapId {
+    let first = head.iter().find(|record| record.side() == side);
+    first.expect("the head has a record from that side").origin.tap
 }
 
 /// Returns the volumes of `head`. With combined records, they are from the holders' measurements wherever there are any.

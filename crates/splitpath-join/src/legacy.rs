@@ -88,6 +88,7 @@ fn take_flow_v2<'a>(input: &mut &'a [u8], slice_start_ms: u64) -> Option<(FlowKe
     let flow = Flow {
         boundary,
         label: Label(u32::from_le_bytes(label)),
+        split_taps: None,
         pending_join,
     };
     let is_valid = offsets_ms.iter().all(|&offset_ms| offset_ms <= MAX_TIME_OFFSET_MS);

@@ -12,6 +12,7 @@ use crate::key::{Fingerprint, FlowKey};
 use crate::key_join::KeyJoin;
 use crate::label::{Label, Labeller};
 use crate::record_lanes::RecordLanes;
+use crate::sparse_counter::Addend;
 use crate::summary::NarrowRecord;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
@@ -56,6 +57,10 @@ struct BurstColumns {
 struct BurstMasks {
     /// The records may not be one flow, or their order depends on the text of their names.
     irregular: u64,
+    /// The second side has the flow's first record.
+    reversed: u64,
+    /// The flow must remember its taps.
+    split: u64,
     undecided: u64,
     live: u64,
     has_name_digest: [u64; 2],
@@ -108,11 +113,12 @@ impl BurstColumns {
         if !key_join.labeller.is_shed() {
             self.classify_pairs::<IS_IPV6>(&pairs[..pair_count], key_join.labeller);
         }
-        let masks = dispatch!(Level::new(), simd => self.evaluate_pairs(simd, pairs, pair_count, key_join));
+        let mut masks = dispatch!(Level::new(), simd => self.evaluate_pairs(simd, pairs, pair_count, key_join));
         self.classify_undecided::<IS_IPV6>(pairs, masks.undecided, key_join);
         for additions in &self.additions {
             key_join.cells.prefetch_cells(additions, &self.labels[..pair_count]);
         }
+        masks.split = self.count_sparse_cells::<IS_IPV6>(&pairs[..pair_count], &masks, key_join);
         self.store_flows::<IS_IPV6>(pairs, &masks, key_join);
         for additions in &self.additions {
             key_join.cells.add_columns(additions, &self.labels[..pair_count]);
@@ -214,6 +220,7 @@ impl BurstColumns {
                 words.store_slice(&mut column[lanes.clone()]);
             }
 
+            masks.reversed |= is_reversed.to_bitmask() << start;
             masks.irregular |= (is_pair & !is_regular).to_bitmask() << start;
             masks.undecided |= (is_regular & is_undecided & !(is_bypassed | is_shed)).to_bitmask() << start;
             masks.live |= (is_regular & expiries_ms.simd_ge(lookahead_end_ms)).to_bitmask() << start;
@@ -246,11 +253,49 @@ impl BurstColumns {
         }
     }
 
+    /// Counts the regular pairs by reverse link and by remote AS. Returns those that are counted by reverse link.
+    #[inline(never)]
+    fn count_sparse_cells<const IS_IPV6: bool>(
+        &self,
+        pairs: &[RecordPair],
+        masks: &BurstMasks,
+        key_join: &mut KeyJoin,
+    ) -> u64 {
+        let sparse = &mut key_join.cells.sparse;
+        let regular_mask = !masks.irregular & u64::MAX >> (BURST_LENGTH - pairs.len());
+        let get_addend = |index: usize, side: usize| {
+            let is_first = masks.reversed >> index & 1 == side as u64;
+            Addend::from_record(&pairs[index].halves[side].decode_record(), is_first)
+        };
+        if sparse.has_networks() {
+            for index in iter_bits(regular_mask) {
+                let (key, label) = (pairs[index].get_key::<IS_IPV6>(), Label(self.labels[index]));
+                for (side, half) in pairs[index].halves.iter().enumerate() {
+                    sparse.add_to_network(key, side, half.origin.get_link(), label, get_addend(index, side));
+                }
+            }
+        }
+        if !sparse.has_flow_dimensions() {
+            return 0;
+        }
+        let split_bits = (0..)
+            .zip(self.labels)
+            .map(|(index, label)| u64::from(Label(label).is_split()) << index);
+        let split_mask = regular_mask & split_bits.fold(0, |mask, bit| mask | bit);
+        for index in iter_bits(split_mask) {
+            let origins = pairs[index].halves.map(|half| half.origin);
+            for side in 0..2 {
+                sparse.add_to_reverse_link(origins[side].get_link(), origins[1 - side].tap, get_addend(index, side));
+            }
+        }
+        split_mask
+    }
+
     #[inline(never)]
     fn store_flows<const IS_IPV6: bool>(&self, pairs: &[RecordPair], masks: &BurstMasks, key_join: &mut KeyJoin) {
         let base_ms = get_base_time_ms(key_join.slice_ms.start);
         let identifier = key_join.identifier;
-        let named_mask = masks.live & (masks.has_name_digest[0] | masks.has_name_digest[1]);
+        let named_mask = masks.live & (masks.has_name_digest[0] | masks.has_name_digest[1] | masks.split);
         // In this order, the branch on a flow's extension is predictable.
         let ordered_masks = [masks.live & !named_mask, named_mask];
         let digests = &mut [FlowId::default(); BURST_LENGTH];
@@ -270,6 +315,8 @@ impl BurstColumns {
                 let extension = FlowExtension {
                     label: Label(self.labels[index]),
                     name_digests: if is_named { [0, 1].map(get_name_digest) } else { [0; 2] },
+                    split_taps: (is_named && masks.split >> index & 1 == 1)
+                        .then(|| pair.halves.map(|half| half.origin.tap)),
                     kept_key: identifier.create_identity(key, pair.fingerprint, id).kept_key,
                     pending_join: None,
                 };

@@ -4,8 +4,8 @@ use splitpath_classify::{Class, ClassIndex, Classifier, Features, ONE_SIDED_CLAS
 use splitpath_record::protocol::TCP;
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{Endpoint, JoinSettings, Record, Role, TapId};
-use splitpath_report::{Counters, FlowOutcome, Totals};
+use splitpath_record::{Direction, Endpoint, JoinSettings, Record, Role, TapId};
+use splitpath_report::{Counters, FlowOutcome, SparseDimension, Totals, UNKNOWN_VALUE};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ pub fn compute_totals(records: &[TapRecord], settings: &JoinSettings, rules: &Ar
 }
 
 /// Labels each head by the rules in force at its start. `schedule` has the rules from each time on, and from time 0.
+///
+/// Only the records of a time whose rules have a network table are also counted by the sparse dimensions.
 pub fn compute_scheduled_totals(
     records: &[TapRecord],
     settings: &JoinSettings,
@@ -26,12 +28,37 @@ pub fn compute_scheduled_totals(
     let mut model = FlowModel::new(settings, schedule);
     for flow in model.list_flows(records) {
         for (index, (&(tap, record), (class, outcomes))) in flow.iter().zip(model.label_records(&flow)).enumerate() {
-            let class = totals.intern_class(&class.label, &class.application);
             let counters = Counters {
                 bytes: record.byte_count.into(),
                 packets: record.packet_count.into(),
                 flows: (index == 0).into(),
             };
+            let (_, rules) = schedule
+                .range(..=record.start_ms)
+                .next_back()
+                .expect("time 0 has rules");
+            if let Some(networks) = rules.get_networks() {
+                let reverse_record = flow.iter().find(|(_, other)| other.source != record.source);
+                let reverse_record = reverse_record.filter(|_| outcomes.contains(&FlowOutcome::Split));
+                let remote_as = match record.direction {
+                    Direction::In => networks.find_network(record.source.address),
+                    Direction::Out => networks.find_network(record.destination.address),
+                    Direction::Unknown => UNKNOWN_VALUE,
+                };
+                let values = [
+                    (SparseDimension::Evidence, class.evidence as u32),
+                    (
+                        SparseDimension::ReverseLink,
+                        reverse_record.map_or(UNKNOWN_VALUE, |&(tap, _)| u32::from(tap) + 1),
+                    ),
+                    (SparseDimension::RemoteAs, remote_as),
+                ];
+                let (key, label) = ((record.start_ms, tap, record.direction), class.label.as_str().into());
+                for (dimension, value) in values.into_iter().filter(|&(_, value)| value != UNKNOWN_VALUE) {
+                    totals.add_sparse_cells(dimension, key, &label, [(value, counters)]);
+                }
+            }
+            let class = totals.intern_class(&class.label, &class.application);
             totals.add_traffic(record.start_ms, tap, record.direction, class, counters);
             outcomes
                 .iter()
@@ -146,7 +173,15 @@ struct Side<'a> {
 
 /// Divides the records of one key into flows.
 fn assemble_flows<'a>(mut records: Vec<TapRecord<'a>>, settings: &JoinSettings) -> Vec<Vec<TapRecord<'a>>> {
-    records.sort_by_key(|&(tap, record)| (record.start_ms, record.server_name, tap, record.direction));
+    records.sort_by_key(|&(tap, record)| {
+        (
+            record.start_ms,
+            record.server_name,
+            tap,
+            record.direction,
+            record.source,
+        )
+    });
     let mut flows: Vec<Vec<TapRecord>> = Vec::new();
     let mut sides = BTreeMap::<Endpoint, Side>::new();
     for simultaneous in records.chunk_by(|left, right| left.1.start_ms == right.1.start_ms) {

@@ -41,6 +41,7 @@ impl RunBuilder {
         let extension = FlowExtension {
             label: flow.label,
             name_digests: flow.boundary.name_digests,
+            split_taps: flow.split_taps,
             kept_key: identity.kept_key,
             pending_join: flow.pending_join.as_deref(),
         };

@@ -279,7 +279,7 @@ impl<'b> SetJoin<'_, 'b> {
     ) -> bool {
         let identity = self.key_join.identifier.create_identity(key, item.fingerprint, id);
         let flow = &mut self.sources.decode_flow(item);
-        let is_continued = self.key_join.try_continue(identity, flow, records, has_lookahead);
+        let is_continued = self.key_join.try_continue(key, identity, flow, records, has_lookahead);
         if is_continued {
             self.remove_flow(item);
         }

@@ -27,6 +27,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<billing::LinkChangeQuery>(archive, router);
     register_query::<billing::ContractedLinksQuery>(archive, router);
     register_query::<billing::CoveringBillQuery>(archive, router);
+    register_query::<billing::SavingsQuery>(archive, router);
     register_query::<dispute::DisputeQuery>(archive, router);
     register_query::<capacity::CapacityQuery>(archive, router);
     register_query::<comparison::ComparisonQuery>(archive, router);

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
 use splitpath_record::{Digest, Direction, SourceQuality, StreamId, TapCounters, TapId};
 
-use crate::{ClassName, Counters, FlowOutcome, Interval, Totals};
+use crate::{ClassName, Counters, FlowOutcome, Interval, PublishedNetworks, Totals};
 
 /// The batches of one stream that a version covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +40,9 @@ pub struct HourContent {
     /// The partial intervals that the coordinator decides anew for each version. They are not in `source_quality`.
     #[serde(skip)]
     pub derived_marks: BTreeSet<(Interval, TapId)>,
+    /// Set if `totals` are from a version that sums some networks. Their cells are then only changes of that sum.
+    #[serde(skip)]
+    pub published_networks: Option<Arc<PublishedNetworks>>,
 }
 
 /// Why an hour must not be published.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Digest, SourceQuality};
 
-use crate::{DecodeError, Dimensions, decode_versioned, encode_versioned};
+use crate::{DecodeError, Dimensions, SparseDimension, decode_versioned, encode_versioned};
 
 /// What a section holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub enum SectionKind {
     DerivedMarks,
     /// Only in a version whose hour has interface counters.
     CounterChecks,
+    /// One level of a sparse dimension. Coarser levels follow finer ones, and can list more values.
+    Sparse(SparseDimension, Dimensions),
 }
 
 /// A byte range of a version's body.
@@ -91,6 +93,10 @@ impl VersionHeader {
         self.sections.iter().map(|section| section.length).sum()
     }
 
+    pub(crate) fn iter_sparse_sections(&self) -> impl Iterator<Item = &Section> {
+        (self.sections.iter()).filter(|section| matches!(section.kind, SectionKind::Sparse(..)))
+    }
+
     /// Makes this the version that follows `previous`.
     pub fn link_after(&mut self, previous: &Self) {
         self.version = previous.version + 1;
@@ -98,8 +104,13 @@ impl VersionHeader {
         self.previous_digest = Some(previous.compute_digest());
     }
 
-    /// The smallest section that holds what `required` describes.
+    /// The smallest section that holds what `required` describes or, of a sparse dimension, the coarsest.
     pub fn find_section(&self, required: SectionKind) -> Option<&Section> {
+        if let SectionKind::Sparse(dimension, required) = required {
+            return self.sections.iter().rfind(|section| {
+                matches!(section.kind, SectionKind::Sparse(other, level) if other == dimension && level.covers(required))
+            });
+        }
         let is_sufficient = |section: &&Section| match (section.kind, required) {
             (SectionKind::Cells(stored), SectionKind::Cells(required)) => stored.covers(required),
             (stored, required) => stored == required,

@@ -98,21 +98,24 @@ fn project_table(source: &PackedTable, dimensions: Dimensions) -> (PackedTable, 
         ClassDetail::Label => (&*name.label, ""),
         ClassDetail::Application => (&*name.label, &*name.application),
     });
-    let project_key = |(interval, tap, direction): RunKey| {
-        let interval = if dimensions.has_interval {
-            interval
-        } else {
-            Interval::from_time_ms(interval.hour_start_ms())
-        };
-        if dimensions.has_link {
-            (interval, tap, direction)
-        } else {
-            (interval, 0, Direction::Unknown)
-        }
-    };
     let runs = source.list_runs().expect("the table was just built").into_iter();
     PackedTable::from_addends(
         &Vec::from_iter(names),
-        runs.map(|(key, cells)| (project_key(key), cells)).collect(),
+        runs.map(|(key, cells)| (project_run_key(key, dimensions), cells))
+            .collect(),
     )
+}
+
+/// Gives the fields of a key that `dimensions` lacks their fixed value.
+pub(crate) fn project_run_key((interval, tap, direction): RunKey, dimensions: Dimensions) -> RunKey {
+    let interval = if dimensions.has_interval {
+        interval
+    } else {
+        Interval::from_time_ms(interval.hour_start_ms())
+    };
+    if dimensions.has_link {
+        (interval, tap, direction)
+    } else {
+        (interval, 0, Direction::Unknown)
+    }
 }

@@ -1,22 +1,35 @@
 //! Signed, exact and mergeable traffic totals.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use splitpath_record::{Direction, TapId};
+use splitpath_record::{Direction, TapId, since_v5};
 
 use crate::cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
-use crate::codec::{DecodeError, Versioned, decode_versioned, encode_versioned, encode_with_version};
+use crate::codec::{DecodeError, decode_versioned, encode_versioned};
 use crate::counters::Counters;
 use crate::run::{CellRun, RunAdder, iter_cells};
+use crate::sparse::{SparseCells, SparseDimension};
 use crate::table::{PackedTable, RunKey};
 
 type Runs = FxHashMap<RunKey, CellRun>;
 type RunSums = Vec<(RunKey, Counters)>;
 
-/// Counter deltas by (interval, tap, direction, class) and by (interval, tap, outcome).
+/// An upper bound of an encoded cell, whatever its counters are, and of the key of a run.
+pub const MAX_CELL_BYTES: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EncodedTotals {
+    table: PackedTable,
+    outcomes: Vec<(OutcomeKey, Counters)>,
+    #[serde(with = "since_v5")]
+    pub sparse: SparseCells,
+}
+
+/// Counter deltas by (interval, tap, direction, class), by (interval, tap, outcome), and by each sparse dimension.
 ///
 /// Equality and the encoding depend only on the non-zero sums, not on the order of additions.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +37,7 @@ pub struct Totals {
     classes: IndexSet<ClassName, FxBuildHasher>,
     runs: Runs,
     outcomes: FxHashMap<OutcomeKey, Counters>,
+    pub(crate) sparse: SparseCells,
 }
 
 impl Totals {
@@ -62,8 +76,38 @@ impl Totals {
         *self.outcomes.entry(key).or_default() += delta;
     }
 
+    /// Tells which values some of the traffic of `label` has in `dimension`. They must be known and strictly ascending.
+    pub fn add_sparse_cells(
+        &mut self,
+        dimension: SparseDimension,
+        (time_ms, tap, direction): (u64, TapId, Direction),
+        label: &Arc<str>,
+        cells: impl IntoIterator<Item = (u32, Counters)>,
+    ) {
+        let has_label = dimension.get_finest_dimensions().class > crate::ClassDetail::None;
+        let label = if has_label { label.clone() } else { Arc::default() };
+        let key = (Interval::from_time_ms(time_ms), tap, direction);
+        self.sparse.add_cells((dimension, key, label), cells);
+    }
+
+    /// The non-zero cells of `dimension`, each with its label and value.
+    pub fn iter_sparse_cells(&self, dimension: SparseDimension) -> impl Iterator<Item = (RunKey, &str, u32, Counters)> {
+        let runs = self.sparse.iter_runs().filter(move |(key, _)| key.0 == dimension);
+        runs.flat_map(|((_, key, label), cells)| cells.map(|(value, counters)| (*key, &**label, value, counters)))
+    }
+
+    /// Returns the memory of the cells of the sparse dimensions.
+    pub fn count_sparse_bytes(&self) -> usize {
+        self.sparse.count_bytes(|_| true) + MAX_CELL_BYTES * self.sparse.run_count()
+    }
+
+    pub(crate) fn has_sparse_cells(&self) -> bool {
+        self.sparse.iter_runs().any(|(_, mut cells)| cells.next().is_some())
+    }
+
     /// Adds every cell of `other`.
     pub fn merge(&mut self, other: &Totals) {
+        self.sparse.merge(&other.sparse);
         let intern_name = |name| {
             self.classes
                 .get_index_of(name)
@@ -88,6 +132,7 @@ impl Totals {
 
     /// Changes the sign of every cell.
     pub fn negate_cells(&mut self) {
+        self.sparse.negate_cells();
         for run in self.runs.values_mut() {
             iter_cells(std::mem::take(run).as_addends()).for_each(|(class, counters)| run.add_cell(class, -counters));
         }
@@ -98,6 +143,7 @@ impl Totals {
     pub fn remove_cells(&mut self, is_removed: impl Fn(&(Interval, TapId)) -> bool) {
         self.runs.retain(|&(interval, tap, _), _| !is_removed(&(interval, tap)));
         self.outcomes.retain(|key, _| !is_removed(&(key.interval, key.tap)));
+        (self.sparse).take_runs(|&(_, (interval, tap, _), _)| is_removed(&(interval, tap)));
     }
 
     /// Removes and returns the traffic cells of the intervals before `end`, if they take at least `min_bytes`.
@@ -107,10 +153,12 @@ impl Totals {
             .iter()
             .filter(|(key, _)| key.0 < end)
             .map(|(_, run)| run.as_addends().len());
-        (lengths.sum::<usize>() >= min_bytes).then(|| {
+        let sparse_bytes = self.sparse.count_bytes(|(_, key, _)| key.0 < end);
+        (lengths.sum::<usize>() + sparse_bytes >= min_bytes).then(|| {
             let runs = self.runs.extract_if(|key, _| key.0 < end).collect();
             Self {
                 runs,
+                sparse: self.sparse.take_runs(|(_, key, _)| key.0 < end),
                 ..self.copy_classes()
             }
         })
@@ -200,6 +248,14 @@ impl Totals {
                 .outcomes
                 .insert(key, counters);
         }
+        for hour_start_ms in self.sparse.list_hours() {
+            let sparse = self
+                .sparse
+                .select_runs(|(_, key, _)| key.0.hour_start_ms() == hour_start_ms);
+            if sparse.run_count() > 0 {
+                hours.entry(hour_start_ms).or_insert_with(create_hour).sparse = sparse;
+            }
+        }
         hours
     }
 
@@ -210,19 +266,25 @@ impl Totals {
 
     /// Like [`Totals::encode`], with only the cells of the taps for which `is_selected` holds.
     pub fn encode_taps(&self, is_selected: impl Fn(TapId) -> bool) -> Vec<u8> {
-        let mut outcomes = self.to_outcome_table();
-        outcomes.retain(|(key, _)| is_selected(key.tap));
-        encode_with_version(Self::FORMAT_VERSION, &(self.to_packed_table(is_selected).0, outcomes))
+        encode_versioned(&self.to_encoded(self.to_packed_table(&is_selected).0, is_selected))
     }
 
-    /// Returns at least one encoding, each with at most `max_cell_count` traffic cells. They sum to these totals.
+    /// `table` has the traffic of the taps for which `is_selected` holds.
+    fn to_encoded(&self, table: PackedTable, is_selected: impl Fn(TapId) -> bool) -> EncodedTotals {
+        let mut outcomes = self.to_outcome_table();
+        outcomes.retain(|(key, _)| is_selected(key.tap));
+        EncodedTotals {
+            table,
+            outcomes,
+            sparse: self.sparse.select_runs(|(_, key, _)| is_selected(key.1)),
+        }
+    }
+
+    /// Returns at least one encoding, each no larger than `max_cell_count` cells of [`MAX_CELL_BYTES`]. They sum to these totals.
     pub fn encode_parts(&self, max_cell_count: usize) -> Vec<Vec<u8>> {
         let (table, cell_count) = self.to_packed_table(|_| true);
-        if cell_count <= max_cell_count {
-            return vec![encode_with_version(
-                Self::FORMAT_VERSION,
-                &(table, self.to_outcome_table()),
-            )];
+        if cell_count + self.count_sparse_bytes().div_ceil(MAX_CELL_BYTES) <= max_cell_count {
+            return vec![encode_versioned(&self.to_encoded(table, |_| true))];
         }
         let mut cells = self.iter_traffic();
         let mut outcomes = self.outcomes.clone();
@@ -236,7 +298,16 @@ impl Totals {
             }
             part.encode()
         };
-        (0..cell_count.div_ceil(max_cell_count)).map(encode_part).collect()
+        let sparse_parts = self.sparse.divide_cells(max_cell_count).into_iter();
+        let sparse_parts = sparse_parts.map(|sparse| {
+            Self {
+                sparse,
+                ..Self::default()
+            }
+            .encode()
+        });
+        let traffic_parts = (0..cell_count.div_ceil(max_cell_count).max(1)).map(encode_part);
+        traffic_parts.chain(sparse_parts).collect()
     }
 
     /// Inverse of [`Totals::encode`].
@@ -257,13 +328,18 @@ impl Totals {
         outcomes
     }
 
-    pub(crate) fn from_tables(table: PackedTable, outcomes: Vec<(OutcomeKey, Counters)>) -> Result<Self, DecodeError> {
+    pub(crate) fn from_tables(
+        table: PackedTable,
+        outcomes: Vec<(OutcomeKey, Counters)>,
+        sparse: SparseCells,
+    ) -> Result<Self, DecodeError> {
         let mut runs = Runs::default();
         let classes = table.into_runs(|key, run| drop(runs.insert(key, run)))?;
         Ok(Self {
             classes: classes.into_iter().collect(),
             runs,
             outcomes: outcomes.into_iter().collect(),
+            sparse,
         })
     }
 }
@@ -272,6 +348,7 @@ impl PartialEq for Totals {
     fn eq(&self, other: &Self) -> bool {
         self.to_packed_table(|_| true) == other.to_packed_table(|_| true)
             && self.to_outcome_table() == other.to_outcome_table()
+            && self.sparse == other.sparse
     }
 }
 
@@ -279,13 +356,18 @@ impl Eq for Totals {}
 
 impl Serialize for Totals {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_packed_table(|_| true).0, self.to_outcome_table()).serialize(serializer)
+        self.to_encoded(self.to_packed_table(|_| true).0, |_| true)
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Totals {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (table, outcomes): (PackedTable, _) = Deserialize::deserialize(deserializer)?;
-        Self::from_tables(table, outcomes).map_err(serde::de::Error::custom)
+        let EncodedTotals {
+            table,
+            outcomes,
+            sparse,
+        } = Deserialize::deserialize(deserializer)?;
+        Self::from_tables(table, outcomes, sparse).map_err(serde::de::Error::custom)
     }
 }

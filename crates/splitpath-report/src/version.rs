@@ -9,10 +9,12 @@ use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
 use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_counter_digest, encode_empty_version};
 use crate::rollup::{Rollup, build_rollups, find_smallest_rollup};
+use crate::sparse::{SparseSection, build_sparse_sections, read_sparse_cells, read_sparse_table};
 use crate::table::PackedTable;
 use crate::{
     CheckError, ClassDetail, CounterChecks, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval,
-    OutcomeKey, Section, SectionKind, Totals, VersionHeader, Versioned, decode_versioned, encode_versioned,
+    OutcomeKey, Section, SectionKind, SparseDimension, Totals, VersionHeader, Versioned, decode_versioned,
+    encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
@@ -45,6 +47,16 @@ pub trait SectionReader {
         ))
     }
 
+    /// Returns the intervals and taps with a known loss.
+    fn read_partial_intervals(&self) -> Result<BTreeSet<(Interval, TapId)>, Self::Error> {
+        let (_, qualities, _) = read_tap_counters(self)?;
+        Ok((qualities
+            .into_iter()
+            .filter(|(_, quality)| quality.has_loss())
+            .map(|(key, _)| key))
+        .collect())
+    }
+
     fn read_counter_checks(&self) -> Result<CounterChecks, Self::Error> {
         match self.get_header().find_section(SectionKind::CounterChecks) {
             Some(_) => decode_section(self, SectionKind::CounterChecks),
@@ -72,9 +84,11 @@ pub trait SectionReader {
                 .map(|(name, range)| (range.stream.tap, name.clone())),
         );
         let header = self.get_header();
+        let (sparse, published_networks) = read_sparse_cells(self)?;
         let mut content = HourContent {
+            published_networks,
             hour_start_ms: header.hour_start_ms,
-            totals: Totals::from_tables(table, outcomes)?,
+            totals: Totals::from_tables(table, outcomes, sparse)?,
             tap_names,
             tap_counters,
             source_quality: drop_defaults(&source_quality),
@@ -167,8 +181,22 @@ impl ReportVersion {
             SectionKind::Outcomes,
             &(tap_names.clone(), content.totals.to_outcome_table()),
         );
+        let has_sparse_cells = content.totals.sparse.run_count() > 0;
+        let by_label = find_smallest_rollup(&rollups, Dimensions::new(true, true, ClassDetail::Label));
+        let by_label = has_sparse_cells.then(|| by_label.table.clone().unpack_runs(|_| true));
+        let cells_offset = version.body.len();
         for Rollup { dimensions, table, .. } in rollups.into_iter().rev() {
             version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table));
+        }
+        if let Some(by_label) = by_label {
+            let traffic_digest = version.header.sections.last().expect("the full table is last").digest;
+            // Only the cells are sure to be equal in all versions with the same totals.
+            let budget_bytes = version.body.len() - cells_offset;
+            let by_label = by_label.expect("the table was just built");
+            for (kind, encoded) in build_sparse_sections(content, &by_label, traffic_digest, budget_bytes) {
+                let section = Section::append_to(&mut version.body, kind, &encoded);
+                version.header.sections.push(section);
+            }
         }
         Ok(version)
     }
@@ -208,10 +236,25 @@ impl ReportVersion {
         let is_equal = |kind| find_digest(&self.header, kind) == find_digest(other, kind);
         is_equal(SectionKind::Cells(Dimensions::ALL))
             && is_equal(SectionKind::Outcomes)
+            && (self.header.iter_sparse_sections().map(|section| section.digest))
+                .eq(other.iter_sparse_sections().map(|section| section.digest))
             && is_equal(SectionKind::DerivedMarks)
             && is_equal(SectionKind::CounterChecks)
             && (is_equal(SectionKind::TapCounters)
                 || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))
+    }
+
+    /// Returns the AS numbers that have cells for each interval.
+    pub fn list_networks(&self) -> Result<Vec<u32>, DecodeError> {
+        let dimension = SparseDimension::RemoteAs;
+        Ok(read_sparse_table(self, dimension, dimension.get_finest_dimensions(), |_| false)?.listed_values)
+    }
+
+    /// Whether this version sums networks that [`HourContent::restore_networks`] could tell apart.
+    pub fn can_restore_networks(&self) -> bool {
+        let dimension = SparseDimension::RemoteAs;
+        let section = decode_section(self, SectionKind::Sparse(dimension, dimension.get_finest_dimensions()));
+        section.is_ok_and(|SparseSection { unlisted, .. }| unlisted.and_then(|values| values.source_digest).is_some())
     }
 
     fn append_section(&mut self, kind: SectionKind, value: &impl Versioned) {

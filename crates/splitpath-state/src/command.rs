@@ -7,6 +7,7 @@ use super::{
 use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
 use splitpath_record::LinkSettings;
+use splitpath_record::time::HOUR_MS;
 use splitpath_record::{ClusterVersion, NEWEST_CLUSTER_VERSION, OLDEST_STORED_VERSION};
 use std::collections::BTreeSet;
 
@@ -62,6 +63,7 @@ impl Command {
             Self::Proof(_) => 5,
             Self::WriteCounters(_) | Self::SetDigestSecret(_) => 5,
             Self::Processing(processing::ProcessingCommand::Manifest(_)) => 5,
+            Self::Processing(processing::ProcessingCommand::ChangeNetworks(_)) => 5,
             Self::ObjectStore(_) => 5,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
@@ -213,6 +215,8 @@ impl ClusterState {
             }
             Command::SetDigestSecret(secret) => {
                 self.settings.digest_secret.get_or_insert(secret);
+                let next_hour_ms = self.processing.counted_until_ms.next_multiple_of(HOUR_MS);
+                self.processing.rules.dimensions_from_ms.get_or_insert(next_hour_ms);
                 Ok(())
             }
             Command::ObjectStore(command) => self.apply_object_store_command(command),

@@ -209,6 +209,7 @@ impl Workload {
         });
         let publication = self.create_publication();
         self.change_track(TrackChange::Publish {
+            unlisted_hours_ms: Vec::new(),
             publication,
             sums_version,
         });

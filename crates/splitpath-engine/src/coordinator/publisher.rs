@@ -108,7 +108,7 @@ impl Coordinator {
                 .ok()?;
             draft.add_hours(hours).await.ok()?;
             let built_at = Instant::now();
-            Some((draft.finish().await.ok()?, built_at))
+            Some((draft.list_unlisted_hours(), draft.finish().await.ok()?, built_at))
         };
         let commit_sum = async {
             let sum;
@@ -127,9 +127,14 @@ impl Coordinator {
         };
         let ((), prepared) = try_join(commit_sum, prepare_publication.map(Ok)).await?;
         match prepared {
-            Some((publication, built_at)) => {
-                self.commit_publication(state, publication, CLOSING_REASON, reduced_at..built_at)
-                    .await
+            Some((unlisted_hours_ms, publication, built_at)) => {
+                self.commit_publication(
+                    state,
+                    (unlisted_hours_ms, publication),
+                    CLOSING_REASON,
+                    reduced_at..built_at,
+                )
+                .await
             }
             None => Ok(()),
         }
@@ -146,7 +151,8 @@ impl Coordinator {
                 .await?;
         }
         let built_at = Instant::now();
-        self.commit_publication(state, draft.finish().await?, reason, started_at..built_at)
+        let publication = (draft.list_unlisted_hours(), draft.finish().await?);
+        self.commit_publication(state, publication, reason, started_at..built_at)
             .await
     }
 
@@ -154,13 +160,14 @@ impl Coordinator {
     async fn commit_publication(
         &self,
         state: &ClusterState,
-        publication: ArchiveCommand,
+        (unlisted_hours_ms, publication): (Vec<u64>, ArchiveCommand),
         reason: &str,
         build_time: Range<Instant>,
     ) -> Result<()> {
         let until = format_time(publication.next.published_until_ms);
         let change = TrackChange::Publish {
             publication,
+            unlisted_hours_ms,
             sums_version: state.processing.sums_version,
         };
         let replicated_at = Instant::now();

@@ -9,8 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use splitpath_classify::RuleSet;
 use splitpath_join::{
-    ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinError, Joiner, KeyHash, KeySet, SlicePolicy, encode_keys,
-    filter_checkpoint,
+    ENCODED_KEY_BYTES, GapSearch, JoinDifference, JoinError, Joiner, KeyHash, KeySet, encode_keys, filter_checkpoint,
 };
 use splitpath_record::time::format_time;
 use splitpath_record::{BlobRef, PARTITION_COUNT, PartitionSet};
@@ -362,10 +361,7 @@ impl StageJoin {
         let revision = self.job.correction.revision;
         let end_ms = step.plan.time_ms.end;
         let rules = services.compile_rules(step.plan.policies[side].rules, revision).await?;
-        let policy = SlicePolicy {
-            rules: self.rules[side].insert(rules).clone(),
-            is_shed: step.plan.policies[side].is_shed,
-        };
+        let policy = services.create_policy(self.rules[side].insert(rules).clone(), step.plan.policies[side].is_shed);
         let reads = [&step.plan.unchanged[..], &step.plan.changed[side]].concat();
         let mut input = step.unchanged.clone();
         input.append(step.changed[side].clone());

@@ -19,12 +19,10 @@ use tokio::time::{Instant, sleep};
 /// saving.
 const PAUSE_FACTOR: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// An upper bound of an encoded cell of totals, whatever its counters are.
-const MAX_CELL_BYTES: usize = 128;
 
 /// Returns at least one part, each within the size limit of a blob.
 pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
-    totals.encode_parts(splitpath_runtime::get_limits().max_body_bytes / MAX_CELL_BYTES)
+    totals.encode_parts(splitpath_runtime::get_limits().max_body_bytes / splitpath_report::MAX_CELL_BYTES)
 }
 
 /// Whether the disk is small enough for a checkpoint of `size_bytes` to be worth the CPU time of its compression.

@@ -12,6 +12,7 @@ import { loadHour } from "./pages/hour.js";
 import { loadHours } from "./pages/hours.js";
 import { loadLinks } from "./pages/links.js";
 import { createLiveControls, loadLive } from "./pages/live.js";
+import { createSavingsControls, loadSavings } from "./pages/savings.js";
 import { loadSettings } from "./pages/settings.js";
 import { loadTraffic } from "./pages/traffic.js";
 import { createRangeControls } from "./range.js";
@@ -53,6 +54,7 @@ export const PAGES = [
   { name: "bills", title: "Bills", load: loadBills },
   { name: "bill", title: "Bill", load: loadBill, parent: "bills" },
   { name: "contracts", title: "Contracts", load: loadContracts, parent: "bills" },
+  { name: "savings", title: "Savings", load: loadSavings, createControls: createSavingsControls },
   { name: "dispute", title: "Disputes", load: loadDispute },
   { name: "hours", title: "Hourly reports", load: loadHours, createControls: createRangeControls },
   { name: "hour", title: "Hourly report", load: loadHour, parent: "hours" },

@@ -13,6 +13,23 @@ const STEPS = [
   { step: "day", description: "daily", maxLengthMs: DAY_MS + HOUR_MS },
 ];
 
+/** A reverse link is shown with its link. @type {(dimension: Dimension) => string} */
+export function getGrouping(dimension) {
+  return dimension === "reverse-link" ? "link,reverse-link" : dimension;
+}
+
+/** @type {(network: Pick<TrafficRow, "remote_as" | "remote_as_name">) => string} */
+export function formatNetwork({ remote_as, remote_as_name }) {
+  return typeof remote_as === "number" ? `AS${remote_as} ${remote_as_name ?? ""}`.trimEnd() : remote_as;
+}
+
+/** @type {(row: TrafficRow, dimension: Dimension) => string} */
+export function getRowName(row, dimension) {
+  if (dimension === "remote-as") return formatNetwork(row);
+  if (dimension !== "reverse-link") return row[dimension];
+  return `${row.link}, ${row.reverse_link === null ? "not split" : `other half on ${row.reverse_link}`}`;
+}
+
 /**
  * Fetches one series per value of `dimension`, at the finest step that gives at most `maxPeriodCount` periods.
  * The values without a color of their own are summed into one series.
@@ -26,7 +43,12 @@ export async function fetchSeries({ range, filters, dimension, maxPeriodCount },
   const { step, description, maxLengthMs } =
     STEPS.find((step) => (toMs - fromMs) / step.maxLengthMs <= maxPeriodCount) ?? STEPS[2];
   /** @type {TrafficReport} */
-  const { rows } = await fetchJson("traffic", { ...pinRange(range), ...filters, group_by: dimension, step });
+  const { rows } = await fetchJson("traffic", {
+    ...pinRange(range),
+    ...filters,
+    group_by: getGrouping(dimension),
+    step,
+  });
 
   const periodIndices = new Map([...new Set(rows.map((row) => row.time))].map((time, index) => [time, index]));
   const startsMs = [...periodIndices.keys()].map(Date.parse);
@@ -42,7 +64,8 @@ export async function fetchSeries({ range, filters, dimension, maxPeriodCount },
   const named = new Map(coloredNames.map((name) => [name, createSeries(name, getColor(name))]));
   const remainder = createSeries(`${names.length - named.size} more`, REMAINDER_COLOR);
   for (const row of rows) {
-    (named.get(row[dimension]) ?? remainder).values[periodIndices.get(row.time) ?? 0] += row.bits_per_second;
+    (named.get(getRowName(row, dimension)) ?? remainder).values[periodIndices.get(row.time) ?? 0] +=
+      row.bits_per_second;
   }
   const series = [...named.values(), remainder].filter(({ values }) => values.some((value) => value > 0));
   return { fromMs, toMs, periods, series, stepDescription: description };

@@ -66,9 +66,14 @@ test("the OpenAPI description has working paths and no dangling reference", asyn
   const { paths, components } = JSON.parse(text);
   assert.ok("/api/v1/statement" in paths);
   cluster.runCommand("contracts", "set", "clients", "--currency=USD", "--price=1");
+  /** @type {Record<string, string>} */
+  const queries = {
+    "/api/v1/comparison": "?from=2027-01-04T11:00&to=2027-01-04T12:00",
+    "/api/v1/savings": "?link=clients",
+  };
   for (const path of Object.keys(paths).filter((path) => paths[path].get)) {
     const example = path.replace("{hour}", FIRST_HOUR).replace("{link}", "clients").replace("{month}", "2027-01");
-    const query = path.endsWith("/comparison") ? "?from=2027-01-04T11:00&to=2027-01-04T12:00" : "";
+    const query = queries[path] ?? "";
     assert.equal((await fetchApi(example.replace("/api/v1/", "") + query)).status, 200, path);
   }
   for (const [, name] of text.matchAll(/#\/components\/schemas\/(\w+)/g)) assert.ok(name in components.schemas, name);

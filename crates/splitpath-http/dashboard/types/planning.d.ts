@@ -159,3 +159,22 @@ interface Breakdown {
     Record<"examined_bytes" | "unexamined_bytes", bigint> & { is_sampled: boolean; key_count: number };
   range: Coverage;
 }
+
+interface NetworkSaving {
+  remote_as: number;
+  remote_as_name: string | null;
+  bytes: bigint;
+  billable_after: number;
+  amount_saved: string;
+  bounds: { max_amount_saved: string } | null;
+}
+
+interface Savings {
+  link: string;
+  currency: string;
+  billable_before: number;
+  amount_before: string;
+  amount_saved: string;
+  networks: NetworkSaving[];
+  range: Coverage;
+}

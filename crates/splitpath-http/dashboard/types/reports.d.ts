@@ -14,7 +14,8 @@ interface ReportTotals {
 
 type SourceQuality = Record<string, number | bigint>;
 type Outcomes = Record<`${"matched" | "split" | "one_sided" | "bypassed" | "shed"}_bytes`, bigint>;
-type Dimension = "label" | "application" | "link" | "direction";
+type CellDimension = "label" | "application" | "link" | "direction";
+type Dimension = CellDimension | "remote-as" | "evidence" | "reverse-link";
 
 interface TimeRange {
   from: string;
@@ -38,8 +39,12 @@ interface Coverage extends TimeRange, SampleCounts {
 }
 
 /** A column that the report is not grouped by is null, and is not read. */
-interface TrafficRow extends Counters, Record<Dimension | "time", string> {
+interface TrafficRow extends Counters, Record<CellDimension | "time" | "evidence", string> {
   bits_per_second: number;
+  remote_as: number | "other" | "unknown";
+  remote_as_name: string | null;
+  reverse_link: string | null;
+  bounds: { min_bytes: bigint; max_bytes: bigint } | null;
 }
 
 interface TrafficReport extends ReportTotals {

@@ -58,6 +58,7 @@ pub fn build_routes(memory_budget: MemoryBudget, large_query_count: usize) -> Ro
         .routes(routes!(ranges::get_statement))
         .routes(routes!(ranges::get_capacity))
         .routes(routes!(ranges::get_comparison))
+        .routes(routes!(ranges::get_savings))
         .routes(routes!(ranges::get_reconciliation))
         .routes(routes!(billing::list_bills, billing::issue_all_bills))
         .routes(routes!(billing::void_bill))

@@ -8,7 +8,7 @@ use axum::extract::rejection::BytesRejection;
 use axum::response::Response;
 use splitpath_breakdown::{Breakdown, BreakdownOptions};
 use splitpath_engine::{BreakdownQuery, fetch_provisional_traffic};
-use splitpath_planning::billing::AnnotatedStatementQuery;
+use splitpath_planning::billing::{AnnotatedStatementQuery, Savings, SavingsOptions, SavingsQuery};
 use splitpath_planning::capacity::{CapacityOptions, CapacityPlan, CapacityQuery};
 use splitpath_planning::comparison::{Comparison, ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{Dispute, DisputeOptions, DisputeQuery, ImportOptions};
@@ -24,7 +24,7 @@ use super::response::OutputParameters;
 use crate::HttpState;
 use crate::error::ApiError;
 
-/// Traffic over a range, by label, application, link, direction and time
+/// Traffic over a range, by label, application, link, direction, remote AS, evidence, reverse link and time
 #[utoipa::path(get, path = "/api/v1/traffic", params(RangeParameters, TrafficOptions, OutputParameters),
     responses((status = OK, body = TrafficReport), ApiError))]
 pub async fn get_traffic(
@@ -93,6 +93,19 @@ pub async fn get_capacity(
             state.node.archive.run_query(CapacityQuery { range, options }).await?,
         )
         .await
+}
+
+/// What a link's bill would be without some of one network's traffic, or the ranking of its networks by that
+#[utoipa::path(get, path = "/api/v1/savings", params(RangeParameters, SavingsOptions, OutputParameters),
+    responses((status = OK, body = Savings), ApiError))]
+pub async fn get_savings(
+    State(state): State<HttpState>,
+    Query(range): Query<RangeParameters>,
+    Query(options): Query<SavingsOptions>,
+    Query(output): Query<OutputParameters>,
+) -> Result<Response, ApiError> {
+    let savings = state.node.archive.run_query(SavingsQuery { range, options }).await?;
+    output.build_response(&state, "savings", savings).await
 }
 
 /// The applications and links whose mean rates moved most between two periods

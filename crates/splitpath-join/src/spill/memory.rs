@@ -11,7 +11,7 @@ pub struct MemoryPool {
 }
 
 /// Belongs to an allocation, so that a snapshot or a prefetch that shares the allocation also keeps it counted.
-pub(crate) struct Reservation {
+pub struct Reservation {
     pool: Arc<MemoryPool>,
     size_bytes: usize,
 }
@@ -45,7 +45,8 @@ impl MemoryPool {
         (size_bytes == 0 || self.get_excess_bytes(0) == 0).then_some(reservation)
     }
 
-    pub(crate) fn force_reserve(self: &Arc<Self>, size_bytes: usize) -> Reservation {
+    /// Counts `size_bytes` until the result is dropped. Joiners spill what then exceeds the capacity.
+    pub fn force_reserve(self: &Arc<Self>, size_bytes: usize) -> Reservation {
         self.reserved_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         Reservation {
             pool: self.clone(),

@@ -9,7 +9,7 @@ mod runs;
 mod store;
 
 pub(crate) use frames::{SpilledFrame, attach_reservation, count_unreserved_bytes, reserve_or_spill_frames};
-pub(crate) use memory::Reservation;
+pub use memory::Reservation;
 pub use memory::{JoinMemory, MemoryPool};
 pub(crate) use runs::SpilledRun;
 pub use store::{SpillBuffer, SpillLifetime, SpillStore};
@@ -36,6 +36,7 @@ impl Joiner {
     /// Flows go first: a slice reads all of a frame twice, but only the fingerprint of an idle flow.
     pub(crate) fn limit_memory(&mut self, headroom_bytes: usize) {
         let Some(memory) = self.memory.clone() else { return };
+        self.sparse_reservation = Some(memory.pool.force_reserve(self.accumulator.count_sparse_bytes()));
         for run in self.live_flows.values().flatten() {
             (run.flows.reservation).get_or_init(|| memory.pool.force_reserve(run.memory_bytes()));
         }

@@ -1,8 +1,8 @@
 //! The join equals the reference model under any chunking, ownership and checkpoints.
 
 use crate::harness::{
-    DIGEST_SECRET, END_MS, HASH_SEED, POLICY, START_MS, TestRecord, build_blocks, create_joiner, fetch_input,
-    join_records, process_records,
+    DIGEST_SECRET, END_MS, HASH_SEED, PLAIN_POLICY, POLICY, START_MS, TestRecord, build_blocks, create_joiner,
+    fetch_input, join_records, process_records,
 };
 use crate::memory_store::{MemorySettings, generate_memory_settings, limit_joiner};
 use crate::strategies::{generate_hot_key, generate_records, generate_settings};
@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{DigestSecret, JoinMemory, Joiner, compress_checkpoint, filter_checkpoint};
+use splitpath_join::{DigestSecret, JoinMemory, Joiner, SlicePolicy, compress_checkpoint, filter_checkpoint};
 use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
 use splitpath_record::{JoinSettings, PARTITION_COUNT, PartitionSet};
@@ -126,7 +126,7 @@ fn run_owners(
     batch_size: usize,
     steps: &[SliceStep],
     memory: Option<&JoinMemory>,
-    first_secret: Option<DigestSecret>,
+    (first_secret, policy): (Option<DigestSecret>, &SlicePolicy),
 ) -> BTreeMap<u64, Totals> {
     let mut owners = vec![limit_joiner(
         Joiner::new(settings, HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(first_secret),
@@ -138,7 +138,7 @@ fn run_owners(
     for step in steps.iter().cycle() {
         let start_ms = slices.keys().next().copied().unwrap_or(END_MS);
         for owner in &mut owners {
-            owner.advance_to(start_ms, &POLICY).unwrap();
+            owner.advance_to(start_ms, policy).unwrap();
             totals.merge(&owner.take_totals());
         }
         history.insert(start_ms, totals.clone());
@@ -158,7 +158,7 @@ fn run_owners(
                 step.hot_key_entry_count,
                 memory,
             );
-            owner.process_input(input, end_ms, &POLICY).unwrap();
+            owner.process_input(input, end_ms, policy).unwrap();
         }
     }
     assert!(
@@ -186,7 +186,7 @@ proptest! {
     ) {
         let steps: Vec<_> = steps.into_iter().map(|step| SliceStep { hot_key_entry_count: 2, ..step }).collect();
         for records in hot_keys {
-            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None, DIGEST_SECRET).pop_last().unwrap();
+            let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None, (DIGEST_SECRET, &POLICY)).pop_last().unwrap();
             prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
         }
     }
@@ -202,8 +202,9 @@ proptest! {
     ) {
         set_thread_limits(Limits::DEFAULT.scale_down(Limits::MAX_DIVISOR));
         let (memory, store) = memory_settings.create_memory();
-        let history = run_owners(&records, settings, batch_size, &steps, Some(&memory), first_secret);
-        prop_assert_eq!(history, run_owners(&records, settings, batch_size, &steps, None, DIGEST_SECRET));
+        let policy = if first_secret.is_some() { &*POLICY } else { &*PLAIN_POLICY };
+        let history = run_owners(&records, settings, batch_size, &steps, Some(&memory), (first_secret, policy));
+        prop_assert_eq!(history, run_owners(&records, settings, batch_size, &steps, None, (DIGEST_SECRET, policy)));
         prop_assert_eq!((memory.pool.get_reserved_bytes(), store.stored_bytes.load(Relaxed)), (0, 0));
     }
 
@@ -215,9 +216,10 @@ proptest! {
         steps in generate_steps(),
         first_secret in prop_oneof![Just(None), Just(DIGEST_SECRET)],
     ) {
-        let history = run_owners(&records, settings, batch_size, &steps, None, first_secret);
-        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP], None, DIGEST_SECRET);
-        let expected_hours = compute_totals(&records, &settings, &POLICY.rules).split_by_hour();
+        let policy = if first_secret.is_some() { &*POLICY } else { &*PLAIN_POLICY };
+        let history = run_owners(&records, settings, batch_size, &steps, None, (first_secret, policy));
+        let plain_history = run_owners(&records, settings, usize::MAX, &[PLAIN_STEP], None, (DIGEST_SECRET, policy));
+        let expected_hours = compute_totals(&records, &settings, &policy.rules).split_by_hour();
         for (time_ms, totals) in history {
             prop_assert_eq!(&totals, &plain_history[&time_ms]);
             let closed_hours = ..=time_ms - settings.get_lookahead_ms() - HOUR_MS;

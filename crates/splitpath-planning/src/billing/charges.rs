@@ -125,18 +125,26 @@ pub(super) fn compute_charges(
 
 /// Fails if framing bytes cannot be added. It is separate from [`compute_charges`], which must reproduce issued bills.
 pub(super) fn check_packet_counts(basis: &BillingBasis, samples: &SampleSet) -> Result<(), QueryError> {
-    for PricedSegment { time_ms, terms, .. } in basis.list_segments() {
-        if terms.framing_bytes > 0
-            && samples
-                .sum_links(&clip_timeline(&samples.selection, &time_ms))
-                .lacks_packet_counts(0..samples.context.count_intervals())
-        {
-            return Err(QueryError(format!(
-                "{:?} cannot be billed: its contract adds {} bytes to each packet, but more than 0.1% of its bytes have no \
-                 packet count. Withdraw those records and send them with packet counts, or set --framing-bytes 0",
-                basis.link, terms.framing_bytes
-            )));
-        }
+    (basis.list_segments().iter())
+        .try_for_each(|segment| check_segment_packets(&basis.link, samples, &segment.time_ms, segment.terms))
+}
+
+pub(super) fn check_segment_packets(
+    link: &str,
+    samples: &SampleSet,
+    time_ms: &Range<u64>,
+    terms: &ContractTerms,
+) -> Result<(), QueryError> {
+    if terms.framing_bytes > 0
+        && samples
+            .sum_links(&clip_timeline(&samples.selection, time_ms))
+            .lacks_packet_counts(0..samples.context.count_intervals())
+    {
+        return Err(QueryError(format!(
+            "{link:?} cannot be billed: its contract adds {} bytes to each packet, but more than 0.1% of its bytes have no \
+             packet count. Withdraw those records and send them with packet counts, or set --framing-bytes 0",
+            terms.framing_bytes
+        )));
     }
     Ok(())
 }
@@ -151,32 +159,8 @@ fn compute_segment(
 ) -> Result<ChargeSegment, QueryError> {
     let billable_bytes = series.find_billable_bytes(terms.direction_rule, terms.get_percentile(), terms.missing, false);
     let billable_rate = billable_bytes.map(|bytes| compute_rate(bytes, INTERVAL_MS));
-    let [interval_count, period_interval_count] =
-        [&time_ms, period_ms].map(|time_ms| (time_ms.end - time_ms.start) / INTERVAL_MS);
-    let decimal_count = find_decimal_count(&terms.currency)?;
-    let create_line = |(kind, rates, price): (ChargeKind, Range<i128>, Amount)| {
-        // The division comes last, so that nothing is rounded before the line's amount.
-        let rate_intervals =
-            Decimal::try_from_i128_with_scale((rates.end - rates.start) * i128::from(interval_count), 0).ok()?;
-        let amount = rate_intervals.checked_mul(price.0)? / Decimal::from(period_interval_count * BITS_PER_MEGABIT);
-        let amount = round_amount(amount, decimal_count);
-        Some(ChargeLine {
-            kind,
-            above_bits_per_second: rates.start,
-            bits_per_second: rates.end - rates.start,
-            price,
-            amount,
-        })
-    };
-    let lines = divide_rate(terms, billable_rate.unwrap_or(0))
-        .map(create_line)
-        .collect::<Option<_>>();
-    let lines = lines.ok_or_else(|| {
-        QueryError(format!(
-            "the charge for {} bit/s exceeds 28 digits",
-            billable_rate.unwrap_or(0)
-        ))
-    })?;
+    let [interval_count, period_interval_count] = [&time_ms, period_ms].map(count_intervals);
+    let lines = compute_lines(terms, billable_rate, &time_ms, period_ms)?;
     let [in_bytes, out_bytes] =
         [Direction::In, Direction::Out].map(|direction| series.sum_bytes(direction, 0..series.coverage.len()));
     let check_part = |(part_ms, terms): (_, &Option<ContractTerms>)| {
@@ -210,6 +194,44 @@ fn compute_segment(
         ratio: check.ratio.map(|ratio| round_amount(ratio, RATIO_DECIMAL_COUNT)),
         exceeds_max_ratio: check.share_of_limit > Decimal::ONE,
         lines,
+    })
+}
+
+fn count_intervals(time_ms: &Range<u64>) -> u64 {
+    (time_ms.end - time_ms.start) / INTERVAL_MS
+}
+
+/// Returns what `billable_rate` costs in `time_ms`, if the prices are for `period_ms`.
+pub(super) fn compute_lines(
+    terms: &ContractTerms,
+    billable_rate: Option<i128>,
+    time_ms: &Range<u64>,
+    period_ms: &Range<u64>,
+) -> Result<Vec<ChargeLine>, QueryError> {
+    let [interval_count, period_interval_count] = [time_ms, period_ms].map(count_intervals);
+    let decimal_count = find_decimal_count(&terms.currency)?;
+    let create_line = |(kind, rates, price): (ChargeKind, Range<i128>, Amount)| {
+        // The division comes last, so that nothing is rounded before the line's amount.
+        let rate_intervals =
+            Decimal::try_from_i128_with_scale((rates.end - rates.start) * i128::from(interval_count), 0).ok()?;
+        let amount = rate_intervals.checked_mul(price.0)? / Decimal::from(period_interval_count * BITS_PER_MEGABIT);
+        let amount = round_amount(amount, decimal_count);
+        Some(ChargeLine {
+            kind,
+            above_bits_per_second: rates.start,
+            bits_per_second: rates.end - rates.start,
+            price,
+            amount,
+        })
+    };
+    let lines = divide_rate(terms, billable_rate.unwrap_or(0))
+        .map(create_line)
+        .collect::<Option<_>>();
+    lines.ok_or_else(|| {
+        QueryError(format!(
+            "the charge for {} bit/s exceeds 28 digits",
+            billable_rate.unwrap_or(0)
+        ))
     })
 }
 

@@ -93,6 +93,9 @@ async fn compute_dispute(
     if !range.has_calendar_period() {
         range.from.get_or_insert_with(|| format_time(file_ms.start));
     }
+    if range.month.is_some() {
+        range = range.replace_last_month(archive.fetch_cluster_time_ms(&state, false).await?)?;
+    }
     let time_ms = range.resolve_range(file_ms)?.time_ms;
     ensure!(
         time_ms.end - time_ms.start <= MAX_RANGE_DAYS * DAY_MS,

@@ -4,6 +4,7 @@ mod bills;
 mod capacity;
 mod comparison;
 mod dispute;
+mod savings;
 
 use splitpath_report::output::{Sheet, Value};
 

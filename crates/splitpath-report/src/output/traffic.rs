@@ -73,14 +73,29 @@ impl Report for TrafficReport {
 
 impl TrafficReport {
     fn build_main_sheet(&self, rows: &[TrafficRow]) -> Sheet {
-        Sheet {
-            csv_constants: self
-                .filters
+        let mut sheet = build_traffic_sheet(rows, self.step.is_some(), &self.group_by, self.total_bytes);
+        let describe_filter =
+            |(name, value): (&String, &String)| (format!("{}_filter", name.replace('-', "_")), value.into());
+        sheet.csv_constants = self.filters.iter().map(describe_filter).collect();
+        if self.group_by.contains(&Dimension::RemoteAs) {
+            let names = rows
                 .iter()
-                .map(|(name, value)| (format!("{name}_filter"), value.into()))
-                .collect(),
-            ..build_traffic_sheet(rows, self.step.is_some(), &self.group_by, self.total_bytes)
+                .map(|row| vec![row.remote_as_name.as_deref().map_or(Value::Empty, Value::from)]);
+            sheet.append_columns(Sheet::new(sheet.name, &["remote_as_name"], names));
         }
+        if self.group_by.contains(&Dimension::RemoteAs) || self.filters.contains_key(&Dimension::RemoteAs.to_string()) {
+            let list_bounds = |row: &TrafficRow| match &row.bounds {
+                Some(bounds) => vec![
+                    "false".into(),
+                    Value::Bytes(bounds.min_bytes),
+                    Value::Bytes(bounds.max_bytes),
+                ],
+                None => vec!["true".into(), Value::Empty, Value::Empty],
+            };
+            let columns = ["is_exact", "min_bytes", "max_bytes"];
+            sheet.append_columns(Sheet::new(sheet.name, &columns, rows.iter().map(list_bounds)));
+        }
+        sheet
     }
 }
 
@@ -97,6 +112,10 @@ pub(super) fn build_traffic_sheet(
             Dimension::Application => convert_text(&row.application),
             Dimension::Link => convert_text(&row.link),
             Dimension::Direction => Value::from(format_variant(&row.direction)),
+            // A count would get separators, and be summed.
+            Dimension::RemoteAs => row.remote_as.map_or(Value::Empty, |network| network.to_string().into()),
+            Dimension::Evidence => Value::from(format_variant(&row.evidence)),
+            Dimension::ReverseLink => convert_text(&row.reverse_link),
         });
         let counters = [
             Value::Percent(compute_percent(row.bytes, total_bytes)),
@@ -115,7 +134,7 @@ pub(super) fn build_traffic_sheet(
     let key_columns = has_time
         .then(|| "time".to_owned())
         .into_iter()
-        .chain(group_by.iter().map(Dimension::to_string));
+        .chain(group_by.iter().map(|dimension| dimension.to_string().replace('-', "_")));
     let counter_columns = ["share_percent", "bytes", "packets", "flows", "mean_bits_per_second"].map(String::from);
     Sheet {
         name: "Traffic",

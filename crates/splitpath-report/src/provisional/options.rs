@@ -89,7 +89,16 @@ impl ProvisionalOptions {
             application,
             link,
             direction,
-        } = options;
+            remote_as: None,
+            evidence: None,
+            reverse_link: None,
+            top: None,
+        } = options
+        else {
+            return Err(QueryError(
+                "provisional traffic has no remote AS, evidence or reverse link".into(),
+            ));
+        };
         Ok(Self {
             last,
             from: range.from,

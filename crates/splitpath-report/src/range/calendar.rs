@@ -25,7 +25,7 @@ pub struct RangeParameters {
     /// An ISO week, which starts on Monday, such as 2027-W01
     #[arg(long)]
     pub week: Option<String>,
-    /// A calendar month, such as 2027-01
+    /// A calendar month, such as 2027-01, or last for the one before the current month
     #[arg(long)]
     pub month: Option<String>,
     /// A calendar year, such as 2027
@@ -80,6 +80,21 @@ impl RangeParameters {
         Ok(range)
     }
 
+    /// Returns these parameters with the month `last` replaced by the one before that of `time_ms`.
+    pub fn replace_last_month(&self, time_ms: u64) -> Result<Self, QueryError> {
+        let mut parameters = self.clone();
+        if let Some(month) = parameters
+            .month
+            .as_mut()
+            .filter(|month| month.eq_ignore_ascii_case("last"))
+        {
+            let time = Timestamp::from_millisecond(time_ms.min(MAX_TIME_MS).cast_signed()).expect("it is before 2101");
+            let today = find_time_zone(self.time_zone.as_deref())?.to_datetime(time).date();
+            *month = (today - 1.month()).strftime("%Y-%m").to_string();
+        }
+        Ok(parameters)
+    }
+
     pub fn has_calendar_period(&self) -> bool {
         [&self.day, &self.week, &self.month, &self.year]
             .iter()
@@ -123,6 +138,7 @@ impl RangeParameters {
     pub fn find_preceding_ms(&self, range: &TimeRange) -> Result<Range<u64>, QueryError> {
         let Range { start, end } = range.time_ms;
         Ok(self
+            .replace_last_month(end)?
             .resolve_period(&range.zone, -1)?
             .unwrap_or(start.saturating_sub(end - start)..start))
     }

@@ -5,10 +5,12 @@ mod context;
 mod coverage;
 mod error;
 mod hour_samples;
+mod network_samples;
 mod quality_sum;
 mod reconciliation;
 mod samples;
 mod series;
+mod sparse_groups;
 mod statement;
 mod traffic;
 
@@ -19,11 +21,13 @@ pub use context::{RangeContext, RegisteredTap};
 pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
 pub use error::QueryError;
 pub use hour_samples::HourSamples;
+pub use network_samples::{NetworkSampleQuery, NetworkSamples, NetworkSeries};
 pub use reconciliation::{
     CheckedPeriod, Reconciliation, ReconciliationOptions, ReconciliationQuery, ReconciliationRow,
 };
 pub use samples::{SampleBatchQuery, SampleQuery, SampleSet, UsageKind};
 pub use series::{DirectionRule, LinkSeries, MissingRule, Percentile, SampleRow};
+pub use sparse_groups::{ByteBounds, RemoteAs};
 pub use statement::{
     BusyHour, CapacityPeriod, DirectionUsage, LinkUsage, Statement, StatementOptions, StatementQuery, UndirectedRule,
 };

@@ -1,4 +1,4 @@
-//! Traffic over a range, filtered and grouped by label, application, link, direction and time.
+//! Traffic over a range, filtered and grouped by time and by each [`Dimension`].
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,29 +11,52 @@ use serde::{Deserialize, Serialize};
 use serde_with::formats::CommaSeparator;
 use serde_with::{As, StringWithSeparator};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{Direction, TapId};
+use splitpath_record::{Direction, Evidence, TapId, since_v5};
 use utoipa::{IntoParams, ToSchema};
 
 use super::coverage::CoverageCollector;
+use super::sparse_groups::{ByteBounds, RemoteAs, ValueSelection};
 use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCounts, Step};
+use crate::sparse::{SparseTable, list_sparse_sections, read_sparse_table};
 use crate::table::{CellTable, RunKey};
 use crate::units::{compute_rate, format_variant};
 use crate::version::{CellSection, decode_section, read_tap_counters};
-use crate::{CellKey, ClassDetail, ClassName, Counters, Dimensions, Interval, SectionKind, SectionReader};
+use crate::{
+    CellKey, ClassDetail, ClassName, Counters, Dimensions, Interval, SectionKind, SectionReader, SparseDimension,
+    UNKNOWN_VALUE, UNLISTED_VALUE, VersionHeader,
+};
 
 /// Enough for a month of 5-minute rates of 24 links in both directions.
 const MAX_ROW_COUNT: usize = 500_000;
 /// A row and its entry in the hash table, with the table's free capacity.
-const ROW_BYTES: usize = 300;
+const ROW_BYTES: usize = 350;
+const DEFAULT_NETWORK_COUNT: u16 = 100;
+const MISSING_HOURS_NOTE: &str =
+    "Some hours were counted before cluster version 5, and have no evidence or reverse link.";
 
 /// A column that traffic can be grouped by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Dimension {
     Label,
     Application,
     Link,
     Direction,
+    RemoteAs,
+    Evidence,
+    ReverseLink,
+}
+
+impl Dimension {
+    /// Returns `None` for a dimension of the traffic cells.
+    fn to_sparse(self) -> Option<SparseDimension> {
+        match self {
+            Self::Label | Self::Application | Self::Link | Self::Direction => None,
+            Self::RemoteAs => Some(SparseDimension::RemoteAs),
+            Self::Evidence => Some(SparseDimension::Evidence),
+            Self::ReverseLink => Some(SparseDimension::ReverseLink),
+        }
+    }
 }
 
 serde_plain::derive_display_from_serialize!(Dimension);
@@ -66,6 +89,24 @@ pub struct TrafficOptions {
     #[arg(long, value_parser = |text: &str| serde_plain::from_str::<Direction>(text))]
     #[param(inline)]
     pub direction: Option<Direction>,
+    /// Count only this remote network: an AS number, or unknown
+    #[arg(long, value_name = "AS")]
+    #[serde(default, with = "since_v5")]
+    #[param(value_type = Option<String>)]
+    pub remote_as: Option<RemoteAs>,
+    /// Count only the flows whose label this decided: server-name, protocol, network, port, volume, none or unknown
+    #[arg(long, value_parser = |text: &str| serde_plain::from_str::<Evidence>(text))]
+    #[serde(default, with = "since_v5")]
+    #[param(inline)]
+    pub evidence: Option<Evidence>,
+    /// Count only the split flows whose other half was on this link
+    #[arg(long, value_name = "LINK")]
+    #[serde(default, with = "since_v5")]
+    pub reverse_link: Option<String>,
+    /// When grouping by remote-as: how many of the largest networks get their own rows. Default: 100
+    #[arg(long, value_name = "COUNT")]
+    #[serde(default, with = "since_v5")]
+    pub top: Option<u16>,
 }
 
 /// Asks for a [`TrafficReport`].
@@ -105,6 +146,22 @@ pub struct TrafficRow {
     /// Mean over the published part of the period or range. A link's unmeasured intervals count at the mean of its
     /// measured ones, except in a statement.
     pub bits_per_second: i128,
+    #[serde(default, with = "since_v5")]
+    pub remote_as: Option<RemoteAs>,
+    /// From the latest network table.
+    #[serde(default, with = "since_v5")]
+    pub remote_as_name: Option<Arc<str>>,
+    #[serde(default, with = "since_v5")]
+    pub evidence: Option<Evidence>,
+    /// Also null for the flows that are not split.
+    #[serde(default, with = "since_v5")]
+    pub reverse_link: Option<Arc<str>>,
+    /// Null unless the report is by network. False if some hour has the row's network only within `other`.
+    #[serde(default, with = "since_v5")]
+    pub is_exact: Option<bool>,
+    /// Null unless `is_exact` is false.
+    #[serde(default, with = "since_v5")]
+    pub bounds: Option<Box<ByteBounds>>,
 }
 
 impl RangeQuery for TrafficQuery {
@@ -122,8 +179,12 @@ impl RangeQuery for TrafficQuery {
             ));
         }
         let collector = CoverageCollector::new(context, self.options.link.as_deref())?;
+        let values = self.options.select_values(&collector.context)?;
         Ok(TrafficAggregator {
-            groups: TrafficGroups::new(self.options, &collector.context),
+            groups: TrafficGroups {
+                values,
+                ..TrafficGroups::new(self.options, &collector.context)
+            },
             collector,
             fill_shares: None,
             fill_bytes: FxHashMap::default(),
@@ -138,6 +199,8 @@ pub(super) struct GroupKey {
     class_index: u32,
     tap: TapId,
     direction: Direction,
+    /// Of the sparse dimension, also if that is only filtered.
+    value: u32,
 }
 
 /// Label and application, each only if the report is grouped by it.
@@ -176,7 +239,7 @@ impl TrafficAggregator {
     }
 
     /// Returns the cells that the second pass reads of an hour, if a link has a share in it.
-    fn find_fill_section(&self, shares: &FillShares, hour_start_ms: u64) -> Option<SectionKind> {
+    fn find_fill_dimensions(&self, shares: &FillShares, hour_start_ms: u64) -> Option<Dimensions> {
         let mut indices = self.groups.list_period_indices(hour_start_ms).into_iter().flatten();
         let has_share = |index| {
             shares
@@ -185,27 +248,29 @@ impl TrafficAggregator {
                 .is_some()
         };
         let dimensions = self.groups.find_cell_dimensions(&self.collector, hour_start_ms);
-        indices.any(has_share).then_some(SectionKind::Cells(Dimensions {
+        indices.any(has_share).then_some(Dimensions {
             has_link: true,
             ..dimensions
-        }))
+        })
     }
 
     fn add_fill_bytes<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let hour_start_ms = version.get_header().hour_start_ms;
         let shares = self.fill_shares.as_ref().expect("the first pass has ended");
-        let Some(section) = self.find_fill_section(shares, hour_start_ms) else {
+        let Some(dimensions) = self.find_fill_dimensions(shares, hour_start_ms) else {
             return Ok(());
         };
         let period_indices = self.groups.list_period_indices(hour_start_ms);
         let find_share = |interval: Interval, tap| shares.get(&(period_indices[interval.get_index_in_hour()]?, tap));
-        let (_, table): CellSection = decode_section(version, section)?;
-        let table = table.unpack_runs(|key @ (interval, tap, _)| {
-            find_share(interval, tap).is_some() && self.groups.is_selected(&self.collector, key)
-        })?;
+        let table = self
+            .groups
+            .read_table(version, dimensions, |key @ (interval, tap, _)| {
+                find_share(interval, tap).is_some() && self.groups.is_selected(&self.collector, key)
+            })?;
         let find_group = self.groups.create_group_finder(hour_start_ms, &table.classes);
-        for (key, counters) in table.cells {
-            if let Some((group, share)) = find_group(key).zip(find_share(key.interval, key.tap)) {
+        for (key, value, counters) in table.cells {
+            let group = (self.groups.values.select_value(value)).and_then(|value| find_group(key, value));
+            if let Some((group, share)) = group.zip(find_share(key.interval, key.tap)) {
                 *self.fill_bytes.entry(group).or_default() += counters.bytes as f64 * share;
             }
         }
@@ -221,6 +286,11 @@ pub(super) struct TrafficGroups {
     max_row_count: usize,
     classes: IndexSet<GroupClass, FxBuildHasher>,
     groups: FxHashMap<GroupKey, Counters>,
+    values: ValueSelection,
+    /// By how many bytes an inexact group can be too low or, with `UNLISTED_VALUE`, too high.
+    errors: FxHashMap<GroupKey, i128>,
+    /// An hour with traffic has no sections of the dimension, because it is from before they existed.
+    has_missing_hours: bool,
 }
 
 impl TrafficOptions {
@@ -234,11 +304,70 @@ impl TrafficOptions {
             Dimension::Application => self.application.clone(),
             Dimension::Link => self.link.clone(),
             Dimension::Direction => self.direction.map(|direction| format_variant(&direction)),
+            Dimension::RemoteAs => self.remote_as.map(|network| network.to_string()),
+            Dimension::Evidence => self.evidence.map(|evidence| format_variant(&evidence)),
+            Dimension::ReverseLink => self.reverse_link.clone(),
         }
     }
 
+    /// Returns the value of each filter that is given, by the name of its dimension.
+    fn list_filters(&self) -> BTreeMap<String, String> {
+        let describe_filter = |dimension: Dimension| Some((dimension.to_string(), self.get_filter(dimension)?));
+        list_dimensions().filter_map(describe_filter).collect()
+    }
+
+    fn is_used(&self, dimension: Dimension) -> bool {
+        self.is_grouped_by(dimension) || self.get_filter(dimension).is_some()
+    }
+
+    /// Returns the first sparse dimension that is grouped by or filtered.
+    pub fn find_sparse_dimension(&self) -> Option<(Dimension, SparseDimension)> {
+        let mut used = list_dimensions().filter(|&dimension| self.is_used(dimension));
+        used.find_map(|dimension| Some((dimension, dimension.to_sparse()?)))
+    }
+
+    /// Fails unless the versions store the sparse dimension together with all others that are used.
+    fn select_values(&self, context: &RangeContext) -> Result<ValueSelection, QueryError> {
+        let is_ranked = self.is_grouped_by(Dimension::RemoteAs) && self.remote_as.is_none();
+        if self.top.is_some() && !is_ranked {
+            return Err(QueryError(
+                "top needs a grouping by remote-as, and no filter on it".to_owned(),
+            ));
+        }
+        let Some((dimension, sparse)) = self.find_sparse_dimension() else {
+            return Ok(ValueSelection::All);
+        };
+        let is_stored = |other: &Dimension| match other {
+            Dimension::Link | Dimension::Direction => true,
+            Dimension::Label => sparse.get_finest_dimensions().class >= ClassDetail::Label,
+            _ => *other == dimension,
+        };
+        if let Some(other) = list_dimensions().find(|other| self.is_used(*other) && !is_stored(other)) {
+            let allowed = list_dimensions().filter(|other| *other != dimension && is_stored(other));
+            let allowed = Vec::from_iter(allowed.map(|other| other.to_string())).join(", ");
+            return Err(QueryError(format!(
+                "{dimension} cannot be combined with {other}, only with {allowed} and time"
+            )));
+        }
+        Ok(if let Some(name) = &self.reverse_link {
+            let tap = context.taps.iter().find(|(_, tap)| tap.name == *name);
+            let (&tap, _) = tap.ok_or_else(|| QueryError(format!("reverse_link {name:?} is not a link")))?;
+            ValueSelection::Filtered(u32::from(tap) + 1)
+        } else if let Some(evidence) = self.evidence {
+            ValueSelection::Filtered(evidence as u32)
+        } else if self.remote_as == Some(RemoteAs::Other) {
+            return Err(QueryError("remote_as must be an AS number or unknown".to_owned()));
+        } else if let Some(network) = self.remote_as {
+            ValueSelection::Filtered(network.to_value())
+        } else if is_ranked {
+            ValueSelection::Ranking(self.top.unwrap_or(DEFAULT_NETWORK_COUNT).into(), FxHashMap::default())
+        } else {
+            ValueSelection::All
+        })
+    }
+
     fn find_dimensions(&self, has_interval: bool) -> Dimensions {
-        let is_needed = |dimension| self.is_grouped_by(dimension) || self.get_filter(dimension).is_some();
+        let is_needed = |dimension| self.is_used(dimension);
         let class = match (is_needed(Dimension::Application), is_needed(Dimension::Label)) {
             (true, _) => ClassDetail::Application,
             (false, true) => ClassDetail::Label,
@@ -267,6 +396,9 @@ impl TrafficGroups {
             options,
             classes: IndexSet::default(),
             groups: FxHashMap::default(),
+            values: ValueSelection::All,
+            errors: FxHashMap::default(),
+            has_missing_hours: false,
         }
     }
 
@@ -301,6 +433,72 @@ impl TrafficGroups {
     fn is_selected(&self, collector: &CoverageCollector, (interval, tap, direction): RunKey) -> bool {
         (self.options.link.is_none() || collector.find_selected_index(tap, interval.start_ms()).is_some())
             && self.options.direction.is_none_or(|filter| filter == direction)
+    }
+
+    /// Returns what `read_table` reads.
+    fn list_sections(&self, dimensions: Dimensions) -> Vec<SectionKind> {
+        match self.options.find_sparse_dimension() {
+            Some((_, sparse)) => list_sparse_sections(sparse, dimensions).into(),
+            None => vec![SectionKind::Cells(dimensions)],
+        }
+    }
+
+    /// Reads the runs that `is_selected`. Without a sparse dimension, every cell has `UNKNOWN_VALUE`.
+    fn read_table<R: SectionReader>(
+        &self,
+        version: &R,
+        dimensions: Dimensions,
+        is_selected: impl Fn(RunKey) -> bool,
+    ) -> Result<SparseTable, R::Error> {
+        if let Some((_, sparse)) = self.options.find_sparse_dimension() {
+            return read_sparse_table(version, sparse, dimensions, is_selected);
+        }
+        let (_, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
+        let CellTable { classes, cells } = table.unpack_runs(is_selected)?;
+        Ok(SparseTable {
+            classes,
+            cells: (cells.into_iter().map(|(key, counters)| (key, UNKNOWN_VALUE, counters))).collect(),
+            ..SparseTable::default()
+        })
+    }
+
+    /// Like `add_cells`, for a query with a sparse dimension.
+    fn add_sparse_table(&mut self, header: &VersionHeader, table: SparseTable) {
+        let find_group = self.create_group_finder(header.hour_start_ms, &table.classes);
+        let evidence = SectionKind::Sparse(
+            SparseDimension::Evidence,
+            Dimensions::new(false, false, ClassDetail::None),
+        );
+        self.has_missing_hours |= !table.cells.is_empty() && header.find_section(evidence).is_none();
+        let mut unlisted_bytes = FxHashMap::<GroupKey, i128>::default();
+        for (key, value, counters) in table.cells {
+            let Some(group) = find_group(key, value) else {
+                continue;
+            };
+            if let ValueSelection::Ranking(_, sums) = &mut self.values {
+                *sums.entry(value).or_default() += counters.bytes;
+                continue;
+            }
+            if value == UNLISTED_VALUE {
+                *unlisted_bytes.entry(group).or_default() += counters.bytes;
+            }
+            if let Some(value) = self.values.select_value(value) {
+                *self.groups.entry(GroupKey { value, ..group }).or_default() += counters;
+            }
+        }
+        let max_bytes = table.unlisted.map_or(0, |unlisted| unlisted.max_bytes);
+        let missing_values = self.values.list_missing_values(&table.listed_values);
+        for (group, byte_count) in unlisted_bytes.into_iter().filter(|_| !missing_values.is_empty()) {
+            let errors = missing_values.iter().map(|&value| (value, max_bytes));
+            let other_error = (self.values.select_value(UNLISTED_VALUE))
+                .map(|value| (value, max_bytes.saturating_mul(missing_values.len() as i128)));
+            for (value, error) in errors.chain(other_error) {
+                if self.groups.len() <= self.max_row_count {
+                    self.groups.entry(GroupKey { value, ..group }).or_default();
+                    *self.errors.entry(GroupKey { value, ..group }).or_default() += error.min(byte_count);
+                }
+            }
+        }
     }
 
     /// Reads tables whose sum is the traffic that passes the link and direction filters.
@@ -380,7 +578,19 @@ impl TrafficGroups {
                 let direction = options.is_grouped_by(Dimension::Direction).then_some(key.direction);
                 let added_bytes = get_fill_bytes(key, bytes);
                 let bits_per_second = compute_rate(bytes + added_bytes.round() as i128, end_ms - start_ms);
+                let get_value = |dimension| options.is_grouped_by(dimension).then_some(key.value);
+                let bounds = self.errors.get(key).map(|&error| match key.value {
+                    UNLISTED_VALUE => [bytes - error, bytes],
+                    _ => [bytes, bytes + error],
+                });
                 TrafficRow {
+                    remote_as: get_value(Dimension::RemoteAs).map(RemoteAs::from_value),
+                    remote_as_name: None,
+                    evidence: get_value(Dimension::Evidence).map(Evidence::from_value),
+                    reverse_link: get_value(Dimension::ReverseLink)
+                        .and_then(|value| link_names.get(&TapId::try_from(value.checked_sub(1)?).ok()?).cloned()),
+                    is_exact: options.is_used(Dimension::RemoteAs).then_some(bounds.is_none()),
+                    bounds: bounds.map(|[min_bytes, max_bytes]| Box::new(ByteBounds { min_bytes, max_bytes })),
                     time: time.clone(),
                     label,
                     application,
@@ -403,13 +613,14 @@ impl TrafficGroups {
         &mut self,
         hour_start_ms: u64,
         classes: &[ClassName],
-    ) -> impl Fn(CellKey) -> Option<GroupKey> + use<> {
+    ) -> impl Fn(CellKey, u32) -> Option<GroupKey> + use<> {
         let period_indices = self.list_period_indices(hour_start_ms);
         let class_indices: Vec<_> = classes.iter().map(|name| self.intern_class(name)).collect();
         let [has_link, has_direction] =
             [Dimension::Link, Dimension::Direction].map(|dimension| self.options.is_grouped_by(dimension));
-        move |key| {
+        move |key, value| {
             Some(GroupKey {
+                value,
                 period_index: period_indices[key.interval.get_index_in_hour()]?,
                 class_index: class_indices[key.class.index()]?,
                 tap: if has_link { key.tap } else { TapId::default() },
@@ -428,7 +639,7 @@ impl TrafficGroups {
         }
         let find_group = self.create_group_finder(hour_start_ms, &table.classes);
         for (key, counters) in table.cells {
-            if let Some(group) = find_group(key) {
+            if let Some(group) = find_group(key, UNKNOWN_VALUE) {
                 *self.groups.entry(group).or_default() += counters;
             }
         }
@@ -447,7 +658,10 @@ impl TrafficGroups {
                 self.max_row_count
             )));
         }
-        let is_used = |dimension| self.options.is_grouped_by(dimension) || self.options.get_filter(dimension).is_some();
+        let is_used = |dimension| self.options.is_used(dimension);
+        if self.has_missing_hours && [Dimension::Evidence, Dimension::ReverseLink].into_iter().any(is_used) {
+            coverage.notes.push(MISSING_HOURS_NOTE.to_owned());
+        }
         if let Some(hour_start_ms) = context.unjoined_hour_ms
             && [Dimension::Label, Dimension::Application].into_iter().any(is_used)
         {
@@ -457,11 +671,11 @@ impl TrafficGroups {
                 splitpath_record::time::format_time(hour_start_ms)
             ));
         }
-        self.groups.retain(|_, counters| *counters != Counters::default());
+        self.groups
+            .retain(|key, counters| !counters.is_zero() || self.errors.contains_key(key));
         let total: Counters = self.groups.values().copied().sum();
-        let describe_filter = |dimension: Dimension| Some((dimension.to_string(), self.options.get_filter(dimension)?));
         Ok(TrafficReport {
-            filters: list_dimensions().filter_map(describe_filter).collect(),
+            filters: self.options.list_filters(),
             total_bytes: total.bytes,
             total_packets: total.packets,
             total_flows: total.flows,
@@ -478,21 +692,31 @@ impl Aggregator for TrafficAggregator {
 
     fn list_sections(&self, hour_start_ms: u64) -> Vec<SectionKind> {
         if let Some(shares) = &self.fill_shares {
-            return Vec::from_iter(self.find_fill_section(shares, hour_start_ms));
+            let dimensions = self.find_fill_dimensions(shares, hour_start_ms);
+            return dimensions.map_or_else(Vec::new, |dimensions| self.groups.list_sections(dimensions));
         }
-        vec![
-            SectionKind::TapCounters,
-            self.groups.find_section(&self.collector, hour_start_ms),
-        ]
+        let dimensions = self.groups.find_cell_dimensions(&self.collector, hour_start_ms);
+        [vec![SectionKind::TapCounters], self.groups.list_sections(dimensions)].concat()
     }
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if self.fill_shares.is_some() {
             return self.add_fill_bytes(version);
         }
-        if self.groups.groups.len() <= self.groups.max_row_count {
+        if self.groups.groups.len() > self.groups.max_row_count {
+            return Ok(());
+        }
+        let header = version.get_header();
+        if self.groups.options.find_sparse_dimension().is_some() {
+            let dimensions = self.groups.find_cell_dimensions(&self.collector, header.hour_start_ms);
+            let is_selected = |key| self.groups.is_selected(&self.collector, key);
+            let table = self.groups.read_table(version, dimensions, is_selected)?;
+            if !matches!(self.groups.values, ValueSelection::Ranking(..)) {
+                self.collector.add_version(header, &read_tap_counters(version)?);
+            }
+            self.groups.add_sparse_table(header, table);
+        } else {
             let cells = self.groups.read_cells(&self.collector, version)?;
-            let header = version.get_header();
             let counters = read_tap_counters(version)?;
             self.collector.add_version(header, &counters);
             cells
@@ -503,6 +727,9 @@ impl Aggregator for TrafficAggregator {
     }
 
     fn start_next_pass(&mut self) -> bool {
+        if self.groups.values.finish_ranking() {
+            return true;
+        }
         let is_first_pass = self.fill_shares.is_none();
         let shares = self.fill_shares.take().unwrap_or_else(|| self.compute_fill_shares());
         let has_shares = !self.fill_shares.insert(shares).is_empty();

@@ -1,6 +1,7 @@
 //! Tests of the public interface.
 
 mod exports;
+mod networks;
 mod statement;
 mod totals;
 mod traffic;

@@ -304,7 +304,7 @@ fn small_memory_budget_lowers_the_row_limit() {
         .resolve_range(START_MS..START_MS + HOUR_MS)
         .unwrap();
     let context = RangeContext {
-        memory_bytes: 30_000,
+        memory_bytes: 35_000,
         ..RangeContext::new(range, u64::MAX, 1, Default::default(), [].into())
     };
     let query = TrafficQuery {

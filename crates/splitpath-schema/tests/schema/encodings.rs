@@ -52,6 +52,7 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
     let policy = SlicePolicy {
         rules: RuleSet::parse(RULES).unwrap().into(),
         is_shed: false,
+        dimensions_from_ms: u64::MAX,
     };
     let mut joiner =
         Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(Some([1; _]));

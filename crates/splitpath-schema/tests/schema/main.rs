@@ -75,6 +75,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         "object_store/log_format.rs#FORMAT_VERSION;",
         &["object_store/log_format.rs"],
     ),
+    ("networks", "network_list.rs#FORMAT_VERSION;", &["network_list.rs"]),
     ("raft-file", "raft/record.rs#MAGIC;", &["raft/record.rs"]),
     (
         "report",
@@ -101,6 +102,11 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
         "shared-position",
         "shared_position.rs#POSITION_TAG;",
         &["shared_position.rs"],
+    ),
+    (
+        "sparse",
+        "report/src/formats.rs#SPARSE_FORMAT_VERSION;",
+        &["#EncodedTotals;", "#EncodedCells;", "#SparseSection;"],
     ),
     (
         "spool",

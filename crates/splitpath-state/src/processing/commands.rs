@@ -65,6 +65,7 @@ pub enum ProcessingCommand {
     /// Reports those of the losses that the state does not list yet.
     ReportLosses(Vec<ReportedLoss>),
     Manifest(ManifestCommand),
+    ChangeNetworks(super::NetworksChange),
 }
 
 impl ProcessingCommand {
@@ -94,6 +95,7 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
             cancellation::apply_step(state, correction_id, step)?
         }
         ProcessingCommand::ChangeRules(change) => rule_changes::change_rules(state, change)?,
+        ProcessingCommand::ChangeNetworks(change) => rule_changes::change_networks(state, change)?,
         ProcessingCommand::DiscardDryRun { id } => {
             state
                 .processing

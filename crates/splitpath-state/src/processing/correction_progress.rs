@@ -64,9 +64,17 @@ pub struct CorrectedSums {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SumsLocation {
     OpenHours,
-    ClosedHours { until_ms: u64 },
-    Checkpoint { time_ms: u64 },
+    ClosedHours {
+        until_ms: u64,
+    },
+    Checkpoint {
+        time_ms: u64,
+    },
     ExpiredRecords,
+    /// Only from cluster version 5 on.
+    Networks {
+        hour_start_ms: u64,
+    },
 }
 
 /// Whether every checkpoint that `correction` changes has its sums, and the live track has summed the published hours.
@@ -132,6 +140,9 @@ impl ProcessingState {
                 .get_mut(&time_ms)
                 .map(|checkpoint| &mut Arc::make_mut(checkpoint).open_hours),
             SumsLocation::ExpiredRecords => Some(&mut self.expired.sums),
+            SumsLocation::Networks { hour_start_ms } => {
+                Some(Arc::make_mut(&mut self.network_sums).entry(hour_start_ms).or_default())
+            }
         };
         if let Some(target) = target {
             *target = sums;
@@ -289,6 +300,7 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
     sums.replacements
         .into_iter()
         .for_each(|(location, sums)| processing.replace_sums(location, sums));
+    processing.drop_old_network_sums(&state.settings.join);
     if let Some(span) = processing.live.spans.front_mut() {
         let counters = &mut Arc::make_mut(span).counters;
         counters.merge(&sums.added_counters);

@@ -171,6 +171,7 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
         ));
     }
     state.processing.drop_corrections(|_| true);
+    state.processing.drop_lost_network_sums(lost);
     state
         .streams
         .taps

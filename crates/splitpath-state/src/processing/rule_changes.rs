@@ -3,6 +3,7 @@
 use super::correction::CorrectionKind;
 use super::correction_start::{list_stale_policies, start_dry_run};
 use super::policies::{LabelPolicy, PolicySchedule, RuleSchedule};
+use super::rule_sources::{NetworksChange, RuleSources, register_sources};
 use super::rules::{RULE_PERIOD_KEY_PREFIX, get_rules_at};
 use super::state::ProcessingState;
 use crate::effect::Effect;
@@ -109,11 +110,22 @@ impl ProcessingState {
                 .flat_map(|policies| policies.list_rules(0..u64::MAX)),
         );
         used.extend(self.live.steps.iter().map(|step| step.rules));
+        self.rules.sources.retain(|digest, _| used.contains(digest));
+        used.extend(self.rules.sources.values().map(|sources| sources.text));
         self.rules.texts.retain(|digest, _| used.contains(digest));
     }
 }
 
-impl RuleChange {
+/// A change of the rules or of the network table. It keeps the other of the two in each period.
+struct ScheduleChange<F> {
+    change_index: u64,
+    mode: RuleChangeMode,
+    from_ms: u64,
+    until_ms: Option<u64>,
+    change_sources: F,
+}
+
+impl<F: Fn(RuleSources) -> RuleSources> ScheduleChange<F> {
     fn check_times(&self, state: &ClusterState) -> Result<(), Rejection> {
         let is_invalid = |time_ms: &u64| !time_ms.is_multiple_of(INTERVAL_MS) || *time_ms > MAX_TIME_MS;
         let from = format_time(self.from_ms);
@@ -138,14 +150,14 @@ impl RuleChange {
         }
     }
 
-    fn apply_to_schedule(&self, original: &RuleSchedule, digest: Digest) -> RuleSchedule {
-        let mut schedule = original.clone();
-        schedule.retain(|time_ms, _| !(self.from_ms..self.until_ms.unwrap_or(u64::MAX)).contains(time_ms));
-        schedule.insert(self.from_ms, digest);
-        schedule.extend(
-            self.until_ms
-                .map(|until_ms| (until_ms, get_rules_at(original, until_ms))),
-        );
+    fn apply_to_schedule(&self, state: &mut ClusterState, mut schedule: RuleSchedule) -> RuleSchedule {
+        for time_ms in self.until_ms.into_iter().chain([self.from_ms]) {
+            schedule.insert(time_ms, get_rules_at(&schedule, time_ms));
+        }
+        for (_, digest) in schedule.range_mut(self.from_ms..self.until_ms.unwrap_or(u64::MAX)) {
+            let sources = (self.change_sources)(state.processing.rules.get_sources(*digest));
+            *digest = register_sources(state, sources);
+        }
         let mut previous = None;
         schedule.retain(|_, digest| previous.replace(*digest) != Some(*digest));
         schedule
@@ -153,20 +165,55 @@ impl RuleChange {
 }
 
 pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Result<(), Rejection> {
+    let text = Digest::from_content(change.text.as_bytes());
+    let schedule_change = ScheduleChange {
+        change_index: change.change_index,
+        mode: change.mode,
+        from_ms: change.from_ms,
+        until_ms: change.until_ms,
+        change_sources: |sources| RuleSources { text, ..sources },
+    };
+    state.processing.rules.texts.insert(text, change.text);
+    change_schedule(state, schedule_change)
+}
+
+pub(super) fn change_networks(state: &mut ClusterState, change: NetworksChange) -> Result<(), Rejection> {
+    let NetworksChange {
+        change_index,
+        networks,
+        from_ms,
+    } = change;
+    let schedule_change = ScheduleChange {
+        change_index,
+        mode: if is_retroactive(state, from_ms) {
+            RuleChangeMode::Reclassify
+        } else {
+            RuleChangeMode::Activate
+        },
+        from_ms,
+        until_ms: None,
+        change_sources: |sources| RuleSources { networks, ..sources },
+    };
+    change_schedule(state, schedule_change)
+}
+
+fn change_schedule(
+    state: &mut ClusterState,
+    change: ScheduleChange<impl Fn(RuleSources) -> RuleSources>,
+) -> Result<(), Rejection> {
     change.check_times(state)?;
-    let digest = Digest::from_content(change.text.as_bytes());
-    let rules = &mut state.processing.rules;
-    let schedule = change.apply_to_schedule(&rules.schedule, digest);
+    let schedule = change.apply_to_schedule(state, state.processing.rules.schedule.clone());
+    let replaced = state.processing.rules.replaced_schedule.clone();
+    let changed_replaced = replaced.map(|replaced| change.apply_to_schedule(state, replaced));
+    let rules = &state.processing.rules;
     // An activation must outlast the cancellation of a reclassification that has the same rules.
     let changes_replaced_schedule = Effect::RuleHistory.applies_at(state.cluster_version)
         && change.mode == RuleChangeMode::Activate
-        && (rules.replaced_schedule.as_ref())
-            .is_some_and(|replaced| change.apply_to_schedule(replaced, digest) != *replaced);
-    rules.texts.insert(digest, change.text.clone());
+        && changed_replaced != rules.replaced_schedule;
     if let RuleChangeMode::DryRun { id } = change.mode {
         start_dry_run(state, id, PolicySchedule::from_rules(&schedule, &state.settings.join))?;
     } else if schedule != rules.schedule || changes_replaced_schedule {
-        replace_schedule(state, &change, digest)?;
+        replace_schedule(state, &change, schedule, changed_replaced)?;
     }
     drop_unused_rules(state);
     let rules = &state.processing.rules;
@@ -181,18 +228,24 @@ pub(super) fn change_rules(state: &mut ClusterState, change: RuleChange) -> Resu
     Ok(())
 }
 
-/// Returns the input time at which owners label the flows that start at `from_ms`.
-fn get_first_affected_ms(state: &ClusterState, from_ms: u64) -> u64 {
-    from_ms + state.settings.join.get_lookahead_ms()
+/// Whether some flows that start from `from_ms` on are labelled already.
+fn is_retroactive(state: &ClusterState, from_ms: u64) -> bool {
+    from_ms.saturating_add(state.settings.join.get_lookahead_ms()) < state.processing.counted_until_ms
+        || from_ms < state.archive.published_until_ms
 }
 
-fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Digest) -> Result<(), Rejection> {
-    let affected_ms = get_first_affected_ms(state, change.from_ms);
+/// `schedule` and `changed_replaced` are the results of `change` for the state's `schedule` and `replaced_schedule`.
+fn replace_schedule<F>(
+    state: &mut ClusterState,
+    change: &ScheduleChange<F>,
+    schedule: RuleSchedule,
+    changed_replaced: Option<RuleSchedule>,
+) -> Result<(), Rejection> {
+    let is_retroactive = is_retroactive(state, change.from_ms);
     let processing = &mut state.processing;
     if change.change_index != processing.rules.change_count {
         return Err(Rejection::Invalid("the rules were changed concurrently".into()));
     }
-    let is_retroactive = affected_ms < processing.counted_until_ms || change.from_ms < state.archive.published_until_ms;
     if is_retroactive && change.mode == RuleChangeMode::Activate {
         return Err(Rejection::Invalid(format!(
             "flows from {} are already labelled; choose a later time, or use `splitpath rules reclassify`",
@@ -207,10 +260,10 @@ fn replace_schedule(state: &mut ClusterState, change: &RuleChange, digest: Diges
         {
             replaced
         }
-        replaced => replaced.map(|schedule| change.apply_to_schedule(&schedule, digest)),
+        _ => changed_replaced,
     };
     rules.change_count += 1;
-    rules.schedule = change.apply_to_schedule(&rules.schedule, digest);
+    rules.schedule = schedule;
     // A running correction would publish labels that are already out of date.
     processing.drop_corrections(|correction| is_retroactive && matches!(*correction.kind, CorrectionKind::Policies(_)));
     let needs_correction = list_stale_policies(state)

@@ -26,6 +26,13 @@ pub struct RulesState {
     /// See [`ProcessingState::get_rules_known_from_ms`]. It is fixed when the floor first advances at cluster version 4.
     #[serde(with = "splitpath_record::since_v4")]
     pub(crate) known_from_ms: Option<u64>,
+    /// Of the digests in use that stand for rules with a network table.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub sources: BTreeMap<Digest, super::RuleSources>,
+    /// The start of the first hour whose flows are counted by evidence and reverse link. It is set with the digest secret,
+    /// which the checkpoints of such flows need.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub(crate) dimensions_from_ms: Option<u64>,
 }
 
 impl ProcessingState {
@@ -41,6 +48,11 @@ impl ProcessingState {
 }
 
 impl RulesState {
+    /// Returns `u64::MAX` until that time is set. All planned time is before it then.
+    pub fn get_dimensions_from_ms(&self) -> u64 {
+        self.dimensions_from_ms.unwrap_or(u64::MAX)
+    }
+
     pub(crate) fn new(text: &str) -> Self {
         let digest = Digest::from_content(text.as_bytes());
         Self {

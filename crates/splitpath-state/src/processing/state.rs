@@ -43,6 +43,9 @@ pub struct ProcessingState {
     /// With an object store, nodes have evicted the log before this time. It only rises.
     #[serde(with = "splitpath_record::since_v5")]
     pub local_floor_ms: u64,
+    /// By published hour, sums that have all its networks. Nothing waits for lost ones.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub network_sums: Arc<BTreeMap<u64, StoredSums>>,
 }
 
 /// The counted records that arrived after their event time had left retention.
@@ -118,6 +121,7 @@ impl ProcessingState {
     pub(crate) fn remove_work_details(&mut self) {
         self.rules.texts.clear();
         self.late_blocks = Arc::default();
+        self.network_sums = Arc::default();
         self.corrections
             .retain(|correction| correction.get_late_blocks().is_empty());
         self.corrections

@@ -74,6 +74,7 @@ impl ProcessingState {
     pub(crate) fn list_blobs(&self) -> impl Iterator<Item = &BlobRef> {
         self.list_blobs_from(0)
             .chain(self.corrections.iter().flat_map(|correction| correction.list_blobs()))
+            .chain(self.network_sums.values().flatten())
     }
 
     /// Returns every manifest, also those that only the object store has. One can occur more than once.

@@ -239,6 +239,7 @@ impl StateFixture {
     pub fn publish_until(&mut self, hour_index: u64) -> Result<(), Rejection> {
         let publication = self.create_publication(hour_index * HOUR_MS);
         self.change_track(TrackChange::Publish {
+            unlisted_hours_ms: Vec::new(),
             publication,
             sums_version: self.state.processing.sums_version,
         })

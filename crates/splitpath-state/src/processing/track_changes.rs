@@ -35,6 +35,9 @@ pub enum TrackChange {
     Publish {
         publication: ArchiveCommand,
         sums_version: u64,
+        /// The starts of the hours whose versions do not list every network.
+        #[serde(with = "splitpath_record::since_v5")]
+        unlisted_hours_ms: Vec<u64>,
     },
     /// Makes the checkpoint at `floor_ms` the oldest one.
     AdvanceFloor {
@@ -192,7 +195,14 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
                 .live
                 .record_sum(sum, &state.settings.join, state.cluster_version)?
         }
-        TrackChange::Publish { publication, .. } => publish_hours(state, publication)?,
+        TrackChange::Publish {
+            publication,
+            unlisted_hours_ms,
+            ..
+        } => {
+            publish_hours(state, publication)?;
+            state.processing.keep_network_sums(&unlisted_hours_ms);
+        }
         TrackChange::AdvanceFloor { floor_ms } => {
             let checkpoint = state.processing.live.checkpoints.get(&floor_ms);
             checkpoint
@@ -203,6 +213,7 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
         TrackChange::DropSpareCheckpoints => state.processing.drop_spare_checkpoints(),
         TrackChange::Restart => state.processing.restart_live_track(u64::MAX, &state.settings.join),
     }
+    state.processing.drop_old_network_sums(&state.settings.join);
     let unpublished_from_ms = get_unpublished_from_ms(state);
     state
         .processing

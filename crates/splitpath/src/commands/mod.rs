@@ -9,12 +9,14 @@ mod corrections;
 mod counters;
 mod credential;
 mod demo;
+mod export;
 mod exporter_list;
 mod exporters;
 mod force_quorum;
 mod generate;
 mod link_file;
 mod links;
+mod networks;
 mod node;
 mod nodes;
 mod provision;
@@ -53,9 +55,12 @@ pub enum CliCommand {
     Records(records::Arguments),
     /// Check, export, activate or reapply classification rules
     Rules(rules::Arguments),
+    /// Import, remove or list the tables from prefixes to AS numbers
+    #[command(subcommand)]
+    Networks(networks::Command),
     /// Print published reports
     Report(report::Arguments),
-    /// Print the traffic of a range by label, application, link, direction and time
+    /// Print the traffic of a range by label, application, link, direction, network and time
     Traffic(range::TrafficArguments),
     /// Print the 95th percentile, utilisation and busy hour of each link and group
     Statement(range::StatementArguments),
@@ -65,6 +70,10 @@ pub enum CliCommand {
     /// Draft, issue and adjust bills
     #[command(subcommand)]
     Bills(billing::BillCommand),
+    /// Print what a link's bill would be without some of a network's traffic, or rank its networks by that
+    Savings(range::SavingsArguments),
+    /// Write each published version as Parquet files, for a data warehouse
+    Export(export::Arguments),
     /// Explain why a peer's billable rate differs from ours. The default range is that of its file
     Dispute(range::DisputeArguments),
     /// Save the interface counters of a link
@@ -120,6 +129,7 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Corrections(arguments) => corrections::run_command(arguments).await,
         CliCommand::Records(arguments) => records::run_command(arguments).await,
         CliCommand::Rules(arguments) => rules::run_command(arguments).await,
+        CliCommand::Networks(command) => networks::run_command(command).await,
         CliCommand::Taps(arguments) => taps::run_command(arguments).await,
         CliCommand::Report(arguments) => report::run_command(arguments).await,
         CliCommand::Nodes(arguments) => nodes::run_command(arguments).await,
@@ -127,6 +137,8 @@ pub async fn run_command(command: CliCommand) -> anyhow::Result<()> {
         CliCommand::Statement(arguments) => range::print_statement(arguments).await,
         CliCommand::Contracts(command) => billing::run_contract_command(command).await,
         CliCommand::Bills(command) => billing::run_bill_command(command).await,
+        CliCommand::Savings(arguments) => range::print_savings(arguments).await,
+        CliCommand::Export(arguments) => export::run_command(arguments).await,
         CliCommand::Dispute(arguments) => range::print_dispute(arguments).await,
         CliCommand::Capacity(arguments) => range::print_capacity(arguments).await,
         CliCommand::Counters(command) => counters::run_command(command).await,

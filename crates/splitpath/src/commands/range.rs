@@ -1,17 +1,19 @@
 //! `splitpath traffic`, `statement`, `capacity`, `compare`, `breakdown`, `dispute` and `reconcile`: reports over a range of time.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splitpath_archive::fetch_result;
 use splitpath_breakdown::BreakdownOptions;
+use splitpath_control::ControlClient;
 use splitpath_engine::{BreakdownQuery, fetch_provisional_traffic};
-use splitpath_planning::billing::AnnotatedStatementQuery;
+use splitpath_planning::billing::{AnnotatedStatementQuery, SavingsOptions, SavingsQuery};
 use splitpath_planning::capacity::{CapacityOptions, CapacityQuery};
 use splitpath_planning::comparison::{ComparisonOptions, ComparisonQuery};
 use splitpath_planning::dispute::{DisputeOptions, DisputeQuery, ImportOptions, MAX_SAMPLE_FILE_BYTES};
+use splitpath_report::output::Report;
 use splitpath_report::provisional::ProvisionalOptions;
 use splitpath_report::range::{
     RangeParameters, ReconciliationOptions, ReconciliationQuery, StatementOptions, StatementQuery, TrafficOptions,
-    TrafficQuery,
+    TrafficQuery, TrafficReport,
 };
 use std::fs::File;
 use std::io::Read;
@@ -24,11 +26,41 @@ pub struct Arguments<Options: clap::Args> {
     #[command(flatten)]
     cluster: ClusterArguments,
     #[command(flatten)]
-    output: OutputArguments,
+    output: RangeOutputArguments,
     #[command(flatten)]
     range: RangeParameters,
     #[command(flatten)]
     options: Options,
+}
+
+#[derive(clap::Args)]
+struct RangeOutputArguments {
+    #[command(flatten)]
+    output: OutputArguments,
+    /// Write nothing and fail if an hour of the range is unpublished, or an interval is partial or unmeasured
+    #[arg(long)]
+    require_complete: bool,
+}
+
+impl RangeOutputArguments {
+    fn needs_all_tables(&self) -> bool {
+        self.output.needs_all_tables()
+    }
+
+    fn write_report(&self, report: &impl Report) -> Result<()> {
+        if self.require_complete {
+            let coverage = report
+                .get_coverage()
+                .context("this result is never complete; omit --require-complete")?;
+            ensure!(
+                coverage.is_complete,
+                "the range from {} is not complete, so nothing was written.\n{}",
+                coverage.format_period(),
+                coverage.format_warnings().trim_end()
+            );
+        }
+        self.output.write_report(report)
+    }
 }
 
 #[derive(clap::Args)]
@@ -50,6 +82,7 @@ pub struct TrafficSelection {
 }
 
 pub type TrafficArguments = Arguments<TrafficSelection>;
+pub type SavingsArguments = Arguments<SavingsOptions>;
 pub type StatementArguments = Arguments<StatementOptions>;
 pub type CapacityArguments = Arguments<CapacityOptions>;
 pub type ComparisonArguments = Arguments<ComparisonOptions>;
@@ -84,7 +117,18 @@ pub async fn print_traffic(
         let options = ProvisionalOptions::from_arguments(last, range, options)?;
         return output.write_report(&fetch_provisional_traffic(&cluster.connect()?, options).await?);
     }
-    output.write_report(&fetch_result(&cluster.connect()?, TrafficQuery { range, options }).await?)
+    output.write_report(&fetch_traffic(&cluster.connect()?, TrafficQuery { range, options }).await?)
+}
+
+async fn fetch_traffic(client: &ControlClient, query: TrafficQuery) -> Result<TrafficReport> {
+    // A request to a node of 0.4.0 would lose the filters that it does not know.
+    if let Some((dimension, _)) = query.options.find_sparse_dimension() {
+        ensure!(
+            client.fetch_state().await?.cluster_version >= 5,
+            "{dimension} needs cluster version 5; run `splitpath nodes finish-upgrade` first"
+        );
+    }
+    fetch_result(client, query).await
 }
 
 pub async fn print_statement(
@@ -103,6 +147,17 @@ pub async fn print_statement(
         )
         .await?,
     )
+}
+
+pub async fn print_savings(
+    Arguments {
+        cluster,
+        output,
+        range,
+        options,
+    }: SavingsArguments,
+) -> Result<()> {
+    output.write_report(&fetch_result(&cluster.connect()?, SavingsQuery { range, options }).await?)
 }
 
 pub async fn print_capacity(

@@ -378,9 +378,11 @@ impl SumsEditor<'_> {
             [INCOMPLETE_NOTE, NEIGHBOUR_NOTE].map(|note| hour.notes.iter().any(|other| other == note))
         };
         let [was_incomplete, was_neighbour] = list_compared_notes(&sums.0[&hour_start_ms]);
+        self.restore_networks(&mut sums, hour_start_ms).await?;
         sums.apply_masks(masks);
         self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1);
         for mut hour in sums.0.into_values() {
+            let networks = hour.copy_networks();
             let [losses, remaining] = self.compare_losses(hour_start_ms);
             losses.remove_lifted(&remaining, &self.changes.kept, &mut hour);
             let counted = self.correction.get_late_blocks();
@@ -392,6 +394,28 @@ impl SumsEditor<'_> {
             } else {
                 self.draft.add_hours(vec![hour]).await?;
             }
+            if self.draft.has_unlisted_networks(hour_start_ms) {
+                let networks = HourSums([(hour_start_ms, networks)].into());
+                self.store_sums(SumsLocation::Networks { hour_start_ms }, &[], networks)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the published hour in `sums` the cells of all its networks, if those are still stored.
+    async fn restore_networks(&self, sums: &mut HourSums, hour_start_ms: u64) -> Result<()> {
+        let hour = sums.get_hour_mut(hour_start_ms);
+        if let Some(blobs) = self.state.processing.network_sums.get(&hour_start_ms)
+            && hour.can_restore_networks()
+        {
+            let mut stored = HourSums::load_blobs(self.services, blobs).await?;
+            let mut published = std::mem::take(hour);
+            let restore = move || {
+                published.restore_networks(stored.get_hour_mut(hour_start_ms));
+                published
+            };
+            *hour = self.services.environment.run_blocking(SUM_WORK_CLASS, restore).await;
         }
         Ok(())
     }

@@ -50,6 +50,7 @@ pub(super) fn convert_processing(
     };
     let mut state = ProcessingState {
         manifest_count: 0,
+        network_sums: Arc::default(),
         local_floor_ms: 0,
         planned_prefixes: Default::default(),
         counted_until_ms: old.live.planned_until_ms,
@@ -63,6 +64,8 @@ pub(super) fn convert_processing(
             replaced_schedule: None,
             texts,
             known_from_ms: None,
+            sources: Default::default(),
+            dimensions_from_ms: None,
         },
         expired: ExpiredCounts {
             until_ms: 0,

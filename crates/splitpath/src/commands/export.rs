@@ -1,0 +1,96 @@
+//! `splitpath export`: writes the published versions as files for a data warehouse.
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use splitpath_archive::{FeedQuery, StoredVersionQuery, fetch_result};
+use splitpath_control::ControlClient;
+use splitpath_deployment::arguments::ClusterArguments;
+use splitpath_export::VersionExport;
+use splitpath_report::VersionInfo;
+use splitpath_report::range::parse_utc_time;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+/// Versions that are fetched and encoded at once.
+const CONCURRENT_VERSION_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum ExportFormat {
+    #[default]
+    Parquet,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Standard output has the number to give as --since the next time.")]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The format of the files
+    #[arg(long, value_enum, default_value_t)]
+    format: ExportFormat,
+    /// Write only the versions of later publications
+    #[arg(long, value_name = "PUBLICATION", default_value_t = 0)]
+    since: u64,
+    /// Gets one file for each hour and version, and a subdirectory for each further table
+    #[arg(long, value_name = "DIR")]
+    output_dir: PathBuf,
+}
+
+pub async fn run_command(arguments: Arguments) -> Result<()> {
+    let ExportFormat::Parquet = arguments.format;
+    let client = arguments.cluster.connect()?;
+    let (mut since, mut version_count) = (arguments.since, 0);
+    loop {
+        let feed = fetch_result(&client, FeedQuery { since }).await?;
+        version_count += feed.versions.len();
+        let exports =
+            stream::iter(feed.versions).map(|info| export_version(&client, info, arguments.output_dir.clone()));
+        exports.buffered(CONCURRENT_VERSION_COUNT).try_collect::<()>().await?;
+        since = feed.next_since;
+        if !feed.has_more {
+            break;
+        }
+    }
+    eprintln!(
+        "exported {version_count} versions to {}",
+        arguments.output_dir.display()
+    );
+    println!("{since}");
+    Ok(())
+}
+
+async fn export_version(client: &ControlClient, info: VersionInfo, output_directory: PathBuf) -> Result<()> {
+    let query = StoredVersionQuery {
+        hour_start_ms: parse_utc_time(&info.hour)?,
+        version: info.version,
+    };
+    let stored = fetch_result(client, query).await?;
+    let write_files = move || {
+        let export = VersionExport {
+            version: &stored.to_report_version(),
+            info: &info,
+            link_names: &stored.link_names,
+            network_names: &stored.network_names,
+        };
+        // The date and the hour, without the colons that some file systems refuse.
+        let file_name = format!("{:.13}Z-v{}.parquet", info.hour, info.version);
+        for (table_directory, content) in export.encode_files()? {
+            let path = output_directory.join(table_directory).join(&file_name);
+            write_atomically(&path, &content).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    };
+    tokio::task::spawn_blocking(write_files).await?
+}
+
+/// A reader of the directory never sees a part of the file.
+fn write_atomically(path: &Path, content: &[u8]) -> Result<()> {
+    let directory = path.parent().context("the path has no directory")?;
+    fs::create_dir_all(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(content)?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
+    Ok(File::open(directory)?.sync_all()?)
+}
