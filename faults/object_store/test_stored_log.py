@@ -150,6 +150,56 @@ def test_corrections_35_days_back_equal_cluster_that_was_always_right(cluster):
     cluster.run_command("versions", "verify")
 
 
+@pytest.mark.parametrize("is_restored", [False, True], ids=["control", "restored"])
+def test_swap_35_days_back_equals_cluster_that_was_always_right(cluster, is_restored):
+    """The taps are swapped in the second hour. With `is_restored`, all nodes are lost after the swap."""
+    hours = [*list_hours(3, START - 35 * DAY), START - 20 * DAY, *list_hours(3)]
+    start_nodes(cluster, create_store(cluster))
+    for hour in hours:
+        for tap, name in zip("ab", "ba" if hour == hours[1] else "ab", strict=True):
+            records = build_halves(hour, tap, direction="out" if tap == "a" else "in")
+            cluster.send_file(f"{tap}-{hour}.csv", encode_csv(records), "--until", hour + HOUR + 30, name=name)
+        cluster.wait_until_published()
+    wait_for_eviction(cluster, START + HOUR)
+    period = ["--from", hours[1], "--to", hours[2]]
+    cluster.run_command(
+        "records", "move", "--tap", "a", "--to-tap", "b", "--swap", *period, "--reason", "t", "--confirm"
+    )
+    cluster.wait_until_published()
+    if is_restored:
+        wait_for_backup(cluster)
+        cluster.destroy_nodes(1, 2, 3)
+        restore_from_store(cluster)
+    # The comparison with the stored log finds the moved records, and the correction joins them on their new link.
+    cluster.run_tap(f"a-{hours[1]}.csv")
+    cluster.run_command("rules", "reclassify", cluster.write_file("other.toml", OTHER_RULES), "--from", hours[1])
+    cluster.wait_until_published()
+
+    control = create_other_cluster(cluster)
+    control.start_nodes("a", "b")
+    control.run_command("rules", "activate", control.write_file("other.toml", OTHER_RULES), "--from", hours[1])
+    for tap in ("a", "b"):
+        files = [cluster.directory / f"{tap}-{hour}.csv" for hour in hours]
+        control.run_tap(*files, "--until", hours[-1] + HOUR + 30, name=tap)
+    control.wait_until_published()
+    query = [
+        "traffic",
+        "--from",
+        hours[0],
+        "--to",
+        hours[2] + HOUR,
+        "--step",
+        "5m",
+        "--group-by",
+        "label,link,direction",
+    ]
+    expected = control.query_json(*query)["rows"]
+    assert {"video", "streaming"} <= {row["label"] for row in expected}
+    assert cluster.query_json(*query)["rows"] == expected
+    assert list_rows(cluster) == list_rows(control)
+    cluster.run_command("versions", "verify")
+
+
 def test_nodes_delete_evicted_log_and_store_has_each_batch_once(cluster):
     store = DirectoryStore(cluster)
     start_nodes(cluster, store)

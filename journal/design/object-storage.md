@@ -87,4 +87,3 @@ the same empty part of a checkpoint at once, and that each took the other's copy
 5. **A restore marks the whole unpublished hour,** and asks for `links confirm-restore`, since late records of the last minutes may be lost.
 6. A withdrawn record stays in its object until that expires. The key cannot be changed. There are no metrics for the age of the backup and of the uploads.
 7. A crash during a write to a directory leaves an encrypted `NAME#1` file, which no listing shows.
-8. `records move` can read evicted time through `Storage::list_blocks` and `read_blocks`.

@@ -3,7 +3,7 @@
 use crate::key_sample::{KeySample, hash_flow_key, hash_record_key};
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Address, Attributes, BlockError, Endpoint, Record, decode_selected_records};
+use splitpath_record::{Address, Attributes, Attribution, BlockError, Endpoint, Record, decode_selected_records};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -84,11 +84,17 @@ pub struct RecordSelector {
     hash_seed: u64,
     key_hashes: Arc<HashSet<u64>>,
     range_ms: Range<u64>,
+    attribution: Attribution,
     records: HashMap<u64, KeyRecords>,
     pub encoded_bytes: usize,
 }
 
 impl RecordSelector {
+    /// Gives the records the direction of `attribution`.
+    pub fn with_attribution(self, attribution: Attribution) -> Self {
+        Self { attribution, ..self }
+    }
+
     pub fn new(hash_seed: u64, key_hashes: &[u64], range_ms: Range<u64>) -> Self {
         // Nearly every probe misses, and in a sparse table the first group decides that.
         let mut hash_set = HashSet::with_capacity(2 * key_hashes.len());
@@ -97,6 +103,7 @@ impl RecordSelector {
             hash_seed,
             key_hashes: Arc::new(hash_set),
             range_ms,
+            attribution: Attribution::default(),
             records: HashMap::new(),
             encoded_bytes: 0,
         }
@@ -109,7 +116,10 @@ impl RecordSelector {
             block,
             #[inline(always)]
             |protocol, endpoints| key_hashes.contains(&hash_flow_key(hash_seed, protocol, endpoints)),
-            |record| self.add_record(record),
+            |record| {
+                let direction = self.attribution.convert_direction(record.direction);
+                self.add_record(&Record { direction, ..*record })
+            },
         )
     }
 

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use splitpath_breakdown::{Breakdown, BreakdownOptions, BreakdownScope, KeySample, RecordSample, rank_servers};
 use splitpath_control::ControlClient;
+use splitpath_record::Attribution;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{
     QueryError, RangeParameters, TrafficOptions, TrafficQuery, TrafficReport, parse_utc_time,
@@ -181,7 +182,7 @@ async fn collect_sample(
     let hash_seed = state.settings.hash_seed;
     let prepare_request = |keys: &KeySample| {
         let threshold = keys.threshold;
-        move |selection| SampleKeys {
+        move |selection, _| SampleKeys {
             selection,
             hash_seed,
             threshold,
@@ -207,8 +208,9 @@ async fn collect_sample(
     let prepare_request = |sample: &RecordSample| {
         let key_hashes = sample.list_key_hashes();
         let range_ms = range_ms.clone();
-        move |selection| FetchSampledRecords {
+        move |selection, attribution| FetchSampledRecords {
             selection,
+            attribution,
             hash_seed,
             key_hashes: key_hashes.clone(),
             range_ms: range_ms.clone(),
@@ -231,21 +233,24 @@ async fn fold_pages<
     A: Send + 'static,
     T: Send + 'static,
     R: Rpc<Response = HolderPage<T>>,
-    F: Fn(BlockSelection) -> R,
+    F: Fn(BlockSelection, Attribution) -> R,
 >(
     services: &Services,
-    selections: Vec<BlockSelection>,
+    selections: Vec<(BlockSelection, Attribution)>,
     accumulator: A,
     prepare_request: impl Fn(&A) -> F,
     add_page: fn(&mut A, T, Bytes) -> Result<()>,
 ) -> Result<Arc<Mutex<A>>> {
     let accumulator = &Arc::new(Mutex::new(accumulator));
     let prepare_request = &prepare_request;
-    let read_selection = |BlockSelection {
-                              stream,
-                              mut sequences,
-                              time_ms,
-                          }| async move {
+    let read_selection = |(
+        BlockSelection {
+            stream,
+            mut sequences,
+            time_ms,
+        },
+        attribution,
+    )| async move {
         // Consecutive selections prefer different copies, which spreads the scan over the holders.
         let copy_index = (time_ms.start / SELECTION_MS) as usize % COPY_COUNT;
         let state = services.control.get_state();
@@ -257,11 +262,14 @@ async fn fold_pages<
         while !sequences.is_empty() {
             let create_request = prepare_request(&*accumulator.lock().await);
             let select_batches = |sequences, _| {
-                create_request(BlockSelection {
-                    stream,
-                    sequences,
-                    time_ms: time_ms.clone(),
-                })
+                create_request(
+                    BlockSelection {
+                        stream,
+                        sequences,
+                        time_ms: time_ms.clone(),
+                    },
+                    attribution,
+                )
             };
             let response = services
                 .fetch_page(stream, sequences.clone(), holder.unwrap_or_default(), select_batches)
@@ -286,7 +294,7 @@ async fn fold_pages<
 
 /// Returns the blocks of `time_ms` that the reports count. The order by time spreads concurrent requests over the
 /// holders.
-fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSelection> {
+fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<(BlockSelection, Attribution)> {
     let processing = &state.processing;
     let mut selections = Vec::new();
     while !time_ms.is_empty() {
@@ -302,13 +310,20 @@ fn list_selections(state: &ClusterState, mut time_ms: Range<u64>) -> Vec<BlockSe
                 .1
                 .get_needed_sequences(stream)
                 .take_before(batch_count);
-            let [sequences, _] = BlockStatuses::new(processing, None, stream, needed).select_joined(start_ms);
-            if !sequences.is_empty() && state.streams.streams.contains_key(&stream) {
-                selections.push(BlockSelection {
-                    stream,
-                    sequences,
-                    time_ms: start_ms..time_ms.start,
-                });
+            let [joined, _] = BlockStatuses::new(processing, None, stream, needed).select_joined(start_ms);
+            for (attribution, sequences) in joined
+                .into_iter()
+                .filter(|_| state.streams.streams.contains_key(&stream))
+            {
+                let time_ms = start_ms..time_ms.start;
+                selections.push((
+                    BlockSelection {
+                        stream,
+                        sequences,
+                        time_ms,
+                    },
+                    attribution,
+                ));
             }
         }
     }

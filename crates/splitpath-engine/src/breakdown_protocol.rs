@@ -24,6 +24,9 @@ pub(crate) struct FetchSampledRecords {
     pub hash_seed: u64,
     pub key_hashes: Vec<u64>,
     pub range_ms: Range<u64>,
+    /// Decides the direction of the records, and so which address is a subscriber's.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub attribution: splitpath_record::Attribution,
 }
 
 define_rpc!(FetchSampledRecords => HolderPage<()>, method = 372, lane = Bulk, access = Node);

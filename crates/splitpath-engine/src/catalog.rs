@@ -174,7 +174,7 @@ impl SliceCatalog {
         }
         for (stream, extent) in streams {
             self.position.entry(stream).or_default().consumed_bytes +=
-                extent.counters.bytes + extent.withdrawn.as_ref().map_or(0, |withdrawn| withdrawn.bytes);
+                extent.counters.bytes + extent.reassigned.as_ref().map_or(0, |reassigned| reassigned.byte_count);
             step.streams.push(self.get_stream_input(stream, &extent));
         }
         self.planned_until_ms = step.end_ms;

@@ -41,6 +41,7 @@ pub use breakdown::BreakdownQuery;
 pub use config::EngineConfig;
 #[doc(hidden)]
 pub use coordinator::benchmark::plan_reads;
+pub use coordinator::moves::MoveRecords;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use exporters::{GetLinkProof, LinkEvidence};
 pub use interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};

@@ -4,9 +4,11 @@ use crate::load::OwnerLoad;
 use serde::{Deserialize, Serialize};
 use splitpath_join::{HeadRange, HeadVolumes};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
-use splitpath_record::{BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_record::{
+    Attribution, BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId,
+};
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
-use splitpath_state::processing::{BlockSelection, InputCounters, Revision};
+use splitpath_state::processing::{BlockSelection, BlockStatus, BlockTrace, InputCounters, Revision};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -89,27 +91,63 @@ pub(crate) struct SliceExtent {
     pub record_count: u64,
     pub counters: TapCounters,
     pub quality: Option<Box<SourceQuality>>,
-    /// Set by the coordinator, for blocks that no other field but `sequences` includes.
+    /// Set by the coordinator, for withdrawn and moved blocks. `counters` and `quality` lack those.
     #[serde(skip)]
-    pub withdrawn: Option<Box<TapCounters>>,
+    pub reassigned: Option<Box<ReassignedBlocks>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ReassignedBlocks {
+    /// Their share of the extent's `size_bytes`.
+    size_bytes: u64,
+    pub byte_count: u128,
+    counters: InputCounters,
 }
 
 impl SliceExtent {
-    pub fn into_withdrawn(self) -> Self {
+    /// Returns what the slice at `slice_ms` counts after the withdrawals and moves of `trace`.
+    pub fn apply_trace(self, slice_ms: u64, trace: &BlockTrace) -> Self {
+        let is_joined = trace.status == BlockStatus::Joined;
+        if is_joined && trace.moves.is_empty() {
+            return self;
+        }
+        let interval_ms = align_down(slice_ms, INTERVAL_MS);
+        let mut counters = InputCounters::default();
+        for &(source, destination) in trace.moves.iter().filter(|_| self.size_bytes > 0) {
+            *counters.withdrawn.entry((interval_ms, source)).or_default() += self.counters;
+            *counters.added.entry((interval_ms, destination)).or_default() += self.counters;
+        }
+        let (size_bytes, record_count) = if is_joined {
+            self.add_counters_to(&mut counters, slice_ms, trace.attribution.tap);
+            (self.size_bytes, self.record_count)
+        } else {
+            *counters
+                .withdrawn
+                .entry((interval_ms, trace.attribution.tap))
+                .or_default() += self.counters;
+            (0, 0)
+        };
+        let byte_count = self.counters.bytes;
         Self {
             sequences: self.sequences,
-            withdrawn: Some(self.counters.into()),
+            size_bytes,
+            record_count,
+            reassigned: Some(Box::new(ReassignedBlocks {
+                size_bytes,
+                byte_count,
+                counters,
+            })),
             ..Self::default()
         }
     }
 
     pub fn add_counters_to(&self, counters: &mut InputCounters, slice_start_ms: u64, tap: TapId) {
         let key = (align_down(slice_start_ms, INTERVAL_MS), tap);
-        if self.size_bytes > 0 {
+        if self.size_bytes > self.reassigned.as_ref().map_or(0, |reassigned| reassigned.size_bytes) {
             *counters.traffic.entry(key).or_default() += self.counters;
         }
-        if let Some(withdrawn) = &self.withdrawn {
-            *counters.withdrawn.entry(key).or_default() += **withdrawn;
+        if let Some(reassigned) = &self.reassigned {
+            counters.merge(&reassigned.counters);
         }
         if let Some(quality) = &self.quality {
             *counters.quality.entry(key).or_default() += **quality;
@@ -126,8 +164,11 @@ impl SliceExtent {
         self.size_bytes += other.size_bytes;
         self.record_count += other.record_count;
         self.counters += other.counters;
-        if let Some(withdrawn) = other.withdrawn {
-            **self.withdrawn.get_or_insert_default() += *withdrawn;
+        if let Some(added) = other.reassigned {
+            let reassigned = self.reassigned.get_or_insert_default();
+            reassigned.size_bytes += added.size_bytes;
+            reassigned.byte_count += added.byte_count;
+            reassigned.counters.merge(&added.counters);
         }
         if let Some(quality) = other.quality {
             **self.quality.get_or_insert_default() += *quality;
@@ -150,6 +191,9 @@ pub(crate) struct FetchRecords {
     pub zone_holders: Option<[NodeId; 2]>,
     /// Unless empty, only the records that pass the [`KeyFilter`](splitpath_join::KeyFilter) of these pages are returned.
     pub key_lists: Vec<BlobRef>,
+    /// Set if the records count otherwise than they were saved.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub moved: Option<Attribution>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -29,7 +29,12 @@ pub(crate) fn check_named_batches<'a>(
         };
         let named_batches = contributions.get(&report.hour).into_iter().flatten().filter(is_named);
         let expected: i128 = named_batches.map(|batch| batch.bytes).sum();
-        let actual = report.total_bytes + report.taps.iter().map(|tap| tap.withdrawn_bytes).sum::<i128>();
+        let actual = report.total_bytes
+            + report
+                .taps
+                .iter()
+                .map(|tap| tap.withdrawn_bytes - tap.added_bytes)
+                .sum::<i128>();
         if actual > expected || (actual < expected && !has_pending_records(report)) {
             let description = format!(
                 "{} has {actual} bytes, but names batches with {expected}",

@@ -152,7 +152,9 @@ fn check_version_chain(versions: &Versions, expectation: &Expectation, violation
             );
         }
         let earlier_taps = previous.into_iter().flat_map(|previous| &previous.taps);
-        for row in earlier_taps.filter(|row| row.bytes + row.withdrawn_bytes > get_saved_bytes(report, &row.tap)) {
+        for row in earlier_taps
+            .filter(|row| row.bytes + row.withdrawn_bytes - row.added_bytes > get_saved_bytes(report, &row.tap))
+        {
             violations.add_violation(Promise::Counting, format!("{name} has lost bytes of tap {}", row.tap));
         }
     }
@@ -193,7 +195,12 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     let is_nonzero = |(_, counters): &(&str, [u128; 2])| *counters != [0, 0];
     let saved = saved_hour.iter().flat_map(|hour| &hour.taps);
     // A report does not state the withdrawn packets.
-    let has_withdrawn = |tap: &str| report.taps.iter().any(|row| row.tap == tap && row.withdrawn_bytes > 0);
+    let has_withdrawn = |tap: &str| {
+        report
+            .taps
+            .iter()
+            .any(|row| row.tap == tap && row.withdrawn_bytes + row.added_bytes > 0)
+    };
     let select_counters = |tap, bytes, packets| (tap, [bytes, if has_withdrawn(tap) { 0 } else { packets }]);
     let expected: Vec<_> = saved
         .map(|(tap, sum)| select_counters(*tap, sum.bytes, sum.packets))
@@ -202,7 +209,7 @@ fn check_final_counters(report: &HourReport, saved_hour: Option<&SavedHour>, vio
     let reported = report.taps.iter().map(|row| {
         select_counters(
             row.tap.as_str(),
-            (row.bytes + row.withdrawn_bytes).cast_unsigned(),
+            (row.bytes + row.withdrawn_bytes - row.added_bytes).cast_unsigned(),
             row.packets.cast_unsigned(),
         )
     });
@@ -221,7 +228,7 @@ fn get_saved_bytes(report: &HourReport, tap: &str) -> i128 {
         .taps
         .iter()
         .find(|row| row.tap == tap)
-        .map_or(0, |row| row.bytes + row.withdrawn_bytes)
+        .map_or(0, |row| row.bytes + row.withdrawn_bytes - row.added_bytes)
 }
 
 /// Checks that a version lacks at most the late bytes of `later_batches`, which follow the tap's closing watermark.

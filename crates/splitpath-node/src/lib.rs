@@ -7,6 +7,7 @@ pub mod backup;
 pub mod cancellation;
 pub mod certificates;
 pub mod drain;
+pub mod moves;
 pub mod object_store;
 pub mod status;
 pub mod withdrawal;

@@ -7,14 +7,14 @@ use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
 use splitpath_planning::billing::{BillReference, fetch_covering_bills};
 use splitpath_record::time::format_time;
 use splitpath_state::processing::WithdrawalRequest;
-use splitpath_state::{Rejection, RequestTopic};
+use splitpath_state::{ClusterState, Rejection, RequestTopic};
 use std::ops::Range;
 use std::time::Duration;
 
 /// Covers reading the tap counters of a month of hours.
 pub(crate) const PREVIEW_TIMEOUT: Duration = Duration::from_secs(30);
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a withdrawal removes. A running tap can save further records of the range before it takes effect.
 #[derive(Debug, Serialize)]
@@ -52,6 +52,27 @@ async fn wait_for_blocking_loss(client: &ControlClient) -> Rejection {
     }
 }
 
+/// Returns what counts on the tap of `request` in its range.
+pub(crate) async fn fetch_saved_hours(
+    client: &ControlClient,
+    state: &ClusterState,
+    request: &WithdrawalRequest,
+) -> Result<Vec<WithdrawnHour>> {
+    let preview = PreviewWithdrawal(request.clone());
+    let hours = tokio::select! {
+        biased;
+        response = client.call_any(&preview, PREVIEW_TIMEOUT) => response??,
+        rejection = wait_for_blocking_loss(client) => return Err(rejection.into()),
+    };
+    let hours = hours.into_iter().map(|(start_ms, counters)| WithdrawnHour {
+        hour: format_time(start_ms),
+        bytes: counters.bytes,
+        packets: counters.packets,
+        is_published: start_ms < state.archive.published_until_ms,
+    });
+    Ok(hours.collect())
+}
+
 /// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`.
 ///
 /// A request that the cluster refuses fails with a [`Rejection`].
@@ -79,12 +100,7 @@ pub async fn withdraw_records(
     } else {
         None
     };
-    let preview = PreviewWithdrawal(request.clone());
-    let hours = tokio::select! {
-        biased;
-        response = client.call_any(&preview, PREVIEW_TIMEOUT) => response??,
-        rejection = wait_for_blocking_loss(client) => return Err(rejection.into()),
-    };
+    let hours = fetch_saved_hours(client, &state, &request).await?;
     if let Some(ledger_version) = ledger_version {
         let send_request = |request_id| {
             let request = WithdrawRecords {
@@ -97,13 +113,6 @@ pub async fn withdraw_records(
         };
         client.run_request(RequestTopic::Withdrawals, send_request).await?;
     }
-    let hours = hours.into_iter().map(|(start_ms, counters)| WithdrawnHour {
-        hour: format_time(start_ms),
-        bytes: counters.bytes,
-        packets: counters.packets,
-        is_published: start_ms < state.archive.published_until_ms,
-    });
-    let hours: Vec<_> = hours.collect();
     let total_bytes = hours.iter().map(|hour| hour.bytes).sum();
     Ok(WithdrawalSummary {
         is_withdrawn: is_confirmed,

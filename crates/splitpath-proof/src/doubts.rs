@@ -74,21 +74,21 @@ impl Doubts {
         }
     }
 
+    /// Returns the marks in `time_ms`.
+    pub fn select_times(&self, time_ms: &SequenceSet) -> Self {
+        let mut selected = self.clone();
+        (selected.0.values_mut()).for_each(|doubt| doubt.record_time_ms = doubt.record_time_ms.intersection(time_ms));
+        selected.compact_sets();
+        selected
+    }
+
     /// Removes and returns the marks in `time_ms`, except those of gaps: a resent file can have the same gaps.
     pub fn take_withdrawn(&mut self, time_ms: &SequenceSet) -> Self {
-        let mut taken = Self::default();
-        for (key, doubt) in self.0.iter_mut().filter(|(key, _)| key.1 != Cause::Gap) {
-            let record_time_ms = doubt.record_time_ms.intersection(time_ms);
+        let mut taken = self.select_times(time_ms);
+        taken.0.retain(|key, _| key.1 != Cause::Gap);
+        for (_, doubt) in self.0.iter_mut().filter(|(key, _)| key.1 != Cause::Gap) {
             doubt.record_time_ms = doubt.record_time_ms.difference(time_ms);
-            taken.0.insert(
-                *key,
-                Doubt {
-                    record_time_ms,
-                    ..doubt.clone()
-                },
-            );
         }
-        taken.compact_sets();
         self.compact_sets();
         taken
     }

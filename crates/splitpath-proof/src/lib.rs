@@ -20,6 +20,7 @@ mod remedy;
 mod run;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod withdrawal;
 
 pub use amendment::{Amendment, StreamPattern};
@@ -34,3 +35,4 @@ pub use profile_file::{format_profiles, parse_profiles};
 pub use profile_keys::Setting;
 pub use proposal::Proposal;
 pub use remedy::UnprovenInput;
+pub use transfer::MovedEvidence;

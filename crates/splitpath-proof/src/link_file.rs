@@ -312,7 +312,7 @@ impl FileApplication<'_> {
             ensure!(
                 dates.from_ms.is_none() || from_ms >= dates.now_ms,
                 "the interfaces of link {link:?} cannot change at {}, which is past; omit --from, and correct earlier \
-                 records with `splitpath records withdraw` and files",
+                 records with `splitpath records move`",
                 format_time(from_ms)
             );
             self.settings.inputs.insert(link.clone(), timeline);

@@ -2,7 +2,9 @@
 
 use crate::doubts::{Doubts, align_to_intervals};
 use crate::history::RangeHistory;
-use crate::run::{Ending, MAX_COMPARABLE_COUNT, MAX_REORDER_MS, Run, insert_run, may_be_same_domain};
+use crate::run::{
+    Ending, MAX_COMPARABLE_COUNT, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, insert_run, may_be_same_domain,
+};
 use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, StreamPattern};
 use serde::{Deserialize, Serialize};
@@ -135,7 +137,7 @@ impl LinkProof {
     }
 
     /// Returns the ranges of `history` that can have a message of `part`, unless a withdrawal has removed their run.
-    fn list_saved_overlaps<'a>(
+    pub(crate) fn list_saved_overlaps<'a>(
         &'a self,
         part: &'a Run,
         history: &'a RangeHistory,
@@ -234,7 +236,7 @@ impl LinkProof {
     }
 
     /// Tells the withdrawals before `withdrawal_count` about `part`, and lifts the permanent marks that it replaces.
-    fn add_later_range(&mut self, part: &Run, withdrawal_count: u64) {
+    pub(crate) fn add_later_range(&mut self, part: &Run, withdrawal_count: u64) {
         if self.withdrawals.is_empty() {
             return;
         }
@@ -332,6 +334,18 @@ impl LinkProof {
 
     /// Takes back the records of the whole intervals `time_ms`. It can be cancelled until it is confirmed.
     pub fn withdraw_records(&mut self, index: u64, time_ms: Range<u64>, history: &RangeHistory) {
+        let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
+        self.remove_records(index, time_ms, history, link_last_ms);
+    }
+
+    /// Like a confirmed withdrawal, but the records belong to another link. So does an exporter that has had no others.
+    pub fn remove_moved_records(&mut self, index: u64, time_ms: Range<u64>, history: &RangeHistory) {
+        self.remove_records(index, time_ms, history, 0);
+        self.confirm_withdrawal(index);
+    }
+
+    /// The link keeps expecting each exporter of a known address that has fallen silent before `link_last_ms`.
+    fn remove_records(&mut self, index: u64, time_ms: Range<u64>, history: &RangeHistory, link_last_ms: u64) {
         let export_time_ms = self.list_withdrawn_times(&time_ms).get_bounds();
         let withdrawn_ms = SequenceSet::from(time_ms.clone());
         let mut withdrawal = Withdrawal {
@@ -341,7 +355,6 @@ impl LinkProof {
         };
         // A run that has no other records can be that of another link's router, and then never returns.
         // One of a known address that has fallen silent before the others is still missing from what replaces it.
-        let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
         let is_silent = |run: &Run| run.stream.exporter.is_some() && run.last_ms + BOUNDARY_TOLERANCE_MS < link_last_ms;
         let is_removable = |run: &Run| withdrawal.has_all_records(run) && !is_silent(run);
         // A known address can also have input that remains: other runs, a live tap, or messages from other times.
@@ -361,6 +374,19 @@ impl LinkProof {
             self.runs
                 .extract_if(.., |run| is_removable(run) && !kept_streams.contains(&run.stream)),
         );
+        // `--until` has not closed a run that has a gap to a later one.
+        for run in self
+            .runs
+            .iter_mut()
+            .filter(|run| matches!(run.ending, Ending::Open | Ending::Closed))
+        {
+            let follows_gap = |next: &Run| {
+                next.stream == run.stream && next.first_number > MAX_INITIAL_NUMBER && run.may_precede(next)
+            };
+            if runs.iter().any(follows_gap) && run.last_ms < withdrawal.time_ms.start {
+                run.ending = Ending::Unknown;
+            }
+        }
         let has_other_run = |run: &&Run| self.runs.iter().any(|other| other.stream == run.stream);
         let expected_runs = Vec::from_iter(self.runs.iter().chain(runs.iter().filter(has_other_run)).cloned());
         withdrawal.add_withdrawn_ranges(&expected_runs, history, export_time_ms);

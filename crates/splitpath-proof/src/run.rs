@@ -213,6 +213,11 @@ impl Run {
         }
     }
 
+    /// Like `may_share_message`, but `part` may also consist of messages that advance no number.
+    pub fn has_messages_of(&self, part: &Self) -> bool {
+        self.may_share_message(part) || part.number_count == 0 && self.is_concurrent(part)
+    }
+
     /// Whether `other` lies within the time of this run, and can add nothing to its numbers.
     pub fn encloses(&self, other: &Self) -> bool {
         let has_number = match self

@@ -51,9 +51,7 @@ impl Withdrawal {
 
     /// Adds the withdrawn messages of `runs`, whose ranges `history` has.
     pub fn add_withdrawn_ranges(&mut self, runs: &[Run], history: &RangeHistory, export_time_ms: Range<u64>) {
-        let is_of_runs = |part: &Run| {
-            (runs.iter()).any(|run| run.may_share_message(part) || part.number_count == 0 && run.is_concurrent(part))
-        };
+        let is_of_runs = |part: &Run| runs.iter().any(|run| run.has_messages_of(part));
         let parts = Vec::from_iter(history.list_ranges(export_time_ms).map(Run::from).filter(is_of_runs));
         for part in parts.iter().filter(|part| self.has_records(part)).collect::<Vec<_>>() {
             self.add_missing(part.clone());

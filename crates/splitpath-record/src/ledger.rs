@@ -98,6 +98,9 @@ pub struct Ledger {
     /// Withdrawn time for which a live tap may have saved further records without a restart.
     #[serde(with = "crate::since_v3")]
     pub refilled_ms: SequenceSet,
+    /// The ranges in which records were moved here from other taps, each with `count_withdrawals` at that time.
+    #[serde(with = "crate::since_v5")]
+    pub incoming_moves: Vec<(Range<u64>, usize)>,
 }
 
 impl Ledger {
@@ -162,6 +165,17 @@ impl Ledger {
     pub fn add_loss(&mut self, time_ms: SequenceSet) {
         self.add_withdrawal(0..0, u64::MAX);
         self.add_doubt(self.count_withdrawals(), time_ms);
+    }
+
+    /// States that records of `time_ms` were moved here. The count of withdrawals rises, so that a running tap notices.
+    pub fn add_incoming_move(&mut self, time_ms: Range<u64>) {
+        self.add_withdrawal(0..0, u64::MAX);
+        self.incoming_moves.push((time_ms, self.count_withdrawals()));
+        if self.incoming_moves.len() > MAX_RANGE_COUNT {
+            let (oldest_ms, _) = self.incoming_moves.remove(0);
+            let (next_ms, _) = &mut self.incoming_moves[0];
+            *next_ms = oldest_ms.start.min(next_ms.start)..oldest_ms.end.max(next_ms.end);
+        }
     }
 
     fn add_doubt(&mut self, withdrawal_count: usize, time_ms: SequenceSet) {

@@ -57,6 +57,9 @@ pub struct BatchPieces {
 }
 
 impl BatchPieces {
+    /// The `epoch` of all batches that were moved from other taps. A query reads them all or none.
+    pub const MOVED_EPOCH: u32 = u32::MAX;
+
     pub fn from_blocks<'a>(
         epoch: u32,
         sequence: u64,

@@ -31,6 +31,9 @@ pub struct HourContent {
     pub source_quality: BTreeMap<(Interval, TapId), SourceQuality>,
     /// What the taps saved and an operator took back. It is in neither `tap_counters` nor `totals`.
     pub withdrawn: BTreeMap<(Interval, TapId), TapCounters>,
+    /// What an operator has moved to each tap. It is also in `tap_counters`, or in `withdrawn` if it has left again.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub added: BTreeMap<(Interval, TapId), TapCounters>,
     /// The rule sets that were in force, oldest first. A difference here alone makes no new version.
     pub rules_digests: Vec<Digest>,
     /// A difference here alone makes no new version.

@@ -9,7 +9,7 @@ use crate::hour_report::HourSummary;
 use crate::legacy::{HourSummaryV2, HourSumsV2, VersionHeaderV2};
 use crate::sparse::SparseSection;
 use crate::totals::EncodedTotals;
-use crate::version::{CellSection, DerivedMarkSection, OutcomeSection, TapCounterSection};
+use crate::version::{AddedCounterSection, CellSection, DerivedMarkSection, OutcomeSection, TapCounterSection};
 use crate::{CounterChecks, HourContent, Interval, SectionKind, Totals, VersionHeader};
 
 /// Of totals, and of the sections of a report that hold the same tables.
@@ -50,16 +50,22 @@ declare_formats! {
     OutcomeSection: TOTALS_FORMAT_VERSION;
     BTreeMap<u64, HourContent>: SUMS_FORMAT_VERSION or 3 unless |hours| {
         (hours.values()).any(|hour| {
-            hour.totals.has_sparse_cells() || has_bytes_without_packets([&hour.tap_counters, &hour.withdrawn])
+            hour.totals.has_sparse_cells()
+                || !hour.added.is_empty()
+                || has_bytes_without_packets([&hour.tap_counters, &hour.withdrawn])
         })
     }, 2 => HourSumsV2;
     CounterChecks: REPORT_FORMAT_VERSION;
     DerivedMarkSection: REPORT_FORMAT_VERSION;
+    AddedCounterSection: REPORT_FORMAT_VERSION;
     VersionHeader: REPORT_FORMAT_VERSION or 3 unless |header| {
         header.find_section(SectionKind::DerivedMarks).or(header.find_section(SectionKind::CounterChecks)).is_some()
+            || header.find_section(SectionKind::AddedCounters).is_some()
             || header.iter_sparse_sections().next().is_some()
     }, 2 => VersionHeaderV2;
-    HourSummary: REPORT_FORMAT_VERSION or 3 unless |_| false, 2 => HourSummaryV2;
+    HourSummary: REPORT_FORMAT_VERSION or 3 unless |summary| {
+        (summary.taps.iter()).any(|row| (row.added_bytes, row.added_packets) != (0, 0))
+    }, 2 => HourSummaryV2;
     // The conversion of version 2 needs the hour, so `read_tap_counters` does it.
     TapCounterSection: REPORT_FORMAT_VERSION or 3 unless |(counters, _, withdrawn)| {
         has_bytes_without_packets([counters, withdrawn])

@@ -20,6 +20,8 @@ pub enum SectionKind {
     CounterChecks,
     /// One level of a sparse dimension. Coarser levels follow finer ones, and can list more values.
     Sparse(SparseDimension, Dimensions),
+    /// What was moved to each tap. A version without moved records lacks this section.
+    AddedCounters,
 }
 
 /// A byte range of a version's body.

@@ -59,9 +59,14 @@ pub struct TapRow {
     pub row_packets: i128,
     pub outcomes: OutcomeBytes,
     pub source_quality: SourceQuality,
-    /// Saved by the tap and then withdrawn. Not part of `bytes`.
+    /// Withdrawn, or moved to another tap. Not part of `bytes`.
     pub withdrawn_bytes: i128,
     pub withdrawn_packets: i128,
+    /// Moved to the tap by an operator. Part of `bytes`, or of `withdrawn_bytes` if they have left again.
+    #[serde(with = "splitpath_record::since_v5", default)]
+    pub added_bytes: i128,
+    #[serde(with = "splitpath_record::since_v5", default)]
+    pub added_packets: i128,
 }
 
 /// Bytes by what the join did with their flows.
@@ -139,6 +144,11 @@ impl HourSummary {
             let row = taps.entry(*tap).or_default();
             row.withdrawn_bytes += counters.bytes.cast_signed();
             row.withdrawn_packets += counters.packets.cast_signed();
+        }
+        for ((_, tap), counters) in &content.added {
+            let row = taps.entry(*tap).or_default();
+            row.added_bytes += counters.bytes.cast_signed();
+            row.added_packets += counters.packets.cast_signed();
         }
         for ((_, tap), quality) in &content.list_defects() {
             taps.entry(*tap).or_default().source_quality += *quality;

@@ -28,6 +28,7 @@ pub(crate) type TapCounterSection = (
     ByTapInterval<TapCounters>,
 );
 
+pub(crate) type AddedCounterSection = ByTapInterval<TapCounters>;
 pub(crate) type DerivedMarkSection = BTreeSet<(Interval, TapId)>;
 
 /// A version whose sections can be read one at a time.
@@ -72,6 +73,10 @@ pub trait SectionReader {
             Some(_) => decode_section(self, SectionKind::DerivedMarks)?,
             None => DerivedMarkSection::new(),
         };
+        let added = match self.get_header().find_section(SectionKind::AddedCounters) {
+            Some(_) => decode_section(self, SectionKind::AddedCounters)?,
+            None => AddedCounterSection::new(),
+        };
         for key in &derived_marks {
             source_quality.entry(*key).or_default().loss_marks = 0;
         }
@@ -94,6 +99,7 @@ pub trait SectionReader {
             source_quality: drop_defaults(&source_quality),
             derived_marks,
             withdrawn,
+            added,
             rules_digests: header.rules_digests.clone(),
             batches: summary.batches.into_iter().map(|(_, range)| range).collect(),
             notes: header.notes.clone(),
@@ -174,6 +180,9 @@ impl ReportVersion {
             drop_defaults(&content.withdrawn),
         );
         version.append_section(SectionKind::TapCounters, &tap_counters);
+        if let Some(added) = Some(drop_defaults(&content.added)).filter(|added| !added.is_empty()) {
+            version.append_section(SectionKind::AddedCounters, &added);
+        }
         if let Some(marks) = Some(content.list_added_marks()).filter(|marks| !marks.is_empty()) {
             version.append_section(SectionKind::DerivedMarks, &marks);
         }
@@ -239,6 +248,7 @@ impl ReportVersion {
             && (self.header.iter_sparse_sections().map(|section| section.digest))
                 .eq(other.iter_sparse_sections().map(|section| section.digest))
             && is_equal(SectionKind::DerivedMarks)
+            && is_equal(SectionKind::AddedCounters)
             && is_equal(SectionKind::CounterChecks)
             && (is_equal(SectionKind::TapCounters)
                 || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))

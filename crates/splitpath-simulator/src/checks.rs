@@ -3,7 +3,7 @@
 use crate::cluster::SimulatedCluster;
 use crate::file_tap::SimulatedFiles;
 use crate::operator::RELEASE_EVENT;
-use crate::reference::compare_with_reference;
+use crate::reference::{compare_links_with_reference, compare_with_reference};
 use crate::samples::compare_samples;
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -97,6 +97,7 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
         violations.retain(|violation| !violation.is_row_difference());
     }
     if scenario.features.has_withdrawals
+        || scenario.features.has_moves
         || scenario.features.has_oversized_input
         || has_incomplete_export(world, scenario)
     {
@@ -105,7 +106,10 @@ pub(crate) fn list_violations(world: &World, scenario: &Scenario) -> Vec<String>
     let mut descriptions: Vec<_> = violations.iter().map(ToString::to_string).collect();
     descriptions.extend(compare_with_reference(world, reports));
     descriptions.extend(list_missing_label_notes(world, scenario));
-    descriptions.extend(compare_with_input(world, scenario, false));
+    descriptions.extend(match scenario.features.has_moves {
+        true => compare_links_with_reference(world, scenario, reports),
+        false => compare_with_input(world, scenario, false),
+    });
     if has_shed_labels && !has_expired {
         descriptions.push("the log is retained, but the shed labels are not restored".into());
     }

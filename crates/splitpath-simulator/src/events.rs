@@ -27,6 +27,7 @@ pub(crate) enum Operation {
     },
     /// Starts dry runs beside corrections of late records, whose publications then interrupt them.
     OverlapCorrections,
+    MoveRecords,
     WithdrawRecords {
         tap_index: usize,
     },

@@ -16,6 +16,7 @@ mod input_model;
 mod live_tap;
 mod logging;
 mod machine;
+mod moves;
 mod network;
 mod object_store;
 mod operator;
@@ -34,5 +35,6 @@ mod world;
 
 pub use input_model::{InputModel, InputSelection};
 pub use logging::install_logger;
+pub use moves::FIRST_MOVE_SEED;
 pub use object_store::FIRST_STORE_SEED;
 pub use simulation::{SimulationOutcome, describe_features, run_seed};

@@ -71,6 +71,7 @@ impl Operator {
             }
             Operation::ChangeRules { change_count } => self.change_rules(change_count).await,
             Operation::OverlapCorrections => self.overlap_corrections().await,
+            Operation::MoveRecords => self.move_records().await,
             Operation::WithdrawRecords { tap_index } => self.withdraw_records(tap_index).await,
             Operation::FillRaftLog => self.fill_raft_log().await,
             Operation::ReassignRoles => self.reassign_roles().await,

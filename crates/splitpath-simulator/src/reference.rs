@@ -3,15 +3,19 @@
 //! Unlike the ground truth, this covers earlier versions, any rule schedule, and records that arrived past retention.
 
 use crate::input::{OwnedRecord, decode_records};
+use crate::scenario::Scenario;
 use crate::scenario::strip_variant;
 use crate::world::World;
 use splitpath_classify::RuleSet;
 use splitpath_history::{Event, find_row_excess, has_pending_records, name_version};
 use splitpath_join::reference_model::compute_scheduled_totals;
 use splitpath_record::time::{HOUR_MS, align_down, format_time};
+use splitpath_record::{Attribution, Direction};
 use splitpath_record::{BlockInfo, Record, StreamId, TapId};
+use splitpath_report::Totals;
 use splitpath_report::{Counters, HourReport};
 use splitpath_state::processing::BlockSelection;
+use splitpath_state::processing::Withdrawals;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -31,8 +35,48 @@ struct ReferenceBlock {
 }
 
 impl ReferenceBlock {
-    fn list_records(&self) -> impl Iterator<Item = (TapId, Record<'_>)> {
-        self.records.iter().map(|record| (self.stream.tap, record.as_record()))
+    /// Returns the block's tap, and whether its direction is reversed, or `None` if `withdrawals` remove it.
+    fn apply_withdrawals(&self, withdrawals: &Withdrawals) -> Option<Attribution> {
+        let mut attribution = Attribution::from(self.stream.tap);
+        let mut is_moved = false;
+        // The two entries of a swap apply at once.
+        for entries in withdrawals
+            .entries
+            .chunk_by(|left, right| left.request.id == right.request.id)
+        {
+            let entry = entries.iter().find(|entry| {
+                entry.request.tap == attribution.tap
+                    && entry.request.time_ms.contains(&self.slice_ms)
+                    && (is_moved || self.sequence < entry.get_batch_count(self.stream))
+            });
+            match entry.map(|entry| (entry.destination, entry.floor_ms)) {
+                Some((Some(Attribution { tap, is_reversed }), _)) => {
+                    attribution = Attribution {
+                        tap,
+                        is_reversed: is_reversed != attribution.is_reversed,
+                    };
+                    is_moved = true;
+                }
+                // A block that was joined before its log expired keeps its effect on the labels of other links.
+                Some((None, floor_ms)) if self.unjoined_group.is_none() && self.slice_ms < floor_ms => break,
+                Some((None, _)) => return None,
+                None => {}
+            }
+        }
+        Some(attribution)
+    }
+
+    fn list_records(&self, attribution: Attribution) -> impl Iterator<Item = (TapId, Record<'_>)> {
+        self.records.iter().map(move |record| {
+            let record = record.as_record();
+            (
+                attribution.tap,
+                Record {
+                    direction: attribution.convert_direction(record.direction),
+                    ..record
+                },
+            )
+        })
     }
 }
 
@@ -46,13 +90,7 @@ struct Reference<'a> {
 pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> Vec<String> {
     let reference = Reference::new(world);
     let mut differences = Vec::new();
-    let batch_counts = reference.count_named_batches(reports);
-    let is_saved = |block: &&ReferenceBlock| {
-        batch_counts
-            .get(&block.stream)
-            .is_some_and(|count| block.sequence < *count)
-    };
-    let saved_blocks: Vec<_> = reference.blocks.iter().filter(is_saved).collect();
+    let saved_blocks = reference.list_saved_blocks(reports);
     let is_masked = |block: &ReferenceBlock| {
         world
             .processing
@@ -85,7 +123,49 @@ pub(crate) fn compare_with_reference(world: &World, reports: &[HourReport]) -> V
     differences
 }
 
+/// Describes each interval in which a link's statement has other bytes for a direction than the reference model.
+pub(crate) fn compare_links_with_reference(world: &World, scenario: &Scenario, reports: &[HourReport]) -> Vec<String> {
+    let reference = Reference::new(world);
+    let mut excess_bytes = BTreeMap::<_, i128>::new();
+    for (key, _, counters) in reference
+        .compute_totals(&reference.list_saved_blocks(reports))
+        .iter_traffic()
+    {
+        let name = &world.processing.state.streams.taps[&key.tap].name;
+        *excess_bytes
+            .entry((format_time(key.interval.start_ms()), name, key.direction))
+            .or_default() -= counters.bytes;
+    }
+    let mut times = BTreeSet::new();
+    for (tap, samples) in scenario.taps.iter().zip(&world.samples) {
+        for sample in samples {
+            times.insert((&sample.time, &tap.name));
+            for (direction, byte_count) in [
+                (Direction::In, sample.in_bytes),
+                (Direction::Out, sample.out_bytes),
+                (Direction::Unknown, sample.unknown_direction_bytes),
+            ] {
+                *excess_bytes
+                    .entry((sample.time.clone(), &tap.name, direction))
+                    .or_default() += byte_count;
+            }
+        }
+    }
+    excess_bytes.retain(|(time, name, _), byte_count| *byte_count != 0 && times.contains(&(time, *name)));
+    let describe_cell =
+        |(cell, byte_count)| format!("the sample {cell:?} exceeds the reference model by {byte_count} bytes");
+    excess_bytes.into_iter().map(describe_cell).collect()
+}
+
 impl<'a> Reference<'a> {
+    /// Returns the blocks of the batches that any of `reports` names.
+    fn list_saved_blocks(&self, reports: &[HourReport]) -> Vec<&ReferenceBlock> {
+        let batch_counts = self.count_named_batches(reports);
+        let is_saved =
+            |block: &&ReferenceBlock| (batch_counts.get(&block.stream)).is_some_and(|count| block.sequence < *count);
+        self.blocks.iter().filter(is_saved).collect()
+    }
+
     fn new(world: &'a World) -> Self {
         let retired_taps = world.history.iter().filter_map(|entry| match &entry.event {
             Event::RetirementRequested { tap } => world.processing.state.streams.find_tap(tap),
@@ -183,27 +263,26 @@ impl<'a> Reference<'a> {
 
     /// Returns the rows of each hour.
     fn compute_rows(&self, blocks: &[&ReferenceBlock]) -> BTreeMap<String, Rows> {
-        let processing = &self.world.processing;
         let mut hours = BTreeMap::<String, Rows>::new();
+        for (key, class, counters) in self.compute_totals(blocks).iter_traffic() {
+            let rows = hours.entry(format_hour(key.interval.start_ms())).or_default();
+            *rows.entry(class.label.clone()).or_default() += counters;
+        }
+        hours
+    }
+
+    fn compute_totals(&self, blocks: &[&ReferenceBlock]) -> Totals {
+        let processing = &self.world.processing;
+        let mut sum = Totals::default();
         let groups = processing
             .unjoined_blocks
             .iter()
             .enumerate()
             .map(|(index, group)| (Some(index), &group.withdrawals));
         for (group, earlier_withdrawals) in groups.chain([(None, &processing.withdrawals)]) {
-            let is_joined = |block: &&&ReferenceBlock| {
-                let mut withdrawals = earlier_withdrawals.entries.iter().filter(|entry| {
-                    block.sequence < entry.get_batch_count(block.stream)
-                        && entry.request.time_ms.contains(&block.slice_ms)
-                });
-                // A block that was joined before its log expired keeps its effect on the labels of other links.
-                block.unjoined_group == group
-                    && withdrawals.all(|entry| group.is_none() && block.slice_ms < entry.floor_ms)
-            };
-            let records: Vec<_> = blocks
-                .iter()
-                .filter(is_joined)
-                .flat_map(|block| block.list_records())
+            let records: Vec<_> = (blocks.iter().filter(|block| block.unjoined_group == group))
+                .filter_map(|block| Some(block.list_records(block.apply_withdrawals(earlier_withdrawals)?)))
+                .flatten()
                 .collect();
             let mut totals = compute_scheduled_totals(&records, &processing.state.settings.join, &self.schedule);
             for mask in &processing.withdrawals.entries[group.map_or(0, |_| earlier_withdrawals.entries.len())..] {
@@ -211,15 +290,9 @@ impl<'a> Reference<'a> {
                     *tap == mask.request.tap && mask.get_mask_ms().contains(&interval.start_ms())
                 });
             }
-            for (key, class, counters) in totals.iter_traffic() {
-                *hours
-                    .entry(format_hour(key.interval.start_ms()))
-                    .or_default()
-                    .entry(class.label.clone())
-                    .or_default() += counters;
-            }
+            sum.merge(&totals);
         }
-        hours
+        sum
     }
 }
 

@@ -94,6 +94,8 @@ pub(crate) struct ScenarioFeatures {
     pub restores_true_rules: bool,
     has_shedding: bool,
     pub has_withdrawals: bool,
+    /// A link then has other records than its tap's input, so only the reference model knows its bytes.
+    pub has_moves: bool,
     /// The log expires during the run, by age or by disk budget.
     pub has_short_retention: bool,
     /// Faults may destroy every copy of data that cannot be recomputed, so that the operator must release it.
@@ -143,6 +145,7 @@ impl ScenarioFeatures {
             restores_true_rules: !has_rule_changes || random.bool(),
             has_shedding,
             has_withdrawals: random.f64() < probability / 2.0 && is_exact,
+            has_moves: false,
             has_short_retention,
             has_total_loss: random.f64() < probability / 4.0 && disaster.is_none(),
             is_single_failure,
@@ -174,6 +177,14 @@ impl ScenarioFeatures {
 }
 
 impl Scenario {
+    pub fn add_moves(&mut self, random: &mut Rng) {
+        self.features.has_moves = true;
+        self.expectation.allows_corrections = true;
+        for _ in 0..2 {
+            (self.operations).push((random.u64(..self.fault_duration_ms), Operation::MoveRecords));
+        }
+    }
+
     pub fn generate(random: &mut Rng) -> Self {
         let features = ScenarioFeatures::generate(random);
         let zone_letters = if features.has_zones {

@@ -3,6 +3,7 @@
 use crate::checks::{compare_with_files, count_versions, find_unfinished_work, list_violations};
 use crate::cluster::SimulatedCluster;
 use crate::faults::FaultInjector;
+use crate::moves::FIRST_MOVE_SEED;
 use crate::object_store::{FIRST_STORE_SEED, SimulatedStore};
 use crate::scenario::{Scenario, ScenarioFeatures};
 use splitpath_limits::{Limits, set_thread_limits};
@@ -41,7 +42,14 @@ fn simulate_cluster(seed: u64) -> SimulationOutcome {
     set_thread_limits(Limits::DEFAULT);
     let mut random = fastrand::Rng::with_seed(seed);
     let mut scenario = Scenario::generate(&mut random);
-    scenario.object_store = (seed >= FIRST_STORE_SEED).then(|| SimulatedStore::generate(&mut random, &mut scenario));
+    if seed >= FIRST_MOVE_SEED {
+        while scenario.features.may_lose_data() || scenario.features.is_single_failure {
+            scenario = Scenario::generate(&mut random);
+        }
+        scenario.add_moves(&mut random);
+    }
+    let has_store = seed >= FIRST_STORE_SEED && (seed < FIRST_MOVE_SEED || seed % 2 == 1);
+    scenario.object_store = has_store.then(|| SimulatedStore::generate(&mut random, &mut scenario));
     let scenario = Arc::new(scenario);
     tracing::info!(
         "{} nodes in the zones {:?}, {:?}, {:?}, {:?}",
@@ -76,7 +84,7 @@ fn simulate_cluster(seed: u64) -> SimulationOutcome {
 fn run_and_check(cluster: &mut SimulatedCluster, injector: &mut FaultInjector) -> Result<Vec<String>, String> {
     run_until_recovered(cluster, injector)?;
     let mut violations = list_violations(&cluster.world.lock(), &cluster.scenario);
-    if cluster.resend_files() {
+    if !cluster.scenario.features.has_moves && cluster.resend_files() {
         run_until_recovered(cluster, injector)?;
         violations.extend(compare_with_files(&mut cluster.world.lock(), &cluster.scenario));
     }

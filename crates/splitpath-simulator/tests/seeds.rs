@@ -1,6 +1,6 @@
 //! A fixed set of seeds. `docs/testing.md` describes longer runs.
 
-use splitpath_simulator::{FIRST_STORE_SEED, run_seed};
+use splitpath_simulator::{FIRST_MOVE_SEED, FIRST_STORE_SEED, run_seed};
 use std::collections::BTreeSet;
 use std::iter::from_fn;
 use std::ops::Range;
@@ -127,4 +127,10 @@ fn seeds_with_an_object_store_keep_every_promise() {
     for name in ["eviction", "stage in evicted time", "Restore"] {
         assert!(events.contains(name), "{name}");
     }
+}
+
+#[test]
+fn seeds_with_moves_keep_every_promise() {
+    let events = check_seeds_in_parallel(FIRST_MOVE_SEED..FIRST_MOVE_SEED + 16);
+    assert!(events.contains("MoveRecords"));
 }

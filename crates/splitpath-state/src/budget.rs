@@ -25,7 +25,9 @@ impl Command {
             | Self::ChangeLinks(_)
             | Self::WriteBilling(_)
             | Self::Credentials(CredentialsCommand::AddToken { .. })
-            | Self::Processing(ProcessingCommand::ChangeRules(_) | ProcessingCommand::Withdraw(_)) => true,
+            | Self::Processing(
+                ProcessingCommand::ChangeRules(_) | ProcessingCommand::Withdraw(_) | ProcessingCommand::Move(_),
+            ) => true,
             _ => false,
         }
     }

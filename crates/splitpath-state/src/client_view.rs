@@ -4,7 +4,7 @@ use super::ClusterState;
 use super::streams::Tap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::StreamId;
+use splitpath_record::{SavedPrefix, StreamId};
 use std::sync::Arc;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +53,17 @@ impl ClusterState {
     fn remove_other_taps(&mut self, name: &str) {
         let own_tap = self.streams.find_tap(name);
         let is_own = |stream: &StreamId| Some(stream.tap) == own_tap;
-        self.streams.streams.retain(|stream, _| is_own(stream));
+        // A tap also compares its files with the records that were moved to it.
+        let moves = own_tap.map_or_else(Vec::new, |tap| self.processing.withdrawals.list_incoming_moves(tap));
+        self.streams.streams.retain(|id, stream| {
+            if !is_own(id) {
+                stream.saved_prefix = SavedPrefix {
+                    batch_count: stream.saved_prefix.batch_count,
+                    ..SavedPrefix::default()
+                };
+            }
+            is_own(id) || moves.iter().any(|entry| entry.request.tap == id.tap)
+        });
         self.processing.planned_batch_counts.retain(|stream, _| is_own(stream));
         self.processing
             .published_batch_counts

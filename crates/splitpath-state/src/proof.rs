@@ -20,6 +20,8 @@ pub struct ProofState {
     pub checkpoint_number: u64,
     /// The batches whose evidence the stored proofs have.
     pub batch_counts: BTreeMap<StreamId, u64>,
+    /// The stored proofs have the moves before this index of the withdrawals.
+    pub move_count: u64,
     /// For each link with evidence, the checkpoint that has its latest proof.
     pub link_checkpoints: BTreeMap<TapId, u64>,
     /// For each link, the event time up to which a release without message ranges has saved its records.
@@ -32,6 +34,7 @@ pub struct ProofState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProofCheckpoint {
     pub number: u64,
+    pub move_count: u64,
     pub batch_counts: BTreeMap<StreamId, u64>,
     /// The links whose proofs `documents` have.
     pub links: Vec<TapId>,
@@ -75,6 +78,7 @@ impl ClusterState {
                     return Err(Conflict::Plan.into());
                 }
                 proof.checkpoint_number = checkpoint.number;
+                proof.move_count = checkpoint.move_count;
                 proof.batch_counts.extend(checkpoint.batch_counts);
                 (proof.batch_counts).retain(|stream, _| self.streams.streams.contains_key(stream));
                 (proof.link_checkpoints).extend(checkpoint.links.iter().map(|&tap| (tap, checkpoint.number)));

@@ -159,7 +159,10 @@ pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future
     let mut withdrawn = Vec::new();
     for entry in state.processing.withdrawals.list_for_tap(stream.tap) {
         let time_ms = entry.request.time_ms.start.max(future_from_ms)..entry.request.time_ms.end;
-        if !time_ms.is_empty() && entry.pending_ms.is_empty() {
+        if !time_ms.is_empty()
+            && entry.pending_ms.is_empty()
+            && !state.processing.withdrawals.has_outgoing_move(stream.tap, &time_ms)
+        {
             withdrawn.push((entry.get_batch_count(stream), time_ms));
         }
     }

@@ -9,14 +9,16 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
 use splitpath_log::StoredBlock;
-use splitpath_record::{BatchPieces, BlobRef, Digest, NodeId, PieceFilter, SequenceSet, StreamId, TapId};
+use splitpath_record::{ALL_TIME_MS, BatchPieces, BlobRef, Digest, NodeId, PieceFilter, SequenceSet, StreamId, TapId};
 use splitpath_runtime::{Authorize, Peer, PermanentError, Request, Router, WorkClass, get_limits};
+use splitpath_state::ClusterState;
 use splitpath_state::decoder_checkpoint::get_checkpoint_purpose;
 use splitpath_state::file_ledger::LedgerState;
 use splitpath_state::processing::BlobPurpose;
 use splitpath_state::streams::COPY_COUNT;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
@@ -166,14 +168,16 @@ impl Storage {
             state_version,
             sequences,
             filter,
+            destination,
         } = request.header;
+        let tap = destination.unwrap_or(stream.tap);
         let state = self
-            .wait_for_state(|state| state.version >= state_version && state.streams.taps.contains_key(&stream.tap))
+            .wait_for_state(|state| state.version >= state_version && state.streams.taps.contains_key(&tap))
             .await?;
-        request.peer.authorize_tap(&state.streams.taps[&stream.tap].name)?;
+        request.peer.authorize_tap(&state.streams.taps[&tap].name)?;
         let mut page = PieceDigestPage {
             end_sequence: sequences.end,
-            retained_from_ms: state.processing.get_retained_from_ms(stream.tap),
+            retained_from_ms: state.processing.get_retained_from_ms(tap),
         };
         let mut needed = SequenceSet::from(sequences).difference(&state.processing.get_expired_sequences(stream));
         let mut blocks = Vec::new();
@@ -193,11 +197,11 @@ impl Storage {
             blocks = self.list_blocks(stream, &listed, slices_ms.get_bounds()).await?;
         }
         blocks.retain(|block| {
-            let mut withdrawals = state.processing.withdrawals.list_for_tap(stream.tap);
             slices_ms.contains(block.info.slice_start_ms)
                 && !(block.is_expired() && block.info.slice_start_ms < page.retained_from_ms)
-                && !withdrawals
-                    .any(|withdrawal| withdrawal.has_block(stream, block.sequence, block.info.slice_start_ms))
+                && (state.processing.withdrawals)
+                    .find_attribution(stream, block.sequence, block.info.slice_start_ms)
+                    .is_some_and(|attribution| attribution.tap == tap)
         });
         // The digests of twice this many records and of one batch fit in a body.
         let target_count = get_limits().target_page_bytes / 16;
@@ -222,7 +226,7 @@ impl Storage {
                     .sum::<usize>();
                 chunk.extend_from_slice(blocks);
             }
-            let selected = self.select_pieces(stream, chunk, filter.clone()).await?;
+            let selected = self.select_pieces(state.clone(), stream, chunk, filter.clone()).await?;
             piece_count += selected.iter().map(|batch| batch.pieces.len()).sum::<usize>();
             batches.extend(selected);
         }
@@ -236,6 +240,7 @@ impl Storage {
 
     async fn select_pieces(
         &self,
+        state: Arc<ClusterState>,
         stream: StreamId,
         blocks: Vec<StoredBlock>,
         filter: PieceFilter,
@@ -252,6 +257,14 @@ impl Storage {
                         contents.by_ref().take(blocks.len()),
                         &filter,
                     )?;
+                    let withdrawals = &state.processing.withdrawals;
+                    if withdrawals.has_outgoing_move(stream.tap, &ALL_TIME_MS) {
+                        for piece in &mut batch.pieces {
+                            let attribution =
+                                withdrawals.find_attribution(stream, batch.sequence, piece.get_start_ms());
+                            piece.direction = attribution.unwrap_or_default().convert_direction(piece.direction);
+                        }
+                    }
                     // The packets of an estimate depend on how its record was decoded.
                     if blocks.iter().any(|block| block.info.estimated_bytes > 0) {
                         batch.pieces.iter_mut().for_each(|piece| piece.packet_checksum.0 = 0);

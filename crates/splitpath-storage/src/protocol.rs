@@ -212,6 +212,9 @@ pub struct ReadPieceDigests {
     pub state_version: u64,
     pub sequences: Range<u64>,
     pub filter: PieceFilter,
+    /// Selects the pieces that were moved to this tap, instead of those that still count on the tap of `stream`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub destination: Option<TapId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -276,6 +276,7 @@ pub(crate) fn describe_ledger(state: &ClusterState, tap: TapId) -> LedgerStatus 
             .collect(),
         supplement_epochs: collect_epochs(state, tap, StreamKind::Supplement),
         withdrawals: (state.processing.withdrawals.list_for_tap(tap))
+            .filter(|withdrawal| withdrawal.leaves_tap())
             .map(|withdrawal| WithdrawnBatches {
                 time_ms: withdrawal.request.time_ms.clone(),
                 batch_counts: (state.streams.list_streams(tap))

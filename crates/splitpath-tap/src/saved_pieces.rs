@@ -15,6 +15,7 @@ use splitpath_runtime::{RpcError, is_permanent};
 use splitpath_state::ClusterState;
 use splitpath_state::streams::{StreamKind, StreamStatus};
 use splitpath_storage::protocol::{PieceDigestPage, ReadPieceDigests};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -45,6 +46,7 @@ pub(crate) async fn read_saved_pieces(
         .retained_from_ms
         .max(state.processing.get_retained_from_ms(own_stream.tap));
     let slices_ms = saved.filter.get_slices_ms();
+    let mut reads = Vec::new();
     for (stream, entry) in Vec::from_iter(state.streams.list_streams(own_stream.tap)) {
         let is_receiving = entry.kind == StreamKind::Live
             && entry.status != StreamStatus::Sealed
@@ -66,15 +68,28 @@ pub(crate) async fn read_saved_pieces(
         } else {
             entry.saved_prefix.clone()
         };
-        let mut sequence = saved.batch_counts.insert(stream.epoch, prefix.batch_count).unwrap_or(0);
-        if !query.epochs.contains(stream.epoch.into()) || slices_ms.is_disjoint(&prefix.totals.time_ms.into()) {
-            continue;
+        let sequence = saved.batch_counts.insert(stream.epoch, prefix.batch_count).unwrap_or(0);
+        if query.epochs.contains(stream.epoch.into()) && !slices_ms.is_disjoint(&prefix.totals.time_ms.into()) {
+            reads.push((stream, sequence..prefix.batch_count));
         }
-        while sequence < prefix.batch_count {
+    }
+    let moved_batches = list_moved_batches(&state, own_stream.tap, &slices_ms);
+    if !moved_batches.is_empty()
+        && query.epochs.contains(BatchPieces::MOVED_EPOCH.into())
+        && saved.batch_counts.insert(BatchPieces::MOVED_EPOCH, 1).is_none()
+    {
+        reads.extend(moved_batches);
+    }
+    let mut moved_count = 0;
+    for (stream, sequences) in reads {
+        let (mut sequence, end) = (sequences.start, sequences.end);
+        let destination = (stream.tap != own_stream.tap).then_some(own_stream.tap);
+        while sequence < end {
             let request = ReadPieceDigests {
                 stream,
                 state_version: state.version,
-                sequences: sequence..prefix.batch_count,
+                sequences: sequence..end,
+                destination,
                 filter: saved.filter.clone(),
             };
             let page_timeout = query.may_postpone.then_some(AVAILABILITY_TIMEOUT).or(timeout);
@@ -97,12 +112,30 @@ pub(crate) async fn read_saved_pieces(
                 piece.packet_checksum.0 = checksum;
                 piece.evidence_checksum.0 = evidence_checksums.next().unwrap_or(0);
             }
+            for batch in batches.iter_mut().filter(|_| destination.is_some()) {
+                (batch.epoch, batch.sequence) = (BatchPieces::MOVED_EPOCH, moved_count);
+                moved_count += 1;
+            }
             saved.add_batches(batches);
             saved.retained_from_ms = saved.retained_from_ms.max(page.retained_from_ms);
             sequence = page.end_sequence;
         }
     }
     Ok(saved)
+}
+
+/// Returns the batches of other taps from which records of `slices_ms` can have been moved to `tap`.
+fn list_moved_batches(state: &ClusterState, tap: TapId, slices_ms: &SequenceSet) -> Vec<(StreamId, Range<u64>)> {
+    let mut moves = state.processing.withdrawals.list_incoming_moves(tap);
+    moves.retain(|entry| entry.request.tap != tap && !slices_ms.is_disjoint(&entry.request.time_ms.clone().into()));
+    let batches = state.streams.streams.keys().filter_map(|&stream| {
+        let batch_count = moves
+            .iter()
+            .map(|entry| state.count_moved_batches(entry, stream))
+            .max()?;
+        (batch_count > 0).then_some((stream, 0..batch_count))
+    });
+    batches.collect()
 }
 
 /// Returns the current ledger, and whether all batches of `tap` are on a node.

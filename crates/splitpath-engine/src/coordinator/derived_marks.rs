@@ -40,9 +40,16 @@ impl DerivedMarks {
 /// The proof is ahead of their versions, so it must not lift their marks.
 pub(super) fn find_unsettled_hours(state: &ClusterState, tap: TapId, counted: &[LateBlocks]) -> SequenceSet {
     let processing = &state.processing;
-    let late =
-        (processing.list_uncounted_blocks()).filter(|late| late.blocks.stream.tap == tap && !counted.contains(late));
-    let withdrawn = (processing.withdrawals.list_for_tap(tap)).flat_map(|entry| {
+    let moves = processing.withdrawals.list_incoming_moves(tap);
+    let may_count_on_tap = |source| source == tap || moves.iter().any(|entry| entry.request.tap == source);
+    let late = (processing.list_uncounted_blocks())
+        .filter(|late| may_count_on_tap(late.blocks.stream.tap) && !counted.contains(late));
+    let withdrawn = (processing
+        .withdrawals
+        .entries
+        .iter()
+        .filter(|entry| entry.changes_tap(tap)))
+    .flat_map(|entry| {
         [
             Some(entry.pending_ms.clone()),
             entry.is_mask_pending.then(|| entry.get_mask_ms()),

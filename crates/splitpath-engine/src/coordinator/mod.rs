@@ -15,6 +15,7 @@ mod legacy_defects;
 mod legacy_losses;
 mod losses;
 mod minute_cache;
+pub(crate) mod moves;
 mod open_sums;
 mod overload;
 mod planner;
@@ -80,6 +81,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     clock_offsets::register_handler(coordinator.services.clone(), router);
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
+    moves::register_handlers(&coordinator, router);
     interface_counters::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header));

@@ -296,9 +296,10 @@ impl Coordinator {
         for part in parts {
             let sequences = part.sequences.clone();
             let add_extent = |slice_ms, extent: SliceExtent| {
-                let extent = match statuses.get_statuses(&sequences, slice_ms)[0] {
-                    BlockStatus::Withdrawn if slice_ms < bucketed_from_ms => extent.into_withdrawn(),
-                    BlockStatus::Skipped if slice_ms < bucketed_from_ms => {
+                let [trace, _] = statuses.trace_blocks(&sequences, slice_ms);
+                let extent = match trace.status {
+                    _ if slice_ms >= bucketed_from_ms => extent,
+                    BlockStatus::Skipped => {
                         if extent.sequences.start >= state.processing.get_planned_batch_count(stream) {
                             late_slices_ms.insert_range(slice_ms..slice_ms + SLICE_MS);
                         }
@@ -308,7 +309,7 @@ impl Coordinator {
                             ..SliceExtent::default()
                         }
                     }
-                    _ => extent,
+                    _ => extent.apply_trace(slice_ms, &trace),
                 };
                 // The marks of one batch can cover millions of slices that no step will read.
                 if slice_ms >= state.processing.live.planned_until_ms {

@@ -96,6 +96,7 @@ impl ReadPlanner {
                 sequences,
                 holder,
                 other_zone_holder,
+                moved: None,
             }
         });
         reads.collect()
@@ -161,6 +162,7 @@ mod tests {
             sequences: range.clone().into(),
             holder: 1,
             other_zone_holder: None,
+            moved: None,
         };
         Prefetch {
             time_ms: 0..SLICE_MS,

@@ -121,5 +121,6 @@ fn remove_intervals(hour: &mut HourContent, is_removed: impl Fn(&(Interval, TapI
     hour.totals.remove_cells(&is_removed);
     hour.tap_counters.retain(|key, _| !is_removed(key));
     hour.withdrawn.retain(|key, _| !is_removed(key));
+    hour.added.retain(|key, _| !is_removed(key));
     hour.source_quality.retain(|key, _| !is_removed(key));
 }

@@ -10,7 +10,8 @@ use crate::load::UNMEASURED_SPAN_BYTES;
 use splitpath_record::time::{HOUR_MS, SLICE_MS, align_down};
 use splitpath_runtime::get_limits;
 use splitpath_state::processing::{
-    BlockStatuses, InputCounters, PlanStep, StepBoundary, Track, TrackState, get_closed_until_ms, get_next_step_policy,
+    BlockStatuses, InputCounters, PlanStep, StepBoundary, StreamRead, Track, TrackState, get_closed_until_ms,
+    get_next_step_policy,
 };
 use splitpath_state::streams::COPY_COUNT;
 use splitpath_storage::DiskUsage;
@@ -147,10 +148,19 @@ impl StepBuilder {
             .saturating_sub(open_span.map_or(0, |span| span.size_bytes) + slice_bytes)
             .max(1);
         let mut content = catalog.take_step(limit_ms, step_bytes.min(remaining_span_bytes));
+        let select_joined = |stream, sequences| {
+            let [joined, _] = BlockStatuses::new(processing, None, stream, sequences).select_joined(start_ms);
+            joined
+        };
         content.streams.retain_mut(|(stream, sequences, _)| {
-            [*sequences, _] = BlockStatuses::new(processing, None, *stream, sequences.clone()).select_joined(start_ms);
+            let parts = select_joined(*stream, sequences.clone());
+            *sequences = parts.values().flat_map(|part| part.ranges()).cloned().collect();
             !sequences.is_empty()
         });
+        let divide_read = |read: StreamRead| {
+            let parts = select_joined(read.stream, read.sequences.clone()).into_iter();
+            parts.map(move |(attribution, sequences)| read.select_batches(attribution, sequences))
+        };
         let step = PlanStep {
             time_ms: start_ms..content.end_ms,
             size_bytes: content.size_bytes,
@@ -162,7 +172,12 @@ impl StepBuilder {
                 first_slice_ms,
                 commit_time_ms == Some(content.end_ms) || content.size_bytes >= remaining_span_bytes,
             ),
-            reads: self.reads.create_reads(context, content.end_ms, content.streams),
+            reads: (self
+                .reads
+                .create_reads(context, content.end_ms, content.streams)
+                .into_iter())
+            .flat_map(divide_read)
+            .collect(),
             patches: Vec::new(),
         };
         Some((step, content.counters))

@@ -73,6 +73,13 @@ impl HourSums {
                 .entry((Interval::from_time_ms(time_ms), tap))
                 .or_default() += withdrawn;
         }
+        for (&(time_ms, tap), &added) in &counters.added {
+            *self
+                .get_hour_mut(time_ms)
+                .added
+                .entry((Interval::from_time_ms(time_ms), tap))
+                .or_default() += added;
+        }
         for (&(time_ms, tap), &quality) in &counters.quality {
             *self
                 .get_hour_mut(time_ms)
@@ -104,6 +111,9 @@ impl HourSums {
             }
             for (key, counters) in &added.withdrawn {
                 *hour.withdrawn.entry(*key).or_default() += *counters;
+            }
+            for (key, counters) in &added.added {
+                *hour.added.entry(*key).or_default() += *counters;
             }
             added
                 .batches

@@ -13,10 +13,11 @@ use splitpath_record::{SequenceSet, StreamId, TapCounters, TapId};
 use splitpath_report::HourContent;
 use splitpath_runtime::{Access, Lane, Request, Router, Rpc, define_rpc};
 use splitpath_state::processing::{
-    BlockSelection, MASK_NOTE, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_withdrawal_note,
+    BlockSelection, MASK_NOTE, ProcessingCommand, WithdrawalCommand, WithdrawalRequest, format_move_note,
+    format_withdrawal_note,
 };
 use splitpath_state::{ClusterState, Command, Rejection, RequestId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,13 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PENDING_TEXT_BYTES: u64 = 24 << 20;
 /// What a version's reason and note have besides the operator's reason.
 const FIXED_TEXT_BYTES: usize = 128;
+
+pub(super) struct BatchCounts {
+    /// Nodes learn only from a later request that a batch is saved, which a killed tap never sends.
+    pub saved_count: u64,
+    /// Includes every batch that a node holds, and so all saved ones.
+    pub held_count: u64,
+}
 
 /// By the start of the hour.
 type HourCounters = BTreeMap<u64, TapCounters>;
@@ -116,6 +124,12 @@ fn has_same_batches(state: &ClusterState, current: &ClusterState, tap: TapId) ->
     })
 }
 
+/// Returns the taps whose batches can have records that count on `tap`.
+fn list_source_taps(state: &ClusterState, tap: TapId) -> BTreeSet<TapId> {
+    let moves = state.processing.withdrawals.list_incoming_moves(tap).into_iter();
+    moves.map(|entry| entry.request.tap).chain([tap]).collect()
+}
+
 impl Coordinator {
     async fn preview_withdrawal(
         self: Arc<Self>,
@@ -132,7 +146,7 @@ impl Coordinator {
             .await?;
         if published_hours_ms.len() > MAX_HOUR_COUNT {
             return Ok(Err(Rejection::Invalid(format!(
-                "the range has {} published hours, and the limit is {MAX_HOUR_COUNT}; withdraw up to {} first",
+                "the range has {} published hours, and the limit is {MAX_HOUR_COUNT}; end the first command at {}",
                 published_hours_ms.len(),
                 format_time(published_hours_ms[MAX_HOUR_COUNT])
             ))));
@@ -141,7 +155,10 @@ impl Coordinator {
         let mut hours = loop {
             let hours = self.count_unarchived_records(&state, &request).await;
             let current = self.services.control.get_state();
-            if has_same_batches(&state, &current, request.tap) {
+            if list_source_taps(&state, request.tap)
+                .into_iter()
+                .all(|tap| has_same_batches(&state, &current, tap))
+            {
                 break hours?;
             }
             state = current;
@@ -179,8 +196,9 @@ impl Coordinator {
         }
         // Before `retained_from_ms`, the hours lack the blocks that await a correction or a plan.
         let joinable_from_ms = state.processing.get_joinable_from_ms();
+        let source_taps = list_source_taps(state, request.tap);
         let uncounted = (state.processing.list_uncounted_blocks())
-            .filter(|late| late.blocks.stream.tap == request.tap)
+            .filter(|late| source_taps.contains(&late.blocks.stream.tap))
             .filter(|late| late.is_expired || late.blocks.time_ms.start >= joinable_from_ms);
         let mut selections = Vec::from_iter(uncounted.map(|late| BlockSelection {
             time_ms: late.blocks.time_ms.start.max(start)..late.blocks.time_ms.end.min(retained_from_ms),
@@ -191,7 +209,18 @@ impl Coordinator {
             .processing
             .counted_until_ms
             .max(state.processing.get_retained_from_ms(request.tap));
-        for (stream, batch_count) in self.count_held_batches(state, request.tap).await? {
+        let mut batch_counts = BTreeMap::new();
+        for tap in source_taps {
+            batch_counts.append(&mut self.count_batches(state, tap).await?);
+        }
+        for (
+            stream,
+            BatchCounts {
+                held_count: batch_count,
+                ..
+            },
+        ) in batch_counts
+        {
             let unplanned = state.processing.get_planned_batch_count(stream).min(batch_count)..batch_count;
             selections.push(BlockSelection {
                 stream,
@@ -214,8 +243,12 @@ impl Coordinator {
             let stream = selection.stream;
             for (part, index) in self.fetch_divided_index(state, selection, u64::MAX).await {
                 for (slice_ms, extent) in index.into_iter().filter(|(_, extent)| extent.size_bytes > 0) {
-                    let mut withdrawals = state.processing.withdrawals.entries.iter();
-                    if !withdrawals.any(|withdrawal| withdrawal.has_block(stream, part.get_bounds().start, slice_ms)) {
+                    let attribution =
+                        state
+                            .processing
+                            .withdrawals
+                            .find_attribution(stream, part.get_bounds().start, slice_ms);
+                    if attribution.is_some_and(|attribution| attribution.tap == request.tap) {
                         *hours.entry(align_down(slice_ms, HOUR_MS)).or_default() += extent.counters;
                     }
                 }
@@ -246,9 +279,12 @@ impl Coordinator {
         Ok(hours)
     }
 
-    /// Returns the end of each stream of `tap`. Nodes learn only from a later request that a batch is saved, which a
-    /// killed tap never sends, so every batch that a node holds counts.
-    async fn count_held_batches(&self, state: &ClusterState, tap: TapId) -> Result<BTreeMap<StreamId, u64>> {
+    /// Returns the end of each stream of `tap`.
+    pub(super) async fn count_batches(
+        &self,
+        state: &ClusterState,
+        tap: TapId,
+    ) -> Result<BTreeMap<StreamId, BatchCounts>> {
         let mut batch_counts = BTreeMap::new();
         for (stream_id, stream) in state.streams.list_streams(tap) {
             let members = &state.membership.members;
@@ -283,13 +319,24 @@ impl Coordinator {
                 saved_count = saved_count.max(inventory.saved_count);
                 held = held.union(&inventory.held);
             }
-            batch_counts.insert(stream_id, held.find_first_missing(saved_count));
+            let held_count = held.find_first_missing(saved_count);
+            batch_counts.insert(
+                stream_id,
+                BatchCounts {
+                    saved_count,
+                    held_count,
+                },
+            );
         }
         Ok(batch_counts)
     }
 
-    /// Returns about the size of the reasons and notes that `request` and the pending withdrawals add to versions.
-    fn estimate_pending_text_bytes(&self, state: &ClusterState, request: &WithdrawalRequest) -> u64 {
+    /// Limits the size of the reasons and notes that `request` and the pending withdrawals add to versions.
+    pub(super) fn check_pending_text(
+        &self,
+        state: &ClusterState,
+        request: &WithdrawalRequest,
+    ) -> Result<(), Rejection> {
         let stored_ms = self.services.archive.get_stored_range(None).unwrap_or_default();
         let estimate_bytes = |WithdrawalRequest { time_ms, reason, .. }: &WithdrawalRequest| {
             let duration_ms = time_ms
@@ -298,12 +345,18 @@ impl Coordinator {
                 .saturating_sub(time_ms.start.max(stored_ms.start));
             duration_ms.div_ceil(HOUR_MS).min(MAX_HOUR_COUNT as u64) * (2 * reason.len() + FIXED_TEXT_BYTES) as u64
         };
-        (state.processing.withdrawals.entries.iter())
+        let size_bytes: u64 = (state.processing.withdrawals.entries.iter())
             .filter(|entry| entry.is_mask_pending || !entry.pending_ms.is_empty())
             .map(|entry| &entry.request)
             .chain([request])
             .map(estimate_bytes)
-            .sum()
+            .sum();
+        if size_bytes > MAX_PENDING_TEXT_BYTES {
+            return Err(Rejection::Invalid(
+                "too many withdrawn hours await their correction; repeat the command when `splitpath status` shows none".into(),
+            ));
+        }
+        Ok(())
     }
 
     async fn withdraw_records(self: Arc<Self>, withdrawal: WithdrawRecords) -> Result<Result<(), Rejection>> {
@@ -322,12 +375,13 @@ impl Coordinator {
         if let Some(response) = state.requests.find_response(request_id).transpose() {
             return Ok(response);
         }
-        if self.estimate_pending_text_bytes(&state, &request) > MAX_PENDING_TEXT_BYTES {
-            return Ok(Err(Rejection::Invalid(
-                "too many withdrawn hours await their correction; repeat the command when `splitpath status` shows none".into(),
-            )));
+        if let Err(rejection) = self.check_pending_text(&state, &request) {
+            return Ok(Err(rejection));
         }
-        let batch_counts = self.count_held_batches(&state, request.tap).await?;
+        let batch_counts = self.count_batches(&state, request.tap).await?.into_iter();
+        let batch_counts = batch_counts
+            .map(|(stream, counts)| (stream, counts.held_count))
+            .collect();
         let withdrawal_index = state.processing.withdrawals.total_count;
         let command = WithdrawalCommand {
             request,
@@ -335,14 +389,17 @@ impl Coordinator {
             ledger_version,
             batch_counts,
         };
-        match self
-            .services
-            .control
-            .propose_request(
-                request_id,
-                Command::Processing(ProcessingCommand::Withdraw(command)),
-                (),
-            )
+        self.propose_request(request_id, ProcessingCommand::Withdraw(command))
+            .await
+    }
+
+    pub(super) async fn propose_request(
+        &self,
+        request_id: Option<RequestId>,
+        command: ProcessingCommand,
+    ) -> Result<Result<(), Rejection>> {
+        match (self.services.control)
+            .propose_request(request_id, Command::Processing(command), ())
             .await
         {
             Err(ControlError::Rejected(rejection)) => Ok(Err(rejection)),
@@ -351,7 +408,7 @@ impl Coordinator {
     }
 }
 
-/// Adds a note for each withdrawal that has removed records from `hour`.
+/// Adds a note for each withdrawal and move that has removed records from `hour`.
 pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent) {
     for withdrawal in &state.processing.withdrawals.entries {
         let WithdrawalRequest {
@@ -363,7 +420,16 @@ pub(super) fn add_withdrawal_notes(state: &ClusterState, hour: &mut HourContent)
             .any(|(interval, other)| other == tap && time_ms.contains(&interval.start_ms()))
         {
             let name = &state.streams.taps[tap].name;
-            push_unique(&mut hour.notes, &format_withdrawal_note(name, time_ms, reason));
+            let note = match withdrawal.destination {
+                Some(destination) => format_move_note(
+                    [name, &state.streams.taps[&destination.tap].name],
+                    destination.is_reversed,
+                    time_ms,
+                    reason,
+                ),
+                None => format_withdrawal_note(name, time_ms, reason),
+            };
+            push_unique(&mut hour.notes, &note);
             let mask_ms = withdrawal.get_mask_ms();
             let has_other_records = hour
                 .tap_counters

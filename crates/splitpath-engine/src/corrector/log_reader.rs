@@ -141,6 +141,7 @@ impl StageJob {
                 is_replay: !self.is_shared,
                 zone_holders: None,
                 key_lists: key_lists.to_vec(),
+                moved: read.moved,
             };
             fetches.push(read_records(
                 &self.services,

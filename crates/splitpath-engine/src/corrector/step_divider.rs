@@ -9,7 +9,7 @@ use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     BlockSelection, BlockStatuses, Correction, LabelPolicy, PolicySchedule, StreamPosition, StreamRead,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Event time in which the policies and the statuses of a batch's blocks are constant.
@@ -161,15 +161,19 @@ impl<'a> StepDivider<'a> {
         for (stream, sequences, size_bytes) in content.streams {
             let [old, new] =
                 BlockStatuses::new(processing, Some(self.log.correction), stream, sequences).select_joined(start);
-            let sets = [old.difference(&new), new.difference(&old), old.intersection(&new)];
-            for (reads, sequences) in step.changed.iter_mut().chain([&mut step.unchanged]).zip(sets) {
-                let read = StreamRead {
-                    stream,
-                    sequences,
-                    holder: self.log.get_holder(stream),
-                    other_zone_holder: None,
-                };
-                reads.extend(Some(read).filter(|read| !read.sequences.is_empty()));
+            let read = StreamRead {
+                stream,
+                sequences: SequenceSet::default(),
+                holder: self.log.get_holder(stream),
+                other_zone_holder: None,
+                moved: None,
+            };
+            for &attribution in BTreeSet::from_iter(old.keys().chain(new.keys())) {
+                let [old, new] = [&old, &new].map(|joined| joined.get(&attribution).cloned().unwrap_or_default());
+                let sets = [old.difference(&new), new.difference(&old), old.intersection(&new)];
+                for (reads, sequences) in step.changed.iter_mut().chain([&mut step.unchanged]).zip(sets) {
+                    reads.extend((!sequences.is_empty()).then(|| read.select_batches(attribution, sequences)));
+                }
             }
             step.sizes_bytes.insert(stream, size_bytes);
         }

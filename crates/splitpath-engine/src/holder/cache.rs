@@ -12,7 +12,7 @@
 use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
-use splitpath_record::{BlobRef, PartitionSet, StreamId};
+use splitpath_record::{Attribution, BlobRef, PartitionSet, StreamId};
 use splitpath_state::processing::{BlockSelection, Correction, Revision};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -92,6 +92,7 @@ struct ChunkEntry<T> {
     selection: BlockSelection,
     /// The filter of the chunk, if any.
     key_lists: Vec<BlobRef>,
+    moved: Option<Attribution>,
     cell: ChunkCell<T>,
     /// The revision whose owners the chunk is reserved for.
     reservation: Option<Revision>,
@@ -275,6 +276,7 @@ impl<T> CacheState<T> {
         self.entries.push_back(ChunkEntry {
             selection,
             key_lists: request.key_lists.clone(),
+            moved: request.moved,
             cell: cell.clone(),
             reservation,
             is_new,
@@ -314,7 +316,7 @@ impl<T> CacheState<T> {
 
 impl<T> ChunkEntry<T> {
     fn matches(&self, request: &FetchRecords) -> bool {
-        self.selection == request.selection && self.key_lists == request.key_lists
+        self.selection == request.selection && self.key_lists == request.key_lists && self.moved == request.moved
     }
 
     fn get_charged_bytes(&self) -> usize {
@@ -350,6 +352,7 @@ mod tests {
             is_replay: false,
             zone_holders: None,
             key_lists: Vec::new(),
+            moved: None,
         };
         let mut is_loaded = false;
         let load = async {

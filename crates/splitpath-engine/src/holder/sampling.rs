@@ -50,8 +50,10 @@ pub(super) fn register_handlers(holder: Arc<Holder>, router: &Router) {
             hash_seed,
             key_hashes,
             range_ms,
+            attribution,
         } = request.header;
-        let create_selector = move || RecordSelector::new(hash_seed, &key_hashes, range_ms);
+        let create_selector =
+            move || RecordSelector::new(hash_seed, &key_hashes, range_ms).with_attribution(attribution);
         let is_full = |selector: &RecordSelector| selector.encoded_bytes >= PAGE_BYTES;
         let scan = scanner
             .clone()

@@ -61,7 +61,7 @@ impl IndexBuilder {
             size_bytes: block.length.into(),
             record_count: block.record_count.into(),
             counters: block.counters,
-            withdrawn: None,
+            reassigned: None,
             quality: (block.estimated_bytes > 0).then(|| quality.into()),
         };
         self.add_extent(block.slice_start_ms, extent);

@@ -86,6 +86,7 @@ pub fn build_routes(memory_budget: MemoryBudget, large_query_count: usize) -> Ro
         .routes(routes!(billing::put_contract, billing::end_contract))
         .routes(routes!(cluster::get_status))
         .routes(routes!(withdrawals::post_withdrawal))
+        .routes(routes!(withdrawals::post_move))
         .split_for_parts();
     response::describe_shared_responses(&mut description);
     let description = Arc::new(description);

@@ -148,6 +148,13 @@ fn format_hour(report: &HourReport) -> String {
                 format_count(tap.withdrawn_bytes)
             ));
         }
+        if tap.added_bytes > 0 {
+            text += &format_line(&format!(
+                "Moved to {}: {} bytes.",
+                tap.tap,
+                format_count(tap.added_bytes)
+            ));
+        }
         if let Some(description) = describe_source_quality(&tap.source_quality) {
             text += &format_line(&format!("Source of {}: {description}.", tap.tap));
         }

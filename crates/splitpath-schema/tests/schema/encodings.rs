@@ -67,7 +67,9 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
         }
         let Batch { header, payload: block } = builder.finish(&SourceProgress::default());
         append_example("segment", &postcard::to_vec(&header.blocks[0].minute_bytes).unwrap());
-        scatter.add_block(slice_index.into(), &block).unwrap();
+        scatter
+            .add_block(splitpath_record::TapId::from(slice_index), &block)
+            .unwrap();
         let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
         append_example("block", &block);
         append_example("cluster", &frames);

@@ -273,6 +273,9 @@ pub(super) async fn plan_file(
             .iter()
             .filter(is_abandoned)
             .map(|entry| entry.summary.time_ms.get_bounds().end);
+        // Nor has it those of the records that were moved here.
+        let moved_ms = FileEntry::list_incoming_moves(&ledger).map(|entry| entry.summary.get_counted_ms(&ledger));
+        let ends_ms = ends_ms.chain(moved_ms.map(|time_ms| time_ms.intersection(&times.time_ms).get_bounds().end));
         check.unknown_until_ms = ends_ms.fold(state.get_unknown_until_ms(), u64::max);
         check.resent_start_ms = resent_start_ms;
         let list_files_before = |start_ms| {

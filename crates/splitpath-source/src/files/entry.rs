@@ -110,6 +110,15 @@ impl FileEntry {
         })
     }
 
+    /// Returns an entry for the records of each move from another tap. Only the log can identify them.
+    pub fn list_incoming_moves(ledger: &Ledger) -> impl Iterator<Item = Self> {
+        ledger.incoming_moves.iter().map(|(time_ms, withdrawal_count)| {
+            let mut entry = Self::from_time(EntryKind::Unidentified, &time_ms.clone().into(), ledger);
+            entry.summary.withdrawal_count = *withdrawal_count;
+            entry
+        })
+    }
+
     /// Returns one entry with the times in which `entries` may still have records.
     pub fn merge_entries<'a>(kind: EntryKind, entries: impl Iterator<Item = &'a Self>, ledger: &Ledger) -> Self {
         let times_ms = entries.flat_map(|entry| entry.summary.get_counted_ms(ledger).ranges().to_vec());

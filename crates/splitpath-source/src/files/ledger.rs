@@ -241,7 +241,10 @@ impl LedgerRound {
 
     /// Returns false if the tap has never saved a record.
     pub fn has_entries(&self) -> bool {
-        !(self.ledger.content.pages.is_empty() && self.new_entries.is_empty() && self.live_history.entries.is_empty())
+        !(self.ledger.content.pages.is_empty()
+            && self.new_entries.is_empty()
+            && self.live_history.entries.is_empty()
+            && self.ledger.incoming_moves.is_empty())
     }
 
     /// Returns the entries that may have records in `time_ms`.
@@ -254,6 +257,7 @@ impl LedgerRound {
     pub async fn search_entries(&mut self, time_ms: &SequenceSet, may_use_log: bool) -> Result<Entries> {
         let mut entries = self.new_entries.clone();
         entries.extend(self.live_history.entries.iter().cloned().map(Arc::new));
+        entries.extend(FileEntry::list_incoming_moves(&self.ledger).map(Arc::new));
         for page in &self.ledger.content.pages {
             let shared_ms = page.time_ms.intersection(time_ms);
             if shared_ms.is_empty() {
@@ -283,7 +287,12 @@ impl LedgerRound {
             .chain(&self.live_history.entries);
         let page_times_ms = self.ledger.content.pages.iter().map(|page| &page.time_ms);
         let times_ms = entries.map(|entry| &entry.summary.time_ms).chain(page_times_ms);
-        times_ms.flat_map(SequenceSet::ranges).cloned().collect()
+        let moved_ms = self.ledger.incoming_moves.iter().map(|(time_ms, _)| time_ms);
+        times_ms
+            .flat_map(SequenceSet::ranges)
+            .chain(moved_ms)
+            .cloned()
+            .collect()
     }
 
     /// Returns the part of `time_ms` in which an entry may still have records.

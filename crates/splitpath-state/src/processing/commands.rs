@@ -5,6 +5,7 @@ use super::correction_progress::{self, CorrectionChange};
 use super::correction_start::{self, CorrectionScope};
 use super::loss::{self, LostData};
 use super::manifest_changes::{self, ManifestCommand};
+use super::moves::{self, MoveCommand};
 use super::reported_losses::ReportedLoss;
 use super::rule_changes::{self, RuleChange};
 use super::track::Revision;
@@ -66,6 +67,7 @@ pub enum ProcessingCommand {
     ReportLosses(Vec<ReportedLoss>),
     Manifest(ManifestCommand),
     ChangeNetworks(super::NetworksChange),
+    Move(Box<MoveCommand>),
 }
 
 impl ProcessingCommand {
@@ -109,7 +111,8 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
             }
         }
         ProcessingCommand::Manifest(command) => manifest_changes::apply_command(state, command)?,
-        ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command)?,
+        ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command, None)?,
+        ProcessingCommand::Move(command) => moves::move_records(state, *command)?,
         ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost)?,
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
             loss::release_lost_data(state, &lost, start_ms, notes)?

@@ -7,9 +7,9 @@ use super::correction::{Correction, CorrectionKind};
 use super::late_blocks::LateBlocks;
 use super::plan::BlockSelection;
 use super::state::ProcessingState;
-use super::withdrawal::{BlockStatus, Withdrawal};
-use splitpath_record::{SequenceSet, StreamId};
-use std::collections::BTreeSet;
+use super::withdrawal::{BlockStatus, BlockTrace, Withdrawal};
+use splitpath_record::{Attribution, SequenceSet, StreamId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The statuses of the blocks of some batches of one stream.
 pub struct BlockStatuses<'a> {
@@ -73,9 +73,9 @@ impl<'a> BlockStatuses<'a> {
             .collect()
     }
 
-    /// Returns the status before and after the correction, for `part` of `divide_sequences` and the slice at
+    /// Returns the trace before and after the correction, for `part` of `divide_sequences` and the slice at
     /// `slice_ms`.
-    pub fn get_statuses(&self, part: &SequenceSet, slice_ms: u64) -> [BlockStatus; 2] {
+    pub fn trace_blocks(&self, part: &SequenceSet, slice_ms: u64) -> [BlockTrace; 2] {
         let Self { processing, stream, .. } = self;
         let sequence = part.get_bounds().start;
         let has_block =
@@ -86,22 +86,11 @@ impl<'a> BlockStatuses<'a> {
                 .is_some_and(|correction| entry.index < correction.withdrawal_count)
         };
         let kind = self.correction.map(|correction| &*correction.kind);
+        let block = (*stream, sequence, slice_ms);
+        let skipped = BlockTrace::new(*stream, BlockStatus::Skipped);
         if let Some(CorrectionKind::ExpiredRecords(_)) = kind {
-            let mut withdrawals = processing
-                .withdrawals
-                .entries
-                .iter()
-                .filter(|entry| precedes_correction(entry));
-            let is_withdrawn = withdrawals.any(|entry| entry.has_block(*stream, sequence, slice_ms));
-            let status = if is_withdrawn {
-                BlockStatus::Withdrawn
-            } else {
-                BlockStatus::Joined
-            };
-            return [
-                BlockStatus::Skipped,
-                if is_added { status } else { BlockStatus::Skipped },
-            ];
+            let added = is_added.then(|| processing.withdrawals.trace_block(block, false, precedes_correction));
+            return [skipped.clone(), added.unwrap_or(skipped)];
         }
         let is_unplanned =
             sequence >= processing.get_planned_batch_count(*stream) && slice_ms < processing.counted_until_ms;
@@ -112,25 +101,29 @@ impl<'a> BlockStatuses<'a> {
                 !entry.pending_ms.contains(&slice_ms) || is_withdrawing && precedes_correction(entry)
             };
             match is_uncounted && !(is_after && is_added) {
-                true => BlockStatus::Skipped,
-                false => processing
-                    .withdrawals
-                    .get_block_status(*stream, sequence, slice_ms, is_applied),
+                true => skipped.clone(),
+                false => processing.withdrawals.trace_block(block, true, is_applied),
             }
         })
     }
 
     /// Returns the batches whose blocks of the slice at `slice_ms` are joined, before and after the correction.
-    pub fn select_joined(&self, slice_ms: u64) -> [SequenceSet; 2] {
-        let mut joined = [Vec::new(), Vec::new()];
+    pub fn select_joined(&self, slice_ms: u64) -> [BTreeMap<Attribution, SequenceSet>; 2] {
+        let mut joined = [BTreeMap::<_, Vec<_>>::new(), BTreeMap::new()];
         for part in self.divide_sequences() {
-            for (ranges, status) in joined.iter_mut().zip(self.get_statuses(&part, slice_ms)) {
-                if status == BlockStatus::Joined {
-                    ranges.extend_from_slice(part.ranges());
+            for (ranges, trace) in joined.iter_mut().zip(self.trace_blocks(&part, slice_ms)) {
+                if let Some(attribution) = trace.get_joined_attribution() {
+                    ranges.entry(attribution).or_default().extend_from_slice(part.ranges());
                 }
             }
         }
-        joined.map(SequenceSet::from)
+        joined.map(|joined| {
+            BTreeMap::from_iter(
+                joined
+                    .into_iter()
+                    .map(|(attribution, ranges)| (attribution, ranges.into())),
+            )
+        })
     }
 }
 
@@ -144,13 +137,24 @@ impl ProcessingState {
             };
             return correction.get_late_blocks().iter().map(select_slices).collect();
         }
+        // An entry also changes the blocks that earlier moves have given its tap.
+        let mut changing = Vec::new();
+        for entry in self
+            .withdrawals
+            .entries
+            .iter()
+            .filter(|entry| !entry.pending_ms.is_empty())
+        {
+            let moves = self.withdrawals.list_incoming_moves(entry.request.tap).into_iter();
+            changing.extend(
+                moves
+                    .filter(|earlier| earlier.overlaps_time(&entry.pending_ms))
+                    .chain([entry]),
+            );
+        }
         let selections = self.planned_batch_counts.iter().map(|(&stream, &planned_count)| {
-            let pending = self
-                .withdrawals
-                .entries
+            let batch_count = changing
                 .iter()
-                .filter(|entry| !entry.pending_ms.is_empty());
-            let batch_count = pending
                 .map(|entry| entry.get_batch_count(stream))
                 .max()
                 .unwrap_or(0)

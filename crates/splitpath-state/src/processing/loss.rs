@@ -313,6 +313,7 @@ pub(super) fn release_lost_data(
     }
     state.processing.restart_live_track(start_ms, &state.settings.join);
     state.processing.extend_masks();
+    super::moves::report_unfinished_moves(state);
     Ok(())
 }
 

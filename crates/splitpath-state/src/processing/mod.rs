@@ -23,6 +23,7 @@ mod manifest;
 mod manifest_changes;
 #[cfg(test)]
 mod manifest_tests;
+mod moves;
 mod network_sums;
 mod plan;
 mod policies;
@@ -63,6 +64,7 @@ pub use loss_reporting::get_known_watermark_ms;
 pub(crate) use loss_reporting::{report_lost_records, report_unknown_batches};
 pub use manifest::{Manifest, ManifestRef};
 pub use manifest_changes::{ManifestCommand, ManifestPlan, ManifestTarget};
+pub use moves::{MoveCommand, MoveRequest};
 pub use plan::{
     BlockSelection, InputCounters, LogPosition, Plan, PlanStep, Prefetch, PrefetchChange, StepBoundary, StreamPosition,
     StreamRead, subtract_counters,
@@ -70,8 +72,8 @@ pub use plan::{
 pub use policies::{LabelPolicy, PolicySchedule, RuleSchedule};
 pub use publishing::{find_hour_awaiting_withdrawal, find_publishable_hours};
 pub use reasons::{
-    EXPIRED_NOTE, EXPIRED_REASON, MARKS_REASON, MASK_NOTE, NEIGHBOUR_NOTE, format_withdrawal_note, is_unjoined_note,
-    select_tap_reasons,
+    EXPIRED_NOTE, EXPIRED_REASON, MARKS_REASON, MASK_NOTE, NEIGHBOUR_NOTE, format_move_note, format_withdrawal_note,
+    is_unjoined_note, select_tap_reasons,
 };
 pub use replay::find_replay_start_ms;
 pub(crate) use replay::{REJOINED_SUMS_VERSION, replay_legacy_log};
@@ -86,4 +88,4 @@ pub use track::{
 };
 pub use track_changes::TrackChange;
 pub(crate) use track_changes::reassign_pending;
-pub use withdrawal::{BlockStatus, Withdrawal, WithdrawalCommand, WithdrawalRequest, Withdrawals};
+pub use withdrawal::{BlockStatus, BlockTrace, Withdrawal, WithdrawalCommand, WithdrawalRequest, Withdrawals};

@@ -2,7 +2,7 @@
 
 use super::coverage::Patch;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{Digest, NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
+use splitpath_record::{Attribution, Digest, NodeId, SequenceSet, SourceQuality, StreamId, TapCounters, TapId};
 use std::collections::BTreeMap;
 use std::ops::{Range, SubAssign};
 use std::sync::Arc;
@@ -53,6 +53,25 @@ pub struct StreamRead {
     pub holder: NodeId,
     /// Serves the owners in its own zone instead. The records are then hashed twice, but cross no zone.
     pub other_zone_holder: Option<NodeId>,
+    /// Set if the records count otherwise than they were saved.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub moved: Option<Attribution>,
+}
+
+impl StreamRead {
+    pub fn get_attribution(&self) -> Attribution {
+        self.moved.unwrap_or(self.stream.tap.into())
+    }
+
+    /// Returns the read of `sequences` from the same holders, with `attribution`.
+    pub fn select_batches(&self, attribution: Attribution, sequences: SequenceSet) -> Self {
+        let moved = Some(attribution).filter(|&attribution| attribution != self.stream.tap.into());
+        Self {
+            sequences,
+            moved,
+            ..*self
+        }
+    }
 }
 
 /// Reads that the next step will probably have. Owners fetch them early, and use only those that the step repeats.
@@ -113,6 +132,9 @@ pub struct InputCounters {
     pub traffic: BTreeMap<(u64, TapId), TapCounters>,
     pub quality: BTreeMap<(u64, TapId), SourceQuality>,
     pub withdrawn: BTreeMap<(u64, TapId), TapCounters>,
+    /// What was moved to each tap. It is also in `traffic` or `withdrawn`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub added: BTreeMap<(u64, TapId), TapCounters>,
 }
 
 /// Subtracts `removed` from `counters`, and drops the entries that this empties.
@@ -137,7 +159,7 @@ impl InputCounters {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.traffic.len() + self.quality.len() + self.withdrawn.len()
+        self.traffic.len() + self.quality.len() + self.withdrawn.len() + self.added.len()
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -146,6 +168,9 @@ impl InputCounters {
         }
         for (key, counters) in &other.withdrawn {
             *self.withdrawn.entry(*key).or_default() += *counters;
+        }
+        for (key, counters) in &other.added {
+            *self.added.entry(*key).or_default() += *counters;
         }
         for (key, quality) in &other.quality {
             *self.quality.entry(*key).or_default() += *quality;

@@ -13,6 +13,7 @@ fn list_joined(fixture: &StateFixture, id: Option<Revision>, slice_ms: u64) -> [
     let statuses = BlockStatuses::new(processing, correction, STREAM, (0..100).into());
     statuses
         .select_joined(slice_ms)
+        .map(|mut joined| joined.remove(&STREAM.tap.into()).unwrap_or_default())
         .map(|sequences| sequences.iter().collect())
 }
 

@@ -4,12 +4,14 @@
 //! cells of those intervals are *masked*: removed from whatever the live track has summed or will sum. The mask covers
 //! whole intervals, so it can end after the floor. Later records of the tap for a masked interval are counted like
 //! those past retention.
+//!
+//! A [move](super::moves) is a withdrawal with a destination.
 
 use super::correction::{Correction, CorrectionKind};
 use crate::Rejection;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, format_time};
-use splitpath_record::{SequenceSet, StreamId, TapId};
+use splitpath_record::{Attribution, SequenceSet, StreamId, TapId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -57,6 +59,9 @@ pub struct Withdrawal {
     /// The number of losses that were reported before it. It lifts their marks.
     #[serde(with = "splitpath_record::since_v4")]
     pub loss_count: usize,
+    /// Set for a move. Both halves of a swap have the same `request.id`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub destination: Option<Attribution>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,6 +79,30 @@ pub enum BlockStatus {
     Withdrawn,
     /// Nothing: it is late, or it was saved after its interval was masked.
     Skipped,
+}
+
+/// The effect of all withdrawals and moves on a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockTrace {
+    pub status: BlockStatus,
+    /// After the last move.
+    pub attribution: Attribution,
+    /// The source and the destination of each move, oldest first.
+    pub moves: Vec<(TapId, TapId)>,
+}
+
+impl BlockTrace {
+    pub(super) fn new(stream: StreamId, status: BlockStatus) -> Self {
+        Self {
+            status,
+            attribution: stream.tap.into(),
+            moves: Vec::new(),
+        }
+    }
+
+    pub fn get_joined_attribution(&self) -> Option<Attribution> {
+        (self.status == BlockStatus::Joined).then_some(self.attribution)
+    }
 }
 
 impl WithdrawalRequest {
@@ -117,6 +146,21 @@ impl Withdrawal {
         sequence < self.get_batch_count(stream) && self.request.time_ms.contains(&slice_ms)
     }
 
+    /// Whether the records leave their tap, unlike in a move that only reverses their direction.
+    pub fn leaves_tap(&self) -> bool {
+        self.destination
+            .is_none_or(|destination| destination.tap != self.request.tap)
+    }
+
+    /// Whether it removes records from `tap`, or adds some.
+    pub fn changes_tap(&self, tap: TapId) -> bool {
+        self.request.tap == tap || self.destination.is_some_and(|destination| destination.tap == tap)
+    }
+
+    pub(super) fn overlaps_time(&self, time_ms: &Range<u64>) -> bool {
+        self.request.time_ms.start < time_ms.end && time_ms.start < self.request.time_ms.end
+    }
+
     /// Whether `correction` removes this withdrawal's records from the retained results.
     pub fn is_applied_by(&self, correction: &Correction) -> bool {
         matches!(*correction.kind, CorrectionKind::Withdrawals)
@@ -140,7 +184,10 @@ impl Withdrawal {
 
     /// Returns the reason that a report version states.
     pub fn format_reason(&self) -> String {
-        super::reasons::format_withdrawal_reason(&self.request.reason)
+        match self.destination {
+            Some(_) => super::reasons::format_move_reason(&self.request.reason),
+            None => super::reasons::format_withdrawal_reason(&self.request.reason),
+        }
     }
 }
 
@@ -160,26 +207,62 @@ impl Withdrawals {
             .min()
     }
 
-    /// Returns the status of a block that is not late. A withdrawal removes it only if it `is_applied`.
-    pub(super) fn get_block_status(
+    /// Returns the trace of a block that is not late. An entry has an effect only if it `is_applied`.
+    pub(super) fn trace_block(
         &self,
-        stream: StreamId,
-        sequence: u64,
-        slice_ms: u64,
+        (stream, sequence, slice_ms): (StreamId, u64, u64),
+        applies_masks: bool,
         is_applied: impl Fn(&Withdrawal) -> bool,
-    ) -> BlockStatus {
+    ) -> BlockTrace {
+        let mut trace = BlockTrace::new(stream, BlockStatus::Joined);
+        let mut move_id = None;
         // The order matters: a masked block that a later withdrawal covers is withdrawn from the counts past retention.
-        let status = self.list_for_tap(stream.tap).find_map(|withdrawal| {
-            if withdrawal.has_block(stream, sequence, slice_ms) {
-                is_applied(withdrawal).then_some(BlockStatus::Withdrawn)
-            } else {
-                withdrawal
-                    .get_mask_ms()
-                    .contains(&slice_ms)
-                    .then_some(BlockStatus::Skipped)
+        for entry in &self.entries {
+            if entry.request.tap != trace.attribution.tap || move_id == Some(entry.request.id) {
+                continue;
             }
-        });
-        status.unwrap_or(BlockStatus::Joined)
+            // A moved block was saved before all later entries.
+            let is_covered = entry.has_block(stream, sequence, slice_ms)
+                || move_id.is_some() && entry.request.time_ms.contains(&slice_ms);
+            if !is_covered && applies_masks && entry.get_mask_ms().contains(&slice_ms) {
+                return BlockTrace::new(stream, BlockStatus::Skipped);
+            } else if is_covered && is_applied(entry) {
+                let Some(destination) = entry.destination else {
+                    trace.status = BlockStatus::Withdrawn;
+                    break;
+                };
+                trace.moves.push((entry.request.tap, destination.tap));
+                trace.attribution.tap = destination.tap;
+                trace.attribution.is_reversed ^= destination.is_reversed;
+                move_id = Some(entry.request.id);
+            }
+        }
+        trace
+    }
+
+    /// Returns how a block counts once all entries are applied, or `None` if it is withdrawn.
+    pub fn find_attribution(&self, stream: StreamId, sequence: u64, slice_ms: u64) -> Option<Attribution> {
+        (self.trace_block((stream, sequence, slice_ms), false, |_| true)).get_joined_attribution()
+    }
+
+    /// Returns the moves through which records can have reached `tap`, newest first.
+    pub fn list_incoming_moves(&self, tap: TapId) -> Vec<&Withdrawal> {
+        let mut moves = Vec::<&Withdrawal>::new();
+        for entry in self.entries.iter().rev() {
+            if let Some(destination) = entry.destination
+                && (destination.tap == tap
+                    || (moves.iter())
+                        .any(|next| next.request.tap == destination.tap && next.overlaps_time(&entry.request.time_ms)))
+            {
+                moves.push(entry);
+            }
+        }
+        moves
+    }
+
+    /// Whether a move has taken records of `time_ms` that `tap` had.
+    pub fn has_outgoing_move(&self, tap: TapId, time_ms: &Range<u64>) -> bool {
+        (self.list_for_tap(tap)).any(|entry| entry.destination.is_some() && entry.overlaps_time(time_ms))
     }
 
     /// Divides `sequences` of `stream` at the end of the batches of each withdrawal.
@@ -232,6 +315,7 @@ mod tests {
             pending_ms: 0..0,
             removed_refilled_ms: SequenceSet::default(),
             loss_count: 0,
+            destination: None,
         }
     }
 
@@ -250,8 +334,13 @@ mod tests {
             (0, 0, 0, 0, Joined),
             (0, 0, 0, 3, Joined),
         ] {
-            let actual =
-                withdrawals.get_block_status(StreamId { tap, epoch }, sequence, interval * INTERVAL_MS, |_| true);
+            let actual = withdrawals
+                .trace_block(
+                    (StreamId { tap, epoch }, sequence, interval * INTERVAL_MS),
+                    true,
+                    |_| true,
+                )
+                .status;
             assert_eq!(
                 actual, expected,
                 "tap {tap}, epoch {epoch}, sequence {sequence}, interval {interval}"
@@ -268,8 +357,13 @@ mod tests {
             total_count: 2,
             entries,
         };
-        let list_statuses =
-            |slice_ms| [4, 5, 9].map(|index| withdrawals.get_block_status(STREAM, index, slice_ms, |_| true));
+        let list_statuses = |slice_ms| {
+            [4, 5, 9].map(|index| {
+                withdrawals
+                    .trace_block((STREAM, index, slice_ms), true, |_| true)
+                    .status
+            })
+        };
         assert_eq!(list_statuses(2 * INTERVAL_MS - SLICE_MS), [Withdrawn, Skipped, Skipped]);
         assert_eq!(list_statuses(2 * INTERVAL_MS), [Withdrawn, Withdrawn, Joined]);
         assert_eq!(withdrawals.divide_sequences(STREAM, 2..12), [2..5, 5..9, 9..12]);

@@ -8,8 +8,8 @@ use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
 use crate::effect::Effect;
 use crate::streams::{StreamKind, StreamStatus};
 use crate::{ClusterState, Rejection};
-use splitpath_record::SequenceSet;
 use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::{Attribution, SequenceSet};
 use std::ops::Range;
 
 /// Bounds the Raft state. A withdrawal leaves it once its time has left retention.
@@ -23,7 +23,7 @@ impl ProcessingState {
             .withdrawals
             .entries
             .iter_mut()
-            .filter(|withdrawal| !withdrawal.pending_ms.is_empty())
+            .filter(|withdrawal| !withdrawal.pending_ms.is_empty() && withdrawal.destination.is_none())
         {
             if floor_ms > withdrawal.floor_ms.max(withdrawal.request.time_ms.start) {
                 (withdrawal.floor_ms, withdrawal.is_mask_pending) = (floor_ms, true);
@@ -36,6 +36,7 @@ impl ProcessingState {
 fn remove_expired_withdrawals(state: &mut ClusterState) {
     let recomputable_from_ms = get_recomputable_from_ms(state);
     let mut entries = std::mem::take(&mut state.processing.withdrawals.entries);
+    let mut kept_moves = Vec::new();
     entries.retain(|withdrawal| {
         let Range { start, end } = withdrawal.request.time_ms;
         let overlaps_time = |late: &LateBlocks| late.slices_ms.start < end && start < late.slices_ms.end;
@@ -57,16 +58,25 @@ fn remove_expired_withdrawals(state: &mut ClusterState) {
             });
         let is_needed = withdrawal.is_mask_pending
             || withdrawal.request.time_ms.end > recomputable_from_ms
-            || has_uncounted_batches;
+            || has_uncounted_batches
+            || (kept_moves.iter())
+                .any(|(tap, time_ms)| *tap == withdrawal.request.tap && withdrawal.overlaps_time(time_ms));
         if !is_needed {
             state.processing.losses.add_expired_withdrawal(withdrawal);
+        } else if let Some(destination) = withdrawal.destination {
+            kept_moves.push((destination.tap, start..end));
         }
         is_needed
     });
     state.processing.withdrawals.entries = entries;
 }
 
-pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalCommand) -> Result<(), Rejection> {
+/// Adds a withdrawal or, with a `destination`, one direction of a move.
+pub(super) fn withdraw_records(
+    state: &mut ClusterState,
+    command: WithdrawalCommand,
+    destination: Option<Attribution>,
+) -> Result<(), Rejection> {
     let WithdrawalCommand {
         request,
         withdrawal_index,
@@ -107,7 +117,11 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         true => ledger.refilled_ms.intersection(&request.time_ms.clone().into()),
         false => SequenceSet::default(),
     };
-    if Effect::LedgerLosses.applies_at(state.cluster_version) {
+    let leaves_tap = destination.is_none_or(|destination| destination.tap != request.tap);
+    if !leaves_tap {
+        // The files stay sent, but the cached digests of their records are out of date.
+        ledger.add_withdrawal(0..0, u64::MAX);
+    } else if Effect::LedgerLosses.applies_at(state.cluster_version) {
         ledger.add_withdrawal(request.time_ms.clone(), live_from_ms);
     } else {
         ledger.withdrawals_ms.push(request.time_ms.clone());
@@ -142,7 +156,8 @@ pub(super) fn withdraw_records(state: &mut ClusterState, command: WithdrawalComm
         is_mask_pending: start < floor_ms,
         pending_ms: start.max(processing.live.get_floor().0)..end.min(processing.counted_until_ms),
         removed_refilled_ms,
-        loss_count: match Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
+        destination,
+        loss_count: match leaves_tap && Effect::CancellableWithdrawals.applies_at(state.cluster_version) {
             true => processing.losses.count_liftable(tap_id, start..end),
             false => 0,
         },
@@ -166,6 +181,11 @@ pub(super) fn cancel_withdrawals(state: &mut ClusterState, correction: &Correcti
             false => !entry.pending_ms.is_empty(),
         }
     }));
+    if cancelled.iter().any(|entry| entry.destination.is_some()) {
+        return Err(Rejection::Invalid(
+            "a move cannot be cancelled; undo it with another `splitpath records move`".into(),
+        ));
+    }
     for withdrawal in cancelled.iter().rev() {
         let WithdrawalRequest { tap, time_ms, .. } = &withdrawal.request;
         let is_unapplied = withdrawal.get_mask_ms().is_empty()
@@ -173,11 +193,12 @@ pub(super) fn cancel_withdrawals(state: &mut ClusterState, correction: &Correcti
         if Effect::CancellableWithdrawals.applies_at(state.cluster_version)
             && processing
                 .withdrawals
-                .list_for_tap(*tap)
-                .any(|later| later.index > withdrawal.index)
+                .entries
+                .iter()
+                .any(|later| later.index > withdrawal.index && later.changes_tap(*tap))
         {
             return Err(Rejection::Invalid(
-                "further records of the tap were withdrawn since; send the records again instead".into(),
+                "further records of the tap were withdrawn or moved since; send the records again instead".into(),
             ));
         }
         let has_new_live_stream = (state.streams.list_streams(*tap))

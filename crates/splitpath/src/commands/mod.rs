@@ -51,7 +51,7 @@ pub enum CliCommand {
     Taps(taps::Arguments),
     /// Cancel a running reclassification or withdrawal
     Corrections(corrections::Arguments),
-    /// Withdraw saved records
+    /// Withdraw saved records, or move them to another link
     Records(records::Arguments),
     /// Check, export, activate or reapply classification rules
     Rules(rules::Arguments),

@@ -7,7 +7,7 @@ use splitpath_record::time::{DAY_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{SequenceSet, StreamId, TapId};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
-    BlockSelection, BlockStatus, BlockStatuses, Correction, InputCounters, ReportedLoss,
+    BlockSelection, BlockStatus, BlockStatuses, BlockTrace, Correction, InputCounters, ReportedLoss,
 };
 use std::collections::BTreeMap;
 
@@ -59,20 +59,13 @@ impl Coordinator {
         });
         let mut indexes = indexes.buffered(CONCURRENT_INDEX_READ_COUNT);
         while let Some((parts, selection)) = indexes.next().await {
-            let tap = selection.stream.tap;
             let statuses = BlockStatuses::new(processing, Some(correction), selection.stream, selection.sequences);
             for (part, index) in parts {
                 for (slice_ms, extent) in index {
-                    let is_masked = processing
-                        .withdrawals
-                        .list_for_tap(tap)
+                    let traces = statuses.trace_blocks(&part, slice_ms);
+                    let is_masked = (processing.withdrawals.list_for_tap(traces[0].attribution.tap))
                         .any(|entry| entry.get_mask_ms().contains(&slice_ms));
-                    changes.add_extent(
-                        (slice_ms, tap),
-                        extent,
-                        statuses.get_statuses(&part, slice_ms),
-                        is_masked,
-                    );
+                    changes.add_extent(slice_ms, extent, traces, is_masked);
                 }
             }
         }
@@ -108,7 +101,8 @@ impl Coordinator {
             .filter(|entry| entry.loss_count > 0 && entry.is_applied_by(correction));
         let lifted_ms =
             SequenceSet::from_iter(lifting.clone().map(|entry| entry.pending_ms.clone())).align_ranges(INTERVAL_MS);
-        let taps = Vec::from_iter(lifting.map(|entry| entry.request.tap));
+        let moves = (lifting.clone()).flat_map(|entry| processing.withdrawals.list_incoming_moves(entry.request.tap));
+        let taps = Vec::from_iter(lifting.chain(moves).map(|entry| entry.request.tap));
         let mut kept = InputCounters::default();
         for (&stream, &batch_count) in &processing.planned_batch_counts {
             if !taps.contains(&stream.tap) {
@@ -123,8 +117,8 @@ impl Coordinator {
             };
             for (part, index) in self.fetch_divided_index(state, selection, u64::MAX).await {
                 for (slice_ms, extent) in index {
-                    if statuses.get_statuses(&part, slice_ms)[1] == BlockStatus::Joined {
-                        extent.add_counters_to(&mut kept, slice_ms, stream.tap);
+                    if let Some(attribution) = statuses.trace_blocks(&part, slice_ms)[1].get_joined_attribution() {
+                        extent.add_counters_to(&mut kept, slice_ms, attribution.tap);
                     }
                 }
             }
@@ -183,20 +177,25 @@ impl Coordinator {
 }
 
 impl ChangedInput {
-    fn add_extent(&mut self, key: (u64, TapId), extent: SliceExtent, [old, new]: [BlockStatus; 2], is_masked: bool) {
-        if (old == BlockStatus::Joined) != (new == BlockStatus::Joined) && extent.record_count > 0 {
-            *self.record_counts.entry(key.0).or_default() += extent.record_count;
+    fn add_extent(&mut self, slice_ms: u64, extent: SliceExtent, [old, mut new]: [BlockTrace; 2], is_masked: bool) {
+        if old.get_joined_attribution() != new.get_joined_attribution() && extent.record_count > 0 {
+            *self.record_counts.entry(slice_ms).or_default() += extent.record_count;
         }
-        let added = match (old, new) {
-            (BlockStatus::Skipped, BlockStatus::Joined) => extent,
-            (BlockStatus::Skipped, BlockStatus::Withdrawn) => extent.into_withdrawn(),
+        let key = (slice_ms, old.attribution.tap);
+        match (old.status, new.status) {
+            (BlockStatus::Skipped, BlockStatus::Joined | BlockStatus::Withdrawn) => {}
             // A mask moves the counters itself.
-            (BlockStatus::Joined, BlockStatus::Withdrawn) if !is_masked => {
+            (BlockStatus::Joined, BlockStatus::Withdrawn) if is_masked => return,
+            (BlockStatus::Joined, BlockStatus::Joined | BlockStatus::Withdrawn) if old != new => {
                 self.removed.entry(key).or_default().merge(extent.clone());
-                extent.into_withdrawn()
+                // The counters already have the earlier moves.
+                new.moves.drain(..old.moves.len());
             }
             _ => return,
-        };
-        self.added.entry(key).or_default().merge(added);
+        }
+        self.added
+            .entry(key)
+            .or_default()
+            .merge(extent.apply_trace(slice_ms, &new));
     }
 }

@@ -192,7 +192,7 @@ fn describe_reason(
     for withdrawal in withdrawals.filter(|entry| Some(get_distance(entry)) == min_distance) {
         push_unique(&mut reasons, &withdrawal.format_reason());
     }
-    let has_records = |extent: &SliceExtent| extent.record_count > 0 || extent.withdrawn.is_some();
+    let has_records = |extent: &SliceExtent| extent.record_count > 0 || extent.reassigned.is_some();
     if has_late_blocks && !changes.added.values().any(has_records) {
         reasons.push(MARKS_REASON.to_owned());
     } else if has_late_blocks && correction.is_expired() {

@@ -266,6 +266,7 @@ mod tests {
                 sequences: sequences.into(),
                 holder: 1,
                 other_zone_holder: None,
+                moved: None,
             }];
             let mut step = CorrectionStep {
                 unchanged: reads.clone(),

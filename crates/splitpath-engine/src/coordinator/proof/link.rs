@@ -1,7 +1,9 @@
 //! The proof of one link, with what has changed since its checkpoint. No I/O.
 
 use super::documents::StoredLink;
-use splitpath_proof::{BatchContext, Conditions, Finding, LinkProof, RangeHistory, UnprovenInput, unite_marks};
+use splitpath_proof::{
+    BatchContext, Conditions, Finding, LinkProof, MovedEvidence, RangeHistory, UnprovenInput, unite_marks,
+};
 use splitpath_record::time::DAY_MS;
 use splitpath_record::{Closure, CoverageEvidence, LinkExporters, SequenceSet, TapId};
 use splitpath_state::ClusterState;
@@ -39,6 +41,15 @@ pub(super) struct TrackedLink {
     /// The declarations of `result`, and the watermark up to which it holds. `None` after a change of the proof.
     validity: Option<(LinkExporters, u64)>,
     retirement_ms: Option<u64>,
+}
+
+pub(super) fn get_conditions<'a>(state: &ClusterState, tap: TapId, exporters: &'a LinkExporters) -> Conditions<'a> {
+    Conditions {
+        exporters,
+        watermark_ms: state.processing.live.ready_until_ms,
+        ranges_from_ms: state.proof.ranges_from_ms.get(&tap).copied().unwrap_or(0),
+        disabled_rules: &[],
+    }
 }
 
 impl TrackedLink {
@@ -82,6 +93,26 @@ impl TrackedLink {
         self.record_change();
     }
 
+    /// Notes that the link has followed the move `entry`, whose records have left it if it `is_source`.
+    pub fn record_move(&mut self, entry: &Withdrawal, is_source: bool) {
+        if is_source {
+            (self.current.proof).remove_moved_records(entry.index, entry.request.time_ms.clone(), &self.history);
+        }
+        self.current.withdrawal_count = entry.index + 1;
+        self.has_unsaved_withdrawal = self.has_evidence;
+        self.record_change();
+    }
+
+    pub fn import_evidence(&mut self, entry: &Withdrawal, moved: MovedEvidence) {
+        self.has_evidence |= !moved.is_empty();
+        let added = self
+            .current
+            .proof
+            .import_evidence(entry.index, moved, &mut self.history);
+        self.pending.merge_history(added);
+        self.record_move(entry, false);
+    }
+
     /// Follows the end of each withdrawal. One leaves `state` unconfirmed only by a cancellation, because the floor
     /// passes it only after a checkpoint.
     pub fn settle_withdrawals(&mut self, state: &ClusterState) {
@@ -119,12 +150,7 @@ impl TrackedLink {
         exporters: &LinkExporters,
         max_run_count: usize,
     ) {
-        let conditions = Conditions {
-            exporters,
-            watermark_ms: state.processing.live.ready_until_ms,
-            ranges_from_ms: state.proof.ranges_from_ms.get(&tap).copied().unwrap_or(0),
-            disabled_rules: &[],
-        };
+        let conditions = get_conditions(state, tap, exporters);
         self.pending.join_parts();
         self.history.join_parts();
         self.has_evidence = true;

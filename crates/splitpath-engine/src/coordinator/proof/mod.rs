@@ -4,6 +4,7 @@
 
 mod documents;
 mod link;
+mod moves;
 mod reader;
 mod tracker;
 

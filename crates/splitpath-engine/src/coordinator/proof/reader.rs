@@ -2,13 +2,16 @@
 
 use super::documents::{get_max_pending_range_count, read_ranges};
 use super::link::TrackedLink;
+use super::moves::list_next_move;
 use super::tracker::ProofTracker;
 use crate::coordinator::Coordinator;
+use crate::services::Services;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use splitpath_proof::BatchContext;
 use splitpath_record::{Closure, CoverageEvidence, SequenceSet, StreamId, TapId};
 use splitpath_state::ClusterState;
+use splitpath_state::processing::Withdrawal;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,6 +26,8 @@ struct LinkReader<'a> {
     link: &'a mut TrackedLink,
     /// The batches of each stream that are still to be read.
     unread: BTreeMap<StreamId, Range<u64>>,
+    /// The link stops before its first move from this index on, which needs the other link too.
+    move_index: u64,
     /// Shared by all links.
     pending_count: &'a AtomicUsize,
 }
@@ -35,6 +40,25 @@ impl Coordinator {
         state: &ClusterState,
         batch_counts: &BTreeMap<StreamId, u64>,
     ) -> Result<bool> {
+        loop {
+            let entries = list_next_move(state, tracker.move_count);
+            if !self.read_links(tracker, state, batch_counts, &entries).await? {
+                return Ok(false);
+            } else if entries.is_empty() {
+                return Ok(true);
+            }
+            tracker.transfer_evidence(&self.services, state, &entries).await?;
+        }
+    }
+
+    /// Like `read_evidence`, up to the move of `entries`. It includes the batches of that move.
+    async fn read_links(
+        &self,
+        tracker: &mut ProofTracker,
+        state: &ClusterState,
+        batch_counts: &BTreeMap<StreamId, u64>,
+        entries: &[&Withdrawal],
+    ) -> Result<bool> {
         (tracker.batch_counts).retain(|stream, _| state.streams.streams.contains_key(stream));
         for &tap in state.streams.taps.keys() {
             tracker.links.entry(tap).or_default();
@@ -43,7 +67,8 @@ impl Coordinator {
         let mut readers = Vec::new();
         for (&tap, link) in &mut tracker.links {
             let unread = state.streams.list_streams(tap).map(|(id, stream)| {
-                let mut requested_count = batch_counts.get(&id).copied().unwrap_or(0);
+                let moved_counts = entries.iter().map(|entry| state.count_moved_batches(entry, id));
+                let mut requested_count = moved_counts.fold(batch_counts.get(&id).copied().unwrap_or(0), u64::max);
                 if stream.has_known_end() {
                     requested_count = requested_count.min(stream.saved_prefix.batch_count);
                 }
@@ -59,6 +84,7 @@ impl Coordinator {
                 tap,
                 link,
                 unread: unread.filter(|(_, sequences)| !sequences.is_empty()).collect(),
+                move_index: tracker.move_count,
                 pending_count,
             };
             readers.push(reader.read_link());
@@ -82,17 +108,32 @@ impl LinkReader<'_> {
         let state = self.state;
         self.link.settle_withdrawals(state);
         let withdrawal_count = self.link.current.withdrawal_count;
-        let withdrawals = state.processing.withdrawals.list_for_tap(self.tap);
-        let mut withdrawals = Vec::from_iter(withdrawals.filter(|entry| entry.index >= withdrawal_count).map(Some));
+        let entries = state.processing.withdrawals.entries.iter().filter(|entry| {
+            let first_index = if entry.destination.is_some() {
+                self.move_index
+            } else {
+                withdrawal_count
+            };
+            entry.changes_tap(self.tap) && entry.leaves_tap() && entry.index >= first_index
+        });
+        let mut withdrawals = Vec::from_iter(entries.map(Some));
         withdrawals.push(None);
         for withdrawal in withdrawals {
             for stream in Vec::from_iter(self.unread.keys().copied()) {
-                let max_count = withdrawal.map_or(u64::MAX, |withdrawal| withdrawal.get_batch_count(stream));
+                // The batches of a destination precede its own next entry, and have no order with the move.
+                let own_entry = withdrawal.and_then(|withdrawal| {
+                    let mut own_entries = state.processing.withdrawals.list_for_tap(self.tap);
+                    own_entries.find(|entry| entry.index >= withdrawal.index && entry.leaves_tap())
+                });
+                let max_count = own_entry.map_or(u64::MAX, |entry| entry.get_batch_count(stream));
                 if !self.read_stream(stream, max_count).await? {
                     return Ok((false, self.unread));
                 }
             }
             if let Some(withdrawal) = withdrawal {
+                if withdrawal.destination.is_some() {
+                    return Ok((true, self.unread));
+                }
                 let export_time_ms = self
                     .link
                     .current
@@ -168,8 +209,8 @@ impl LinkReader<'_> {
         let export_time_ms = self.link.current.proof.list_overlapped_times(evidence);
         self.load_history(&export_time_ms).await?;
         let withdrawals = &self.state.processing.withdrawals;
-        let next_withdrawal =
-            (withdrawals.list_for_tap(self.tap)).find(|entry| sequence < entry.get_batch_count(stream));
+        let next_withdrawal = (withdrawals.list_for_tap(self.tap))
+            .find(|entry| entry.leaves_tap() && sequence < entry.get_batch_count(stream));
         let saved_watermark_ms = self.state.streams.streams[&stream].saved_prefix.watermark_ms;
         let context = BatchContext {
             withdrawal_count: next_withdrawal.map_or(u64::MAX, |entry| entry.index),
@@ -182,13 +223,27 @@ impl LinkReader<'_> {
     }
 
     async fn load_history(&mut self, export_time_ms: &SequenceSet) -> Result<()> {
-        for day_ms in self.link.list_missing_days(export_time_ms) {
-            let services = &self.coordinator.services;
-            self.link
-                .history
-                .merge_history(read_ranges(services, self.state, self.tap, day_ms).await?);
-            self.link.loaded_days_ms.insert(day_ms);
-        }
-        Ok(())
+        load_history(
+            &self.coordinator.services,
+            self.state,
+            (self.tap, self.link),
+            export_time_ms,
+        )
+        .await
     }
+}
+
+/// Adds the stored ranges of `export_time_ms` to the history of `link`.
+pub(super) async fn load_history(
+    services: &Services,
+    state: &ClusterState,
+    (tap, link): (TapId, &mut TrackedLink),
+    export_time_ms: &SequenceSet,
+) -> Result<()> {
+    for day_ms in link.list_missing_days(export_time_ms) {
+        link.history
+            .merge_history(read_ranges(services, state, tap, day_ms).await?);
+        link.loaded_days_ms.insert(day_ms);
+    }
+    Ok(())
 }

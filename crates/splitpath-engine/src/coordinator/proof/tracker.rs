@@ -75,6 +75,8 @@ pub(super) struct ProofTracker {
     /// The batches that `links` have.
     pub batch_counts: BTreeMap<StreamId, u64>,
     pub links: BTreeMap<TapId, TrackedLink>,
+    /// `links` have the moves before this index of the withdrawals.
+    pub move_count: u64,
     /// Whether a closed hour waits for the next checkpoint to change its marks.
     pub has_stale_marks: bool,
     /// The version of the link settings at the last checkpoint, or at the last round that changed no marks.
@@ -101,6 +103,7 @@ impl ProofTracker {
             checkpoint_number: state.proof.checkpoint_number,
             batch_counts: state.proof.batch_counts.clone(),
             links,
+            move_count: state.proof.move_count,
             has_stale_marks: false,
             links_version: 0,
             saved_at: Instant::now(),
@@ -195,6 +198,7 @@ impl ProofTracker {
         self.is_throttled = false;
         if is_unsaved && (is_requested || is_declared)
             || has_ended_stream
+            || self.move_count != state.proof.move_count
             || self.links.values().any(|link| link.has_unsaved_withdrawal)
         {
             Some(now)
@@ -235,6 +239,7 @@ impl ProofTracker {
         batch_counts.retain(|stream, count| state.proof.batch_counts.get(stream) != Some(count));
         Ok(ProofCommand::SaveCheckpoint(ProofCheckpoint {
             number,
+            move_count: self.move_count,
             batch_counts,
             documents: days.chain((!links.is_empty()).then_some(links_document)).collect(),
             links: links.into_keys().collect(),

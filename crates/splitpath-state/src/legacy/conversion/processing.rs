@@ -157,6 +157,7 @@ impl From<StepV1> for PlanStep {
             sequences,
             holder,
             other_zone_holder: None,
+            moved: None,
         };
         let boundary = match boundary {
             BoundaryV1::None => StepBoundary::None,
