@@ -1,7 +1,9 @@
 //! A run of records together with where an exporter saw them.
 
+use crate::link::row_group::{RowBits, RowGroup, collect_row_bits};
 use crate::observation::RouterPath;
 use crate::{ExportDomain, Observation};
+use fearless_simd::{Level, dispatch};
 use splitpath_record::{Address, ExportStream, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
 
 /// Sums over the records of a run, which several statistics need.
@@ -10,19 +12,19 @@ pub(crate) struct RunSummary {
     pub min_start_ms: u64,
     pub max_end_ms: u64,
     pub byte_count: u128,
+    pub row_bits: RowBits,
 }
 
 impl RunSummary {
     fn from_run(RecordRun { columns, rows, .. }: RecordRun) -> Self {
-        let empty = Self {
-            min_start_ms: u64::MAX,
-            max_end_ms: 0,
-            byte_count: 0,
-        };
-        rows.iter().fold(empty, |summary, row| Self {
-            min_start_ms: summary.min_start_ms.min(columns.start_ms[row.index()]),
-            max_end_ms: summary.max_end_ms.max(columns.end_ms[row.index()]),
-            byte_count: summary.byte_count + u128::from(columns.byte_counts[row.index()]),
+        dispatch!(Level::new(), simd => {
+            let group = RowGroup::from_rows(simd, columns, collect_row_bits(rows));
+            Self {
+                min_start_ms: group.time_ms.start,
+                max_end_ms: group.time_ms.end,
+                byte_count: group.byte_count,
+                row_bits: group.bits,
+            }
         })
     }
 }

@@ -3,8 +3,11 @@
 use crate::element::Target;
 use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
 use bytemuck::must_cast;
+use fearless_simd::{Simd, SimdBase, mask64x8};
 use serde::{Deserialize, Serialize};
-use splitpath_record::Address;
+use splitpath_record::column_lanes::load_pairs;
+use splitpath_record::lanes::LANE_COUNT;
+use splitpath_record::{Address, ROW_CAPACITY};
 use wide::i32x4;
 
 /// The two high bits of element 89 (forwardingStatus, RFC 7270 section 4.12).
@@ -156,6 +159,17 @@ impl RouterPath {
     #[inline(always)]
     pub fn is_dropped(self) -> bool {
         self.0[0] & IS_DROPPED != 0
+    }
+
+    /// Returns the lanes of the group `group_index` of `paths` that equal `self`.
+    #[inline(always)]
+    pub fn find_equal_lanes<S: Simd>(self, simd: S, paths: &[Self; ROW_CAPACITY], group_index: usize) -> mask64x8<S> {
+        let mut pairs = [[0; 2]; LANE_COUNT];
+        for (pair, path) in pairs.iter_mut().zip(&paths.as_chunks::<LANE_COUNT>().0[group_index]) {
+            *pair = path.0;
+        }
+        let [ingress_words, egress_words] = load_pairs(simd, pairs);
+        ingress_words.simd_eq(self.0[0]) & egress_words.simd_eq(self.0[1])
     }
 
     /// Only the high bits of the result are well mixed.

@@ -1,6 +1,6 @@
 //! Records in columns, as a decoder hands them to a batch.
 
-use crate::{Address, Attributes, AttributesKey, Direction, Endpoint, Record, Role};
+use crate::{Address, AttributesKey, Direction, Endpoint, Record, Role};
 
 /// The columns of this many rows stay in the L1 cache.
 pub const ROW_CAPACITY: usize = 128;
@@ -227,20 +227,15 @@ impl<'a> RecordRun<'a> {
         }
     }
 
-    /// Like `AttributesKey::pack_record`.
+    /// Returns the key of attributes that have only the texts of the row `index`, if they fit in it.
     #[inline(always)]
-    pub(crate) fn pack_attributes(&self, row: SelectedRow) -> Option<AttributesKey> {
-        let record = Self { text: &[], ..*self }.get_record(row);
-        if self.text.is_empty() {
-            return AttributesKey::pack_record(&record);
-        }
-        if self.columns.content_types[row.index()].length > 0 {
+    pub(crate) fn pack_texts(&self, index: usize) -> Option<AttributesKey> {
+        if self.columns.content_types[index].length > 0 {
             return None;
         }
-        let [protocol, tcp_flags, enumerations] = Attributes::pack_scalars(&record);
-        let TextSpan { offset, length } = self.columns.app_protocols[row.index()];
+        let TextSpan { offset, length } = self.columns.app_protocols[index];
         let prefix = self.text.get(offset as usize..offset as usize + 4)?.try_into().ok()?;
-        AttributesKey::pack_prefix([protocol, tcp_flags, enumerations, length.try_into().ok()?], prefix)
+        AttributesKey::pack_prefix([0, 0, 0, length.try_into().ok()?], prefix)
     }
 
     #[inline(always)]
@@ -248,6 +243,23 @@ impl<'a> RecordRun<'a> {
         match self.text {
             [] => &[],
             text => &text[offset as usize..offset as usize + length as usize],
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn count_text_bytes(&self) -> usize {
+        let RecordColumns {
+            app_protocols,
+            server_names,
+            content_types,
+            ..
+        } = self.columns;
+        let count_row_bytes = |index: usize| {
+            (app_protocols[index].length + server_names[index].length + content_types[index].length) as usize
+        };
+        match self.text {
+            [] => 0,
+            _ => self.rows.iter().map(|row| count_row_bytes(row.index())).sum(),
         }
     }
 

@@ -29,6 +29,13 @@ impl MinuteBytes {
         }
     }
 
+    /// Adds bytes that are already divided between the block's first two minutes.
+    pub(crate) fn add_sums(&mut self, direction: Direction, byte_counts: [u64; 2]) {
+        for (minute, byte_count) in self.0.iter_mut().zip(byte_counts) {
+            minute[direction as usize] += u128::from(byte_count);
+        }
+    }
+
     /// Rounds like `Record::cut_at_intervals`.
     #[inline(never)]
     fn divide_piece(&mut self, direction: Direction, offset_ms: u64, duration_ms: u64, byte_count: u64) {

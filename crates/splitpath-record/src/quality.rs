@@ -14,9 +14,9 @@ pub const MAX_LOSS_DURATION_MS: u64 = 366 * DAY_MS;
 /// Further ranges of one batch are merged with the last one.
 const MAX_BATCH_RANGE_COUNT: usize = 1 << 14;
 /// Smaller records are not checked against the upper bounds, so that the check costs two comparisons per record.
-const MIN_OVERSIZED_BYTES: u64 = 1 << 24;
+pub(crate) const MIN_OVERSIZED_BYTES: u64 = 1 << 24;
 /// An IPv4 header.
-const MIN_PACKET_BYTES: u64 = 20;
+pub(crate) const MIN_PACKET_BYTES: u64 = 20;
 /// Twice the largest packet that segmentation offload presents to a probe (Linux BIG TCP).
 const MAX_PACKET_BYTES: u128 = 1 << 20;
 /// 10 Tbit/s, several times the fastest Ethernet port.

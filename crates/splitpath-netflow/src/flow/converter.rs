@@ -13,11 +13,12 @@ use crate::counters::{CounterKind, CounterLayout};
 use crate::element::Target;
 use crate::evidence::{ApplicationNames, read_evidence};
 use crate::interim::InterimTable;
+use crate::link::row_group::RowBits;
 use crate::message::ExportTime;
 use crate::observation::{apply_dropped_bytes, read_paths, read_reverse_paths};
 use crate::profile::ExporterProfile;
 use crate::session_table::SessionIdentity;
-use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader};
+use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader, collect_bits};
 use crate::warning::Warning;
 use crate::{Defect, DefectKind, ExportedRun, ExporterOptions, Output};
 use anyhow::{Result, anyhow};
@@ -188,13 +189,10 @@ impl FlowConverter<'_, '_> {
             apply_dropped_bytes(chunk, &mut columns.paths, &mut columns.records.is_estimate);
         }
 
-        let mut selection = RowSelection::default();
-        select_halves(chunk, is_two_way, &columns.records, &mut selection);
-        if let non_ip_bits @ 1.. = find_non_ip_rows(chunk) {
-            selection.retain_rows(|row| non_ip_bits >> (row.index() % CHUNK_ROW_COUNT) & 1 == 0);
-        }
+        let mut selected_bits =
+            find_halves(chunk, is_two_way, &columns.records) & !to_both_halves(find_non_ip_rows(chunk));
         if !columns.rejections.0.is_empty() {
-            selection.retain_rows(|row| !columns.rejections.0.contains_key(&(row.index() % CHUNK_ROW_COUNT)));
+            selected_bits &= !to_both_halves(columns.rejections.0.keys().map(|index| 1 << index).sum());
             self.report_rejections(chunk, scales, half_offsets, has_paths, columns)?;
         }
         let rules = InterimRules {
@@ -217,7 +215,7 @@ impl FlowConverter<'_, '_> {
         lookups.convert_to_deltas(
             &rules,
             chunk,
-            selection.as_slice(),
+            selected_bits,
             columns,
             self.destination.interim_table,
             self.profile,
@@ -228,6 +226,8 @@ impl FlowConverter<'_, '_> {
                 self.destination.assume_at(value, time.unix_ms, time_ms);
             }
         }
+        let mut selection = RowSelection::default();
+        list_halves(chunk, selected_bits, &mut selection);
         if columns.has_totals {
             let is_from_file = is_collected || self.destination.exporter.is_none();
             let records = &columns.records;
@@ -432,9 +432,26 @@ fn has_traffic(records: &RecordColumns, index: usize) -> bool {
     records.byte_counts[index] | records.packet_counts[index] != 0
 }
 
-/// Lists the halves in input order. In a two-way row, a half without bytes and packets does not exist.
 #[inline(always)]
-fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, selection: &mut RowSelection) {
+fn to_both_halves(row_bits: u64) -> RowBits {
+    RowBits::from(row_bits) | RowBits::from(row_bits) << CHUNK_ROW_COUNT
+}
+
+/// In a two-way row, a half without bytes and packets does not exist.
+#[inline(always)]
+fn find_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns) -> RowBits {
+    if !is_two_way {
+        return chunk.get_row_bits().into();
+    }
+    let forward_bits = collect_bits(|index| has_traffic(records, index));
+    let reverse_bits = collect_bits(|index| has_traffic(records, CHUNK_ROW_COUNT + index));
+    (RowBits::from(forward_bits) | RowBits::from(reverse_bits) << CHUNK_ROW_COUNT)
+        & to_both_halves(chunk.get_row_bits())
+}
+
+/// Lists the halves of `selected_bits` in input order.
+#[inline(always)]
+fn list_halves(chunk: &RowChunk, selected_bits: RowBits, selection: &mut RowSelection) {
     let codes = chunk.read_codes(Target::Direction, u8::MAX);
     let select_half = |index: usize, half: usize| {
         let code = codes[index] ^ half as u8;
@@ -445,7 +462,7 @@ fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, se
         );
         SelectedRow::new(half * CHUNK_ROW_COUNT + index, direction)
     };
-    if !is_two_way {
+    if selected_bits == chunk.get_row_bits().into() {
         return selection.set_rows(
             (0..CHUNK_ROW_COUNT).map(|index| select_half(index, 0)),
             chunk.row_count(),
@@ -455,9 +472,11 @@ fn select_halves(chunk: &RowChunk, is_two_way: bool, records: &RecordColumns, se
     for (index, halves) in halves.iter_mut().enumerate() {
         *halves = [select_half(index, 0), select_half(index, 1)];
     }
-    for (index, &[forward, reverse]) in halves[..chunk.row_count()].iter().enumerate() {
-        selection.push_if(has_traffic(records, index), forward);
-        selection.push_if(has_traffic(records, CHUNK_ROW_COUNT + index), reverse);
+    let [mut forward_bits, mut reverse_bits] = [selected_bits as u64, (selected_bits >> CHUNK_ROW_COUNT) as u64];
+    for &[forward, reverse] in &halves[..chunk.row_count()] {
+        selection.push_if(forward_bits & 1 != 0, forward);
+        selection.push_if(reverse_bits & 1 != 0, reverse);
+        (forward_bits, reverse_bits) = (forward_bits >> 1, reverse_bits >> 1);
     }
 }
 

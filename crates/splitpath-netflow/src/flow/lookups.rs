@@ -9,9 +9,10 @@ use crate::continuation::{HalfLookup, InterimRules, may_be_interim, may_leave_op
 use crate::counters::CounterKind;
 use crate::element::Target;
 use crate::interim::{DirectedKey, InterimTable, encode_directed_key};
+use crate::link::row_group::{RowBits, has_row, visit_rows};
 use crate::profile::ExporterProfile;
 use crate::values::{CHUNK_ROW_COUNT, RowChunk, collect_bits};
-use splitpath_record::{ROW_CAPACITY, Record, RecordColumns, RecordRun, RowSelection, SelectedRow};
+use splitpath_record::{Direction, ROW_CAPACITY, Record, RecordColumns, RecordRun, RowSelection, SelectedRow};
 
 /// Scratch space for one chunk.
 pub(super) struct HalfLookups {
@@ -45,19 +46,19 @@ fn get_record_without_evidence(columns: &RecordColumns, row: SelectedRow) -> Rec
 }
 
 impl HalfLookups {
-    /// Removes from each of `rows` what earlier records of its half already stated.
+    /// Removes from each half of `selected_bits` what earlier records of its half already stated.
     #[inline(always)]
     pub fn convert_to_deltas(
         &mut self,
         rules: &InterimRules,
         chunk: &RowChunk,
-        rows: &[SelectedRow],
+        selected_bits: RowBits,
         columns: &mut FlowColumns,
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
     ) {
         self.end_reasons = chunk.read_codes(Target::EndReason, 0);
-        let row_bits = u64::MAX.unbounded_shr(u64::BITS - chunk.row_count() as u32);
+        let row_bits = chunk.get_row_bits();
         let open_bits = collect_bits(|index| may_leave_open(self.end_reasons[index])) & row_bits;
         let filter = rules.create_filter(
             table,
@@ -72,7 +73,7 @@ impl HalfLookups {
             self.tracked_bits = row_bits;
         }
         if self.tracked_bits != 0 {
-            self.convert_tracked_rows(rules, chunk, rows, columns, table, profile);
+            self.convert_tracked_rows(rules, chunk, selected_bits, columns, table, profile);
         }
     }
 
@@ -81,7 +82,7 @@ impl HalfLookups {
         &mut self,
         rules: &InterimRules,
         chunk: &RowChunk,
-        rows: &[SelectedRow],
+        selected_bits: RowBits,
         columns: &mut FlowColumns,
         table: &mut InterimTable,
         profile: &mut ExporterProfile,
@@ -89,13 +90,16 @@ impl HalfLookups {
         let records = &mut columns.records;
         let end_reasons = &self.end_reasons;
         let mut selection = RowSelection::default();
-        for &row in rows {
-            selection.push_if(self.tracked_bits >> (row.index() % CHUNK_ROW_COUNT) & 1 != 0, row);
-        }
-        selection.retain_rows(|row| {
-            let index = row.index() % CHUNK_ROW_COUNT;
-            may_be_interim(&get_record_without_evidence(records, row), end_reasons[index])
-                | (columns.counter_kinds[index] != CounterKind::Delta)
+        let selected_bits = selected_bits.to_le_bytes();
+        visit_rows(self.tracked_bits.into(), |index| {
+            for half_index in [index, CHUNK_ROW_COUNT + index]
+                .into_iter()
+                .filter(|&half| has_row(&selected_bits, half))
+            {
+                let row = SelectedRow::new(half_index, Direction::Unknown);
+                let is_interim = may_be_interim(&get_record_without_evidence(records, row), end_reasons[index]);
+                selection.push_if(is_interim | (columns.counter_kinds[index] != CounterKind::Delta), row);
+            }
         });
         let rows = selection.as_slice();
         if rows.is_empty() {

@@ -16,7 +16,7 @@ mod missing_files;
 mod pair_state;
 mod record_signature;
 mod routes;
-mod row_group;
+pub(crate) mod row_group;
 mod selector;
 mod subscriber_prefixes;
 

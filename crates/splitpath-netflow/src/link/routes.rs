@@ -4,7 +4,6 @@ use super::activity::ActivityTable;
 use super::copy_filter::Meter;
 use super::findings::RowClass;
 use super::mapping::LinkOptions;
-use super::row_group::RowBits;
 use crate::observation::RouterPath;
 use crate::{ExportedRun, Observation};
 use hashbrown::{DefaultHashBuilder, HashMap};
@@ -40,8 +39,6 @@ pub(super) struct Route {
     /// Why the mappings cannot be applied to them.
     pub rejection_cause: Option<&'static str>,
     pub byte_count: u128,
-    /// For IPv4 and IPv6, its rows in the run that is being selected. Otherwise 0.
-    pub row_bits: [RowBits; 2],
 }
 
 impl Route {

@@ -15,12 +15,29 @@ const MAX_PACKED_LENGTH: usize = 4;
 /// In the length byte, these separate the three kinds of key.
 const IS_PREFIX: u32 = 0x40 << 24;
 const IS_UNIQUE: u64 = 0x80 << 24;
+/// Spare bits of the scalars. With them, the records of one key also agree on `BlockWriter::count_inexact_bytes`.
+pub(super) const IS_ESTIMATE: u64 = 0x20 << 16;
+pub(super) const LACKS_PACKETS: u64 = 0x40 << 16;
 
 impl AttributesKey {
     /// Returns a key that no other call returns. The caller may use it for one combination of attributes.
     pub fn create_unique() -> Self {
         static KEY_COUNT: AtomicU64 = AtomicU64::new(0);
-        Self(KEY_COUNT.fetch_add(1, Ordering::Relaxed).rotate_left(32) | IS_UNIQUE)
+        // The count has 39 bits, and leaves those of the scalars clear.
+        let count = KEY_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self(count << 32 | count >> 32 << 24 | IS_UNIQUE)
+    }
+
+    /// Returns the key of attributes without text. `scalars` is the result of `Attributes::pack_scalars`.
+    #[inline(always)]
+    pub(crate) fn from_scalars(scalars: [u8; 3]) -> Self {
+        Self(u64::from(scalars[0]) | u64::from(scalars[1]) << 8 | u64::from(scalars[2]) << 16)
+    }
+
+    /// Returns the key of attributes that have the values of both. Each value must be the default in one of them.
+    #[inline(always)]
+    pub(crate) fn combine_with(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 
     /// Returns `None` unless the attributes of `record` fit in one word.

@@ -12,7 +12,6 @@ const MAX_KEY_COUNT: usize = 4096;
 struct LongKey {
     key: AttributesKey,
     hash: u64,
-    scalars: [u8; 3],
     /// `app_protocol` and `content_type`.
     texts: [Box<[u8]>; 2],
 }
@@ -31,27 +30,21 @@ impl LongKeyTable {
         // A cold closure is not inlined, and would force the caller's record from registers into memory.
         match key {
             Some(key) => key,
-            None => self.intern_attributes(
-                Attributes::pack_scalars(record),
-                record.app_protocol,
-                record.content_type,
-            ),
+            None => (self.intern_texts(record.app_protocol, record.content_type))
+                .combine_with(AttributesKey::from_scalars(Attributes::pack_scalars(record))),
         }
     }
 
+    /// Returns the key of attributes that have only these texts.
     #[cold]
     #[inline(never)]
-    fn intern_attributes(&mut self, scalars: [u8; 3], app_protocol: &[u8], content_type: &[u8]) -> AttributesKey {
+    pub fn intern_texts(&mut self, app_protocol: &[u8], content_type: &[u8]) -> AttributesKey {
         let texts = [app_protocol, content_type].map(|text| &text[..text.len().min(u8::MAX.into())]);
         let mut hasher = self.hasher.build_hasher();
         texts.into_iter().for_each(|text| hasher.write(text));
-        hasher.write_u32(u32::from_le_bytes([scalars[0], scalars[1], scalars[2], 0]));
         let hash = hasher.finish();
-        let is_match = |known: &LongKey| {
-            known.scalars == scalars
-                && is_same_text(&known.texts[0], texts[0])
-                && is_same_text(&known.texts[1], texts[1])
-        };
+        let is_match =
+            |known: &LongKey| is_same_text(&known.texts[0], texts[0]) && is_same_text(&known.texts[1], texts[1]);
         if let Some(known) = self.keys.find(hash, is_match) {
             return known.key;
         }
@@ -60,16 +53,8 @@ impl LongKeyTable {
         }
         let key = AttributesKey::create_unique();
         let texts = texts.map(Box::from);
-        self.keys.insert_unique(
-            hash,
-            LongKey {
-                key,
-                hash,
-                scalars,
-                texts,
-            },
-            |known| known.hash,
-        );
+        self.keys
+            .insert_unique(hash, LongKey { key, hash, texts }, |known| known.hash);
         key
     }
 }
