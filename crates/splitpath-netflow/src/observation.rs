@@ -3,12 +3,12 @@
 use crate::element::Target;
 use crate::values::{CHUNK_ROW_COUNT, ColumnValue, RowChunk};
 use bytemuck::must_cast;
-use fearless_simd::{Simd, SimdBase, mask64x8};
+use fearless_simd::prelude::*;
+use fearless_simd::{mask64x8, u32x16};
 use serde::{Deserialize, Serialize};
 use splitpath_record::column_lanes::load_pairs;
-use splitpath_record::lanes::LANE_COUNT;
-use splitpath_record::{Address, ROW_CAPACITY};
-use wide::i32x4;
+use splitpath_record::lanes::{LANE_COUNT, store_rows};
+use splitpath_record::{Address, ROW_CAPACITY, UNIT_ROW_COUNT};
 
 /// The two high bits of element 89 (forwardingStatus, RFC 7270 section 4.12).
 const DROPPED_STATUS: u8 = 2;
@@ -196,7 +196,7 @@ fn get_max_indexes(chunk: &RowChunk, target: Target) -> [u32; 2] {
 
 /// Sets the paths of the forward halves. Returns false, and sets nothing, if the template has no such fields.
 #[inline(always)]
-pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
+pub(crate) fn read_paths<S: Simd>(simd: S, chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     use Target::*;
     if ![
         IngressInterface,
@@ -220,27 +220,24 @@ pub(crate) fn read_paths(chunk: &RowChunk, paths: &mut [RouterPath]) -> bool {
     chunk.read_values(MeteringPoint, &mut metered_sides, |field| {
         field.to_integer().min(2) as u32
     });
-    for (index, paths) in paths[..chunk.get_padded_row_count()]
-        .as_chunks_mut()
-        .0
+    let groups = paths[..CHUNK_ROW_COUNT].as_chunks_mut::<UNIT_ROW_COUNT>().0;
+    for (index, paths) in groups[..chunk.row_count().div_ceil(UNIT_ROW_COUNT)]
         .iter_mut()
         .enumerate()
     {
-        let load_lanes = |column: &[u32; CHUNK_ROW_COUNT]| must_cast::<[u32; 4], i32x4>(column.as_chunks().0[index]);
-        let pack_flags = |side: usize| {
-            let is_metered = load_lanes(&metered_sides).simd_eq(i32x4::splat(side as i32));
-            let is_max = max_indexes[side].map(|max| load_lanes(&indexes[side]).simd_eq(i32x4::splat(max as i32)));
-            is_metered & i32x4::splat((IS_METERED >> 32) as i32)
-                | (is_max[0] | is_max[1]) & i32x4::splat((HAS_MAX_INDEX >> 32) as i32)
-                | i32x4::splat((HAS_INDEX >> 32) as i32 * i32::from(has_indexes[side]))
-        };
-        let rows = i32x4::transpose([
-            load_lanes(&indexes[0]),
-            pack_flags(0),
-            load_lanes(&indexes[1]),
-            pack_flags(1),
-        ]);
-        *paths = rows.map(|words| RouterPath(must_cast(words)));
+        let mut words = [u32x16::splat(simd, 0); 4];
+        let sides = u32x16::load_array(simd, metered_sides.as_chunks().0[index]);
+        for side in 0..2 {
+            let interfaces = u32x16::load_array(simd, indexes[side].as_chunks().0[index]);
+            let is_max = interfaces.simd_eq(max_indexes[side][0]) | interfaces.simd_eq(max_indexes[side][1]);
+            words[2 * side] = interfaces;
+            words[2 * side + 1] = sides.simd_eq(side as u32).to_vector().cast_unsigned() & (IS_METERED >> 32) as u32
+                | is_max.to_vector().cast_unsigned() & (HAS_MAX_INDEX >> 32) as u32
+                | ((HAS_INDEX >> 32) as u32 * u32::from(has_indexes[side]));
+        }
+        for (path, bytes) in paths.iter_mut().zip(store_rows(words)) {
+            *path = RouterPath(must_cast(bytes));
+        }
     }
     let paths = &mut paths[..chunk.get_padded_row_count()];
     let mut vlans = [0; CHUNK_ROW_COUNT];

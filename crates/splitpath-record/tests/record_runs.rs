@@ -77,7 +77,9 @@ fn run_gives_the_batch_of_its_single_records() {
         let [actual, expected] = builders
             .each_mut()
             .map(|builder| builder.finish(&SourceProgress::default()));
-        assert_eq!(actual.header, expected.header);
-        assert!(actual.payload == expected.payload);
+        for (actual, expected) in actual.header.blocks.iter().zip(&expected.header.blocks) {
+            assert_eq!(actual, expected);
+        }
+        assert!(actual.header == expected.header && actual.payload == expected.payload);
     }
 }

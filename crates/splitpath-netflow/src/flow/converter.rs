@@ -22,7 +22,7 @@ use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader, collect_bits};
 use crate::warning::Warning;
 use crate::{Defect, DefectKind, ExportedRun, ExporterOptions, Output};
 use anyhow::{Result, anyhow};
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, Simd, dispatch};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{
     Address, Assumption, DatedQuality, Direction, ExportStream, RecordColumns, RecordRun, RowSelection, SelectedRow,
@@ -105,13 +105,14 @@ impl FlowConverter<'_, '_> {
     pub fn convert_chunk(&mut self, reader: &mut SetReader, scales: &[Scale]) -> Result<()> {
         dispatch!(Level::new(), simd => reader.transpose_fields(simd));
         BUFFERS.with_borrow_mut(
-            |buffers| dispatch!(Level::new(), _ => self.convert_into(reader, scales, &mut buffers.0, &mut buffers.1)),
+            |buffers| dispatch!(Level::new(), simd => self.convert_into(simd, reader, scales, &mut buffers.0, &mut buffers.1)),
         )
     }
 
     #[inline(always)]
-    fn convert_into(
+    fn convert_into<S: Simd>(
         &mut self,
+        simd: S,
         reader: &mut SetReader,
         scales: &[Scale],
         columns: &mut FlowColumns,
@@ -175,7 +176,7 @@ impl FlowConverter<'_, '_> {
             *is_bypassed = code != 1;
         }
         let has_evidence = read_evidence(chunk, self.context.application_names, extra_text, &mut columns.records);
-        let has_paths = read_paths(chunk, &mut columns.paths);
+        let has_paths = read_paths(simd, chunk, &mut columns.paths);
         if is_two_way {
             columns.complete_reverse_halves(chunk, has_paths);
             if has_reverse_times(chunk) {

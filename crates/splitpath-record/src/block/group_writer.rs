@@ -1,9 +1,10 @@
-//! Sorts and pairs the staged records of a block, and separates those of hot keys.
+//! Pairs and sorts the staged records of a block, and separates those of hot keys.
 
 use super::layout::{EntryShape, IPV4_WORD_COUNT, IPV6_WORD_COUNT, PARTITION_BITS};
 use super::page_writer::{EntryRun, PackedPages, PageWriter, StagedSource};
 use super::pages::{PagesHeader, compute_seed_check};
 use super::pairing::{EntryOffsets, Pairing};
+use super::sorted_entries::{SortedEntries, get_partition};
 use super::staging::{SortItem, StagedRecords, StagedView};
 use crate::PARTITION_COUNT;
 use crate::time::INTERVAL_MS;
@@ -26,56 +27,18 @@ pub(super) struct StagedBlock<'a> {
     pub has_tags: bool,
 }
 
-/// The records of one address family, sorted by group.
-#[derive(Default)]
-struct SortedFamily {
-    items: Vec<SortItem>,
-    /// The index of each group's first item, and then the number of items.
-    starts: Vec<u32>,
-    /// A group with this many items is *heavy*. It is searched for hot keys.
-    heavy_item_count: usize,
-}
-
 /// Returns the number of a block's records from which a key or a partition is hot.
 fn get_hot_record_count() -> usize {
     (get_limits().hot_key_entry_count / 8).max(3)
 }
 
-impl SortedFamily {
-    #[inline(never)]
-    fn sort_items(&mut self, items: &[SortItem], group_shift: u32) {
-        let group_count = usize::from(PARTITION_COUNT) >> group_shift;
-        self.starts.clear();
-        self.starts.resize(group_count + 2, 0);
-        let starts = &mut self.starts[..];
-        for item in items {
-            starts[(item.get_partition() >> group_shift) + 2] += 1;
-        }
-        (2..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
-        self.items.resize(items.len(), SortItem::default());
-        let sorted = &mut self.items[..];
-        for &item in items {
-            let cursor = &mut starts[(item.get_partition() >> group_shift) + 1];
-            sorted[*cursor as usize] = item;
-            *cursor += 1;
-        }
-        self.heavy_item_count = items.len() / group_count + get_hot_record_count();
-    }
-
-    #[inline(always)]
-    fn get_indexes(&self, group_index: usize) -> std::ops::Range<usize> {
-        self.starts[group_index] as usize..self.starts[group_index + 1] as usize
-    }
-}
-
 /// Scratch space for all blocks of a tap.
 #[derive(Default)]
 pub(super) struct GroupWriter {
-    family: SortedFamily,
     pairing: Pairing,
-    /// The singles and the pairs of one family that have no hot key, and the first partition of each one's group.
-    entries: [Vec<EntryOffsets>; 2],
-    group_starts: [Vec<u16>; 2],
+    /// The singles and the pairs of one family.
+    sorted: [SortedEntries; 2],
+    hot_entries: Vec<EntryOffsets>,
     pages: PageWriter,
 }
 
@@ -110,62 +73,53 @@ impl GroupWriter {
         hot_partitions: &mut Vec<(u16, u32)>,
         packed: &mut PackedPages,
     ) {
-        const MAX_PREFETCHED_COUNT: usize = 128;
         if items.is_empty() {
             return;
         }
-        let (family, staged) = (&mut self.family, source.staged);
-        family.sort_items(items, group_shift);
-        self.entries.iter_mut().for_each(Vec::clear);
-        self.group_starts.iter_mut().for_each(Vec::clear);
+        let staged = source.staged;
+        for (sorted, entries) in self
+            .sorted
+            .iter_mut()
+            .zip(self.pairing.list_entries::<N>(items, staged))
+        {
+            sorted.sort_entries(entries, group_shift);
+        }
         let get_shape = |index: usize| EntryShape {
             is_ipv6: N != IPV4_WORD_COUNT,
             is_pair: index == 1,
         };
-        for group_index in 0..usize::from(PARTITION_COUNT) >> group_shift {
-            let indexes = family.get_indexes(group_index);
-            for item in family.items[family.get_indexes(group_index + 1)]
-                .iter()
-                .take(MAX_PREFETCHED_COUNT)
-            {
-                staged.prefetch_record::<N>(item.offset);
-            }
-            let is_heavy = indexes.len() >= family.heavy_item_count;
-            let mut items = &mut family.items[indexes];
+        let group_count = usize::from(PARTITION_COUNT) >> group_shift;
+        let heavy_record_count = items.len() / group_count + get_hot_record_count();
+        for group_index in 0..group_count {
+            let is_heavy = count_records(&self.sorted, group_index) >= heavy_record_count;
             // A block's only group has no others to exceed.
-            if is_heavy || group_shift == PARTITION_BITS {
-                list_hot_partitions(items, hot_partitions);
+            if is_heavy || group_count == 1 {
+                list_hot_partitions(&self.sorted, group_index, group_shift, hot_partitions);
             }
-            while is_heavy && let Some(hot_count) = gather_hot_key::<N>(items, staged) {
-                let hot_items;
-                (hot_items, items) = items.split_at_mut(hot_count);
-                for (index, entries) in self
-                    .pairing
-                    .list_entries::<N>(hot_items, staged)
-                    .into_iter()
-                    .enumerate()
-                {
+            while is_heavy && let Some(hot) = find_hot_key::<N>(&self.sorted, group_index, staged) {
+                let record = staged.get_record::<N>(hot.offset);
+                for (index, sorted) in self.sorted.iter_mut().enumerate() {
+                    sorted.remove_entries(group_index, &mut self.hot_entries, |[offset, _], hash| {
+                        hash ^ hot.hash <= 1 && staged.get_record(offset).has_same_key(record)
+                    });
                     let run = EntryRun {
                         shape: get_shape(index),
-                        entries,
+                        entries: &self.hot_entries,
                         group_shift: 0,
-                        get_partition: &|_| hot_items[0].get_partition() as u16,
+                        get_partition: &|_| get_partition(hot.hash) as u16,
                         has_one_key: true,
                     };
                     self.pages.write_entries(source, &run, packed);
                 }
             }
-            for (index, entries) in self.pairing.list_entries::<N>(items, staged).into_iter().enumerate() {
-                self.entries[index].extend_from_slice(entries);
-                self.group_starts[index].resize(self.entries[index].len(), (group_index << group_shift) as u16);
-            }
         }
-        for (index, (entries, group_starts)) in self.entries.iter().zip(&self.group_starts).enumerate() {
+        for (index, sorted) in self.sorted.iter_mut().enumerate() {
+            let (entries, hashes) = sorted.join_groups();
             let run = EntryRun {
                 shape: get_shape(index),
                 entries,
                 group_shift,
-                get_partition: &|entry_index| group_starts[entry_index],
+                get_partition: &|entry_index| get_partition(hashes[entry_index]) as u16,
                 has_one_key: false,
             };
             self.pages.write_entries(source, &run, packed);
@@ -173,42 +127,59 @@ impl GroupWriter {
     }
 }
 
+#[inline(always)]
+fn count_records([singles, pairs]: &[SortedEntries; 2], group_index: usize) -> usize {
+    singles.count_entries(group_index) + 2 * pairs.count_entries(group_index)
+}
+
 #[inline(never)]
-fn list_hot_partitions(items: &[SortItem], output: &mut Vec<(u16, u32)>) {
+fn list_hot_partitions(
+    sorted: &[SortedEntries; 2],
+    group_index: usize,
+    group_shift: u32,
+    output: &mut Vec<(u16, u32)>,
+) {
     let min_count = get_hot_record_count();
-    if items.len() >= min_count {
-        let mut partitions = Vec::from_iter(items.iter().map(|item| item.get_partition() as u16));
-        partitions.sort_unstable();
-        let runs = partitions.chunk_by(u16::eq).filter(|run| run.len() >= min_count);
-        output.extend(runs.map(|run| (run[0], run.len() as u32)));
+    if count_records(sorted, group_index) >= min_count {
+        let first_partition = group_index << group_shift;
+        let mut record_counts = vec![0; 1 << group_shift];
+        for (sorted, record_count) in sorted.iter().zip(1..) {
+            let (_, hashes) = sorted.get_group(group_index);
+            (hashes.iter()).for_each(|&hash| record_counts[get_partition(hash) - first_partition] += record_count);
+        }
+        let partitions = (first_partition as u16..).zip(record_counts);
+        output.extend(partitions.filter(|&(_, record_count)| record_count as usize >= min_count));
     }
 }
 
-/// Moves the items of one hot key to the front of `items`, if it finds one, and returns their number.
+/// Returns a record of a hot key in the group, if it finds one.
 #[inline(never)]
-fn gather_hot_key<const N: usize>(items: &mut [SortItem], staged: StagedView) -> Option<usize> {
-    let min_count = (items.len() / HOT_KEY_DIVISOR).max(get_hot_record_count());
-    for attempt in 1..=MAX_MISS_COUNT {
-        let candidate = *items.get(items.len() * attempt / (MAX_MISS_COUNT + 1))?;
-        if items.iter().filter(|item| item.hash ^ candidate.hash <= 1).count() < min_count {
-            continue;
-        }
-        let record = staged.get_record::<N>(candidate.offset);
-        let mut others = Vec::new();
-        let mut hot_count = 0;
-        for index in 0..items.len() {
-            if staged.get_record(items[index].offset).has_same_key(record) {
-                items[hot_count] = items[index];
-                hot_count += 1;
-            } else {
-                others.push(items[index]);
-            }
-        }
-        items[hot_count..].copy_from_slice(&others);
+fn find_hot_key<const N: usize>(
+    sorted: &[SortedEntries; 2],
+    group_index: usize,
+    staged: StagedView,
+) -> Option<SortItem> {
+    let min_count = (count_records(sorted, group_index) / HOT_KEY_DIVISOR).max(get_hot_record_count());
+    let [singles, pairs] = sorted.each_ref().map(|sorted| sorted.get_group(group_index));
+    let (entries, hashes) = if singles.0.len() > 2 * pairs.0.len() {
+        singles
+    } else {
+        pairs
+    };
+    (1..=MAX_MISS_COUNT).find_map(|attempt| {
+        let index = entries.len() * attempt / (MAX_MISS_COUNT + 1);
+        let ([offset, _], hash) = (*entries.get(index)?, hashes[index]);
+        let count_hashes = |hashes: &[u32]| hashes.iter().filter(|&&other| other ^ hash <= 1).count();
+        let record = staged.get_record::<N>(offset);
+        let records = singles
+            .0
+            .iter()
+            .map(|offsets| &offsets[0])
+            .chain(pairs.0.as_flattened());
+        let mut equal_records = records.filter(|&&other| staged.get_record(other).has_same_key(record));
         // The key's records can have two inside endpoints.
-        if 2 * hot_count >= min_count {
-            return Some(hot_count);
-        }
-    }
-    None
+        let is_hot = count_hashes(singles.1) + 2 * count_hashes(pairs.1) >= min_count
+            && equal_records.nth(min_count.div_ceil(2) - 1).is_some();
+        is_hot.then_some(SortItem { hash, offset })
+    })
 }

@@ -222,6 +222,13 @@ impl PreparedRows {
                 swap_lanes(is_inside_second, fronts[0].swap_bytes(), fronts[1].swap_bytes());
             hashes = is_ipv4.select(hashes, keys.hash_ipv6_keys(hash_seed));
             first_words = is_ipv4.select(first_words, inside_front);
+            // `Endpoint` orders two addresses of different families by their octets.
+            let is_mixed = find_ipv4_lanes(source.addresses) ^ find_ipv4_lanes(destination.addresses);
+            let block_keys = u64x8::load_array(simd, self.block_keys.0[group_index]);
+            (self.block_keys).store_group(
+                group_index,
+                block_keys | to_bits(is_mixed & source.ports.simd_eq(destination.ports), NO_BLOCK),
+            );
             self.addresses[1].store_group(group_index, inside_back);
             self.addresses[2].store_group(group_index, outside_front);
             self.addresses[3].store_group(group_index, outside_back);
