@@ -1,4 +1,4 @@
-//! Pairs and sorts the staged records of a block, and separates those of hot keys.
+//! Sorts and pairs the staged records of a block, and separates those of hot keys.
 
 use super::layout::{EntryShape, IPV4_WORD_COUNT, IPV6_WORD_COUNT, PARTITION_BITS};
 use super::page_writer::{EntryRun, PackedPages, PageWriter, StagedSource};
@@ -77,13 +77,7 @@ impl GroupWriter {
             return;
         }
         let staged = source.staged;
-        for (sorted, entries) in self
-            .sorted
-            .iter_mut()
-            .zip(self.pairing.list_entries::<N>(items, staged))
-        {
-            sorted.sort_entries(entries, group_shift);
-        }
+        (self.pairing).list_entries::<N>(items, group_shift, staged, &mut self.sorted);
         let get_shape = |index: usize| EntryShape {
             is_ipv6: N != IPV4_WORD_COUNT,
             is_pair: index == 1,

@@ -1,7 +1,7 @@
 //! The entries of one block and shape, sorted by group.
 
 use super::layout::PARTITION_BITS;
-use super::pairing::{EntryOffsets, HashedEntry, reserve_prefix};
+use super::pairing::{EntryOffsets, reserve_prefix};
 use crate::PARTITION_COUNT;
 use std::ops::Range;
 
@@ -24,24 +24,30 @@ pub(super) struct SortedEntries {
 }
 
 impl SortedEntries {
-    /// Replaces the content. A group has 2 to the power of `group_shift` partitions.
+    /// Returns space for the offsets and hashes of `max_count` entries. `locate_groups` must follow.
+    #[inline(always)]
+    pub fn reserve_entries(&mut self, max_count: usize) -> (&mut [EntryOffsets], &mut [u32]) {
+        (
+            reserve_prefix(&mut self.offsets, max_count),
+            reserve_prefix(&mut self.hashes, max_count),
+        )
+    }
+
+    /// Takes the first `entry_count` entries, which are sorted by groups of 2 to the power of `group_shift` partitions.
     #[inline(never)]
-    pub fn sort_entries(&mut self, entries: &[HashedEntry], group_shift: u32) {
-        let get_group_index = |entry: &HashedEntry| get_partition(entry.hash) >> group_shift;
-        self.starts.clear();
-        self.starts.resize(usize::from(PARTITION_COUNT) >> group_shift, 0);
-        let starts = &mut self.starts[..];
-        entries.iter().for_each(|entry| starts[get_group_index(entry)] += 1);
-        (starts.iter_mut()).fold(0, |start, count| start + std::mem::replace(count, start));
-        self.ends.clone_from(&self.starts);
+    pub fn locate_groups(&mut self, entry_count: usize, group_shift: u32) {
+        self.ends.clear();
+        self.ends.resize(usize::from(PARTITION_COUNT) >> group_shift, 0);
         let ends = &mut self.ends[..];
-        let offsets = reserve_prefix(&mut self.offsets, entries.len());
-        let hashes = reserve_prefix(&mut self.hashes, entries.len());
-        for entry in entries {
-            let end = &mut ends[get_group_index(entry)];
-            let index = std::mem::replace(end, *end + 1) as usize;
-            (offsets[index], hashes[index]) = (entry.offsets, entry.hash);
+        for (index, &hash) in self.hashes[..entry_count].iter().enumerate() {
+            ends[get_partition(hash) >> group_shift] = index as u32 + 1;
         }
+        self.starts.clear();
+        let mut previous_end = 0;
+        self.starts.extend(ends.iter_mut().map(|end| {
+            *end = previous_end.max(*end);
+            std::mem::replace(&mut previous_end, *end)
+        }));
         self.has_gaps = false;
     }
 
@@ -83,7 +89,7 @@ impl SortedEntries {
         (self.ends[group_index], self.has_gaps) = (end as u32, true);
     }
 
-    /// Returns all entries and their hashes. Only `sort_entries` may follow it.
+    /// Returns all entries and their hashes. Only `reserve_entries` may follow it.
     pub fn join_groups(&mut self) -> (&[EntryOffsets], &[u32]) {
         let mut length = self.ends[self.ends.len() - 1] as usize;
         if self.has_gaps {
