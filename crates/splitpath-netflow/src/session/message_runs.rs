@@ -7,6 +7,8 @@ use crate::Exporter;
 use crate::element::Target;
 use crate::message::{ExportMessage, MAX_SET_BYTES};
 use crate::sequence::{MessageSummary, RecordCounts, digest_content};
+use crate::template::FieldSpan;
+use crate::values::SetContent;
 use bytes::Bytes;
 use std::ops::Range;
 
@@ -32,6 +34,8 @@ pub struct MessageRun<'a> {
     pub(crate) received_ms: u64,
     pub(crate) messages: Vec<RunMessage<'a>>,
     sets: Vec<RunSet<'a>>,
+    /// Those of all `sets`, each with offsets in its own set.
+    field_spans: Vec<FieldSpan>,
     /// By address family. With one template for each, the records of a flow keep their order when sets are sorted by template.
     template_ids: [Option<u16>; 2],
 }
@@ -49,6 +53,8 @@ struct RunSet<'a> {
     message_index: usize,
     /// Without padding.
     rows: &'a [u8],
+    /// The start and the end of its part of `MessageRun::field_spans`.
+    span_indexes: [usize; 2],
 }
 
 impl<'a> MessageRuns<'a> {
@@ -86,6 +92,7 @@ impl<'a> MessageRuns<'a> {
                 received_ms,
                 messages: Vec::with_capacity(INITIAL_MESSAGE_CAPACITY),
                 sets: Vec::with_capacity(INITIAL_MESSAGE_CAPACITY),
+                field_spans: Vec::new(),
                 template_ids: [None; 2],
             });
         }
@@ -123,7 +130,8 @@ impl<'a> MessageRun<'a> {
         while let Some((template_id, content)) = rest.take_set().ok()? {
             let template = (session.templates.get(&template_id)).filter(|template| !template.is_options())?;
             let is_ipv6 = template.locations[Target::SourceAddress as usize].length == 16;
-            let (row_count, length) = template.measure_rows(content);
+            let first_span_index = self.field_spans.len();
+            let (row_count, length) = template.measure_rows(content, &mut self.field_spans);
             if *self.template_ids[usize::from(is_ipv6)].get_or_insert(template_id) != template_id
                 || content.len() - length >= template.min_record_length
             {
@@ -134,6 +142,7 @@ impl<'a> MessageRun<'a> {
                 template_id,
                 message_index: self.messages.len(),
                 rows: &content[..length],
+                span_indexes: [first_span_index, self.field_spans.len()],
             });
         }
         Some(flow_count)
@@ -149,6 +158,19 @@ impl<'a> MessageRun<'a> {
             digest: digest_content(&message),
             ..summarize_message(&message, self.messages[index].flow_count)
         }
+    }
+
+    /// Returns the field spans in the concatenation of the sets at `indexes`.
+    fn join_field_spans(&self, indexes: Range<usize>) -> Vec<FieldSpan> {
+        let sets = &self.sets[indexes];
+        let get_spans = |set: &RunSet| &self.field_spans[set.span_indexes[0]..set.span_indexes[1]];
+        let mut joined = Vec::with_capacity(sets.iter().map(|set| get_spans(set).len()).sum());
+        let mut offset = 0;
+        for set in sets {
+            joined.extend((get_spans(set).iter()).map(|&[start, end]| [start + offset as u16, end + offset as u16]));
+            offset += set.rows.len();
+        }
+        joined
     }
 
     /// Sorts the sets by template. A single message keeps its order, in which another tap may complete it.
@@ -200,12 +222,18 @@ impl Session {
         let message = run.parse_message(run.sets[indexes.end - 1].message_index);
         self.apply_ignored_elements(context);
         self.use_template(template_id, &message, context);
+        let mut field_spans = Some(run.join_field_spans(indexes.clone()));
         let mut sets = &mut run.sets[indexes];
         while !sets.is_empty() {
             let parts = Vec::from_iter(sets.iter().map(|set| set.rows));
+            let field_spans = field_spans.take();
+            let content = SetContent {
+                parts: &parts,
+                field_spans: field_spans.as_deref(),
+            };
             let counts = &mut RecordCounts::default();
             let mut offset =
-                (self.decode_rows(template_id, &parts, message.time, context, counts)).unwrap_or(usize::MAX);
+                (self.decode_rows(template_id, content, message.time, context, counts)).unwrap_or(usize::MAX);
             // As in separate messages, a row that waits does not hold back the later sets.
             while let Some(set) = sets.split_off_first_mut() {
                 let decoded_length = offset.min(set.rows.len());

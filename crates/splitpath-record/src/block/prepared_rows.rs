@@ -12,6 +12,7 @@ use super::{Attributes, AttributesKey, LongKeyTable};
 use crate::column_lanes::{GROUP_COUNT, find_ipv4_lanes, load_addresses, load_group};
 use crate::key_lanes::{EndpointLanes, KeyLanes};
 use crate::lanes::LANE_COUNT;
+use crate::prefetch_element;
 use crate::quality::{MIN_OVERSIZED_BYTES, MIN_PACKET_BYTES};
 use crate::time::{INTERVAL_MS, MINUTE_MS, SLICE_MS};
 use crate::{Direction, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
@@ -20,6 +21,8 @@ use fearless_simd::{f64x8, mask64x8, u64x8};
 
 /// No block has this key.
 const NO_BLOCK: u64 = u64::MAX;
+/// Two cache lines.
+const ITEM_PREFETCH_DISTANCE: usize = 16;
 const IS_IPV6: u64 = 1 << 32;
 
 /// A word for each row of the columns.
@@ -284,6 +287,7 @@ impl PreparedRows {
                     if items.len() == items.capacity() {
                         return position;
                     }
+                    prefetch_element(items, items.len() + ITEM_PREFETCH_DISTANCE);
                     items.push(SortItem {
                         hash: hash as u32,
                         offset,
