@@ -17,8 +17,18 @@
 - **Test.** `corrected_copies_with_only_hot_keys_are_refused`, `other_evidence_of_a_hot_key_is_refused` and, for false refusals,
   `rotated_files_with_late_records_of_hot_keys_are_accepted`, in `versions.rs`.
 
-What remains is not a copy: corrected rows of a hot key without the other rows of their times, or among many new rows and without the rest of their batch.
-A late record of a key with 1,000 records per second nearly always has the times of a saved one, so both are the same input. Two stricter rules were built:
+## Corrected rows of a hot key without their file
+
+- **Symptom.** One to 20 corrected rows of a tunnel counted as late records, unless the file had all rows of their times.
+- **Cause.** A late record of a key with 1,000 records per second nearly always has the times of a saved one, so a single row is no evidence.
+- **Fix.** The whole file is evidence. A rotated file continues its hot keys, and a backfill has the time of a gap. So a key counts as hot only if
+  the file has a record of it with new times (`patched_keys.rs`). Otherwise one replaced record refuses the file, as for any other key.
+- **Cost.** If a hot key has a replaced record, the file is read once more, up to that key's first record with new times. A file with only
+  stragglers of a hot key, all at saved times, needs `--allow-duplicates`. Three tests sent such files, with one time for all rows. Their rows now have different ends.
+- **Test.** `corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file`.
+
+What remains is a file with both corrected and new rows of one hot key, and without the other rows of their times. That is byte for byte a rotated file with late records.
+Two stricter rules were built:
 
 | refuse if | healthy input that it refused |
 |---|---|

@@ -2,7 +2,7 @@
 
 use super::refusal::{Conflicts, RefusalCause};
 use super::resemblance::MatchSummary;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{
     BatchPieces, Checksum, Direction, MAX_TIME_UNIT_MS, Record, RecordDigest, SavedPieces, SequenceSet,
@@ -29,6 +29,8 @@ struct SavedPiece {
     nearby_count: u8,
     /// Only in the first of the pieces with one key and equal times: the new records that can be versions of those.
     same_time_count: u32,
+    /// The records of the input, new or not, whose last piece has its times. Each counts in one such piece.
+    input_count: u32,
     /// How a new record resembles this piece.
     resemblance: Option<RefusalCause>,
     /// Whether any equal piece of the input has its packet count. `None` until one with a packet count is compared.
@@ -77,6 +79,7 @@ impl PieceMatcher {
                         accepts_copies: false,
                         nearby_count: 0,
                         same_time_count: 0,
+                        input_count: 0,
                         resemblance: None,
                         has_equal_packets: None,
                         has_equal_evidence: None,
@@ -152,6 +155,14 @@ impl PieceMatcher {
         indexes.start.max(middle.saturating_sub(max_count))..indexes.end.min(middle + max_count)
     }
 
+    /// Returns the index of the first saved piece with the key and the times of `piece`.
+    fn find_same_times(&self, piece: &RecordDigest) -> Option<usize> {
+        let indexes = self.find_pieces(piece, 0);
+        let index = indexes.start
+            + self.pieces[indexes.clone()].partition_point(|saved| saved.digest.duration_ms < piece.duration_ms);
+        (indexes.contains(&index) && has_same_times(&self.pieces[index].digest, piece)).then_some(index)
+    }
+
     /// Returns the index of the saved piece that equals `piece`, preferably one with a copy left.
     fn find_equal_piece(&self, piece: &RecordDigest) -> Option<usize> {
         let equal_indexes = [RecordDigest::UNKNOWN_TAG, piece.record_tag]
@@ -179,6 +190,20 @@ impl PieceMatcher {
         record
             .list_pieces()
             .any(|piece| self.find_equal_piece(&piece).is_some())
+    }
+
+    /// Returns the keys with saved pieces of which one of `records` has new times.
+    pub fn list_continued_keys(&self, records: &[RecordDigest]) -> HashSet<u64> {
+        let mut key_hashes = HashSet::new();
+        for record in records {
+            if self.indexes_by_key.contains_key(&record.key_hash)
+                && !key_hashes.contains(&record.key_hash)
+                && (record.list_pieces().last()).is_some_and(|piece| self.find_same_times(&piece).is_none())
+            {
+                key_hashes.insert(record.key_hash);
+            }
+        }
+        key_hashes
     }
 
     /// Returns false if `record` is new and resembles no saved piece. Unless `includes_hot_keys` is set, a record of a
@@ -223,6 +248,10 @@ impl PieceMatcher {
             digest,
             result: PieceMatch::New,
         }));
+        let last = &matches[matches.len() - 1];
+        if let Some(index) = last.equal_index.or_else(|| self.find_same_times(&last.digest)) {
+            self.pieces[index].input_count += 1;
+        }
         // Pieces without a tag can be those of other records. A saved record has all its decisive pieces in the log.
         let mut decisive = matches.iter().filter(|piece| self.is_decisive(&piece.digest));
         let copy_count = decisive.try_fold(u32::MAX, |count, piece| {
@@ -417,11 +446,8 @@ impl PieceMatcher {
         // `find_similar_piece` does not reach all of a hot key's pieces with equal times.
         if matches.len() == 1 || !similar.is_empty() {
             for MatchedPiece { digest, .. } in matches.iter().filter(|piece| piece.is_new()) {
-                let indexes = self.find_pieces(digest, 0);
-                let pieces = &mut self.pieces[indexes];
-                let first_index = pieces.partition_point(|saved| saved.digest.duration_ms < digest.duration_ms);
-                if let Some(first) = pieces.get_mut(first_index) {
-                    first.same_time_count += u32::from(has_same_times(&first.digest, digest));
+                if let Some(index) = self.find_same_times(digest) {
+                    self.pieces[index].same_time_count += 1;
                 }
             }
         }
@@ -671,7 +697,19 @@ impl PieceMatcher {
                 || pieces
                     .iter()
                     .any(|saved| saved.nearby_count > u8::from(!saved.is_matched));
-            for group in pieces.chunk_by(|left, right| has_same_times(&left.digest, &right.digest)) {
+            let groups = pieces.chunk_by(|left, right| has_same_times(&left.digest, &right.digest));
+            if is_hot {
+                let replaced = (groups.clone()).filter(|group| {
+                    (group.iter()).any(|saved| saved.resemblance == Some(RefusalCause::ChangedRecords))
+                        && group.iter().any(|saved| saved.unmatched_count > 0)
+                });
+                summary.patched_keys.add_key(
+                    pieces[0].digest.key_hash,
+                    pieces.iter().map(|saved| u64::from(saved.input_count)).sum(),
+                    replaced.map(|group| group[0].digest.get_start_ms()),
+                );
+            }
+            for group in groups {
                 let new_count = group[0].same_time_count;
                 let unmatched_count: u32 = group.iter().map(|saved| saved.unmatched_count).sum();
                 for saved in group {

@@ -15,6 +15,7 @@ mod matcher;
 mod meter_check;
 mod open_file;
 mod pages;
+mod patched_keys;
 mod piece_cache;
 mod reader;
 mod recent_retractions;

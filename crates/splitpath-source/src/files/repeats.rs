@@ -458,6 +458,8 @@ impl RepeatCheck {
             && self.statuses.iter().any(|status| status.is_disjoint)
         {
             summary.has_replaced_piece = false;
+        } else {
+            summary.patched_keys.add_to_conflicts(&mut self.conflicts);
         }
         // The records that were not read are new.
         let new_count = times.record_count.saturating_sub(self.equal_count);

@@ -2,6 +2,7 @@
 //!
 //! A saved batch has the records of one delivery, so the evidence is kept by batch. See journal/design/repeated-input.md.
 
+use super::patched_keys::PatchedKeys;
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};
 use splitpath_record::BatchPieces;
@@ -78,6 +79,8 @@ pub(super) struct MatchSummary {
     batches: BTreeMap<(u32, u64), BatchEvidence>,
     /// A new record resembles a piece whose key is not hot, and ends within a second of it.
     pub has_replaced_piece: bool,
+    /// Only for a file, whose remaining records must decide on them.
+    pub patched_keys: PatchedKeys,
     /// The saved pieces that the input repeats with another packet count or other evidence.
     pub changed_fields: Conflicts,
     /// The records of which it is unknown whether they are saved.

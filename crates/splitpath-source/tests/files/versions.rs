@@ -269,6 +269,37 @@ fn corrected_copies_with_only_hot_keys_are_refused() {
 }
 
 #[test]
+fn corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file() {
+    for seed in 0..200 {
+        let mut random = Rng::with_seed(seed);
+        let mut fixture = FileFixture::new(random.choice([50, 1000, 20_000]).unwrap());
+        let unit_ms = random.choice([1, 1000]).unwrap();
+        let row_count = random.choice([100, 300, 10_000]).unwrap();
+        let mut rows = generate_hot_rows(&mut random, row_count, HOUR_START_MS, unit_ms);
+        fixture.send_file(format_rows(&rows));
+        if random.bool() {
+            fixture.ledger.expire_records(HOUR_START_MS + INTERVAL_MS);
+        }
+        random.shuffle(&mut rows);
+        let corrected_count = random.choice([1, 2, 20]).unwrap();
+        let mut patch = rows[..corrected_count + random.usize(..2) * 10].to_vec();
+        patch[..corrected_count].iter_mut().for_each(|row| row.byte_count *= 2);
+        // A file with 100,000 rows is not read up to its last candidate.
+        let new_count = if seed < 4 { 100_000 } else { random.usize(..2) * 300 };
+        let new_rows = generate_rows(&mut random, new_count, HOUR_START_MS + 6 * INTERVAL_MS);
+        let result = fixture.run_batches(
+            &[fixture.write_file("patch", format_rows(&[&new_rows[..], &patch].concat()))],
+            usize::MAX,
+        );
+        assert!(
+            format!("{result:?}").contains("records withdraw"),
+            "seed {seed}: {result:?}"
+        );
+        assert_saved_bytes(&fixture, &rows, seed);
+    }
+}
+
+#[test]
 fn rotated_files_with_late_records_of_hot_keys_are_accepted() {
     for seed in 0..40 {
         let mut random = Rng::with_seed(seed);

@@ -18,7 +18,7 @@ fn open_live_source(fixture: &mut LiveFixture, rows: &str, is_piped: bool) -> Sh
 }
 
 fn receive_rows(fixture: &mut LiveFixture, byte_counts: Range<u64>, is_piped: bool) {
-    let source = open_live_source(fixture, &format_rows(byte_counts), is_piped);
+    let source = open_live_source(fixture, &format_consecutive_rows(byte_counts), is_piped);
     fixture.save_all(source)
 }
 
@@ -36,7 +36,7 @@ fn send_content(fixture: &mut LiveFixture, content: &[u8]) -> anyhow::Result<()>
 }
 
 fn send_file(fixture: &mut LiveFixture, byte_counts: Range<u64>) -> anyhow::Result<()> {
-    send_rows(fixture, &format_rows(byte_counts))
+    send_rows(fixture, &format_consecutive_rows(byte_counts))
 }
 
 #[test]

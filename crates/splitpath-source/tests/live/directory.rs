@@ -1,6 +1,6 @@
 //! The watched directory.
 
-use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, format_rows};
+use crate::fixture::{CSV_HEADER, LiveFixture, START_MS, format_consecutive_rows, format_rows};
 use splitpath_record::{Source, SourceQuality};
 use splitpath_source::live::DirectorySource;
 use std::fs::{self, File};
@@ -36,7 +36,10 @@ fn files_are_sent_once_across_restarts_and_then_moved() {
         append_to_file(
             &fixture,
             &format!("{index}.csv"),
-            format!("{CSV_HEADER}{}{invalid_row}", format_rows(index * 10..index * 10 + 10)),
+            format!(
+                "{CSV_HEADER}{}{invalid_row}",
+                format_consecutive_rows(index * 10..index * 10 + 10)
+            ),
         );
     }
     let messages = [

@@ -45,6 +45,13 @@ pub fn format_rows(byte_counts: impl IntoIterator<Item = u64>) -> String {
         .collect()
 }
 
+/// Like `format_rows`, with another end for each row. A file whose new rows all have the times of saved ones is refused.
+pub fn format_consecutive_rows(byte_counts: Range<u64>) -> String {
+    String::from_iter(
+        byte_counts.map(|count| format!("{START_MS},{},udp,10.0.0.1,10.0.0.2,1,2,{count}\n", START_MS + count)),
+    )
+}
+
 pub struct LiveFixture {
     pub directory: TempDir,
     pub options: LiveOptions,
