@@ -3,7 +3,7 @@
 use crate::Cause;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, align_down};
-use splitpath_record::{Assumption, ExportStream, LinkExporters, SequenceSet, StatedAssumption, select_profile};
+use splitpath_record::{Assumption, ExportStream, LinkExporters, Meter, SequenceSet, StatedAssumption, select_profile};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -141,12 +141,47 @@ impl Doubts {
         }
     }
 
+    /// Returns `cause`, without the value `either` if the exporter of `stream` may translate between address families:
+    /// only one point has metered the family of `cause`, and only the other point counts in the other family. The copy
+    /// filter cannot find those copies.
+    pub fn narrow_cause(&self, stream: ExportStream, cause: Cause) -> Cause {
+        let Cause::Assumption(Assumption::Meter {
+            is_outbound,
+            is_ipv6,
+            compatible,
+        }) = cause
+        else {
+            return cause;
+        };
+        let list_values = |family_is_ipv6: bool| {
+            let keys = self.0.keys().filter(|(other, _)| other.exporter == stream.exporter);
+            keys.filter_map(move |(_, cause)| match *cause {
+                Cause::Assumption(Assumption::Meter {
+                    is_outbound: other_is_outbound,
+                    is_ipv6,
+                    compatible,
+                }) if (other_is_outbound, is_ipv6) == (is_outbound, family_is_ipv6) => Some(compatible),
+                _ => None,
+            })
+        };
+        let opposite = compatible ^ Meter::Ingress.to_bit() ^ Meter::Egress.to_bit();
+        let may_translate = compatible & Meter::Both.to_bit() != 0
+            && list_values(is_ipv6).all(|value| value == compatible)
+            && list_values(!is_ipv6).any(|value| value == opposite);
+        Cause::Assumption(Assumption::Meter {
+            is_outbound,
+            is_ipv6,
+            compatible: compatible & !(Meter::Either.to_bit() * u8::from(may_translate)),
+        })
+    }
+
     /// Returns the marks that `exporters` do not lift, each with the export time that lacks a confirmation.
     pub fn list_unconfirmed<'a>(
         &'a self,
         exporters: &'a LinkExporters,
     ) -> impl Iterator<Item = (ExportStream, Cause, SequenceSet, SequenceSet)> {
         self.0.iter().map(|(&(stream, cause), doubt)| {
+            let cause = self.narrow_cause(stream, cause);
             let Cause::Assumption(assumption) = cause else {
                 return (stream, cause, doubt.record_time_ms.clone(), SequenceSet::default());
             };

@@ -54,9 +54,11 @@ impl LinkProof {
                 .0
                 .iter()
                 .filter(|((stream, _), _)| is_selected(stream.exporter));
-            let mut assumptions = Vec::from_iter(doubts.filter_map(|((_, cause), doubt)| match cause {
-                Cause::Assumption(assumption) => Some((doubt.export_time_ms.get_bounds().end, *assumption)),
-                _ => None,
+            let mut assumptions = Vec::from_iter(doubts.filter_map(|(&(stream, cause), doubt)| {
+                match self.doubts.narrow_cause(stream, cause) {
+                    Cause::Assumption(assumption) => Some((doubt.export_time_ms.get_bounds().end, assumption)),
+                    _ => None,
+                }
             }));
             assumptions.sort_by(|left, right| right.cmp(left));
             let (mut accepted, mut comments) = (Vec::new(), Vec::new());
