@@ -157,7 +157,11 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     let count_marks = |report: &HourReport| report.taps.iter().map(|row| row.source_quality.loss_marks).sum::<u64>();
     let reports = get_last_reports(&world.history);
     for (previous, report) in reports.iter().zip(reports.iter().skip(1)) {
-        if previous.rows == report.rows && count_marks(previous) < count_marks(report) {
+        // A router is silent between two bursts. If the watermark passes its last message then, the next one lifts a mark.
+        let lifts_silence = scenario.live_inputs.iter().any(Option::is_some)
+            && report.reason == "coverage changed"
+            && count_marks(previous) > count_marks(report);
+        if previous.rows == report.rows && (count_marks(previous) < count_marks(report) || lifts_silence) {
             let prefix = format!("{} is unexpected", name_version(report));
             violations.retain(|violation| !violation.description.starts_with(&prefix));
         }
@@ -352,9 +356,14 @@ fn compare_with_input(world: &World, scenario: &Scenario, is_loss_expected: bool
                 actual = actual.min(expected).max(counted_bytes);
             }
             let derived_count = world.derived_marks.count_intervals(tap, start_ms..start_ms + HOUR_MS);
-            let remove_derived_marks = |quality: SourceQuality| SourceQuality {
-                loss_marks: quality.loss_marks.saturating_sub(derived_count),
-                ..quality
+            let remove_derived_marks = |mut quality: SourceQuality| {
+                quality.loss_marks = quality.loss_marks.saturating_sub(derived_count);
+                // A marked interval also states the counters of its filled gaps. `list_unexpected_marks` finds an open one.
+                if derived_count > 0 {
+                    quality.without_unmarked_gaps()
+                } else {
+                    quality
+                }
             };
             let loss = (row.map(|row| remove_derived_marks(row.source_quality))).filter(|quality| quality.has_loss());
             let may_mark_loss =

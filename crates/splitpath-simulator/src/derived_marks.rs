@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The routers announce no active timeout, repeat records, end at different times, and resend no withdrawn message.
-const EXPECTED_CAUSES: [&str; 4] = ["active_timeout", "meter", "silence", "withdrawn"];
+/// Their export time is the latest end so far, so after a long record all others can be minutes old.
+const EXPECTED_CAUSES: [&str; 5] = ["active_timeout", "export_delay", "meter", "silence", "withdrawn"];
 
 /// The name of a tap, and the start of an interval that only the coverage function marks.
 type MarkedInterval = (String, u64);
