@@ -172,6 +172,26 @@ def test_proof_begins_after_the_input_of_the_previous_release(cluster: Cluster) 
     assert not cluster.is_complete(start=START + HOUR, end=START + 2 * HOUR)
 
 
+@pytest.mark.parametrize("is_retired", [False, True], ids=["undeclared-gap", "retired"])
+def test_files_around_input_of_previous_release_leave_no_mark(cluster: Cluster, is_retired: bool) -> None:
+    """I10: 0.4.0 has saved the messages from minute 20 to minute 40, and the files have the others."""
+    current_binary = cluster.binary
+    cluster.binary = os.environ.get("SPLITPATH_0_4_BINARY") or pytest.skip("SPLITPATH_0_4_BINARY is not set")
+    cluster.start_nodes()
+    messages = encode_messages(Exporter(sequence=5000), template_indexes=range(MESSAGE_COUNT))
+    cluster.send_file("old.ipfix", b"".join(messages[120:240]))
+    cluster.publish_hours()
+    cluster.stop_nodes()
+    cluster.binary = current_binary
+    cluster.start_nodes()
+    cluster.wait_until(lambda: not cluster.run_command("nodes", "finish-upgrade", check=False).returncode, "upgrade")
+    cluster.send_file("first.ipfix", b"".join(messages[:120]))
+    cluster.send_file("last.ipfix", b"".join(messages[240:]))
+    if is_retired:
+        cluster.run_command("exporters", "retire", "--link", "a", "/1", "--at", format_time(get_export_time(119)))
+    assert_exact_and_complete(cluster)
+
+
 @pytest.mark.parametrize("remedy", ["status", "detect"])
 def test_two_meters_are_partial_until_one_command(cluster: Cluster, remedy: str) -> None:
     """The router meters each packet where it enters by the link, and where it leaves."""

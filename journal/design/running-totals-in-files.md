@@ -33,6 +33,21 @@ That narrower check missed the reverse case in 2 of 1,300 seeds: after a restore
 lost, and those then came again. Such a total is now refused while an earlier file has its time, and a resent piece that begins or ends with
 an overlapping saved one is refused at any time.
 
+## False refusals of a complete series
+
+The input model had one in 79 of 10,000 declared seeds, mostly after a withdrawal. Each row is one build, on the same seeds.
+
+| cause | rule | seeds left |
+|---|---|---|
+| The unknown time began at the first repeated total, and covered the whole file if its first message preceded its first record. That test was meant for a header clock that is behind | It is set only by an increase that begins before the first of its domain's consecutive messages. The lead of a record over its header corrects the clock | |
+| `resent` skipped a file without records, or with only saved ones, and then lacked the next file's predecessor | It follows each file with only repeated messages that precedes changed time | |
+| After another withdrawal, the first file of the new series continued the totals of the old one, if it repeated none | A state without messages since the withdrawal serves only later files | 8 |
+| With `own-records`, a template has the number of the message before it, and so broke the range | Equal numbers are ordered by their export time | |
+| Overlapping files have a range each, so no single range had all messages of a file | Ranges that overlap are chained | |
+| Repeated deltas were taken for a new series | A file continues `resent` unless one of its messages is detached from those it has had | 0 |
+
+A wrong guess: that the single unknown time for all domains was the cause. It is now set so rarely that it could stay.
+
 ## Limits
 
 A resent file is decoded two or three more times. A flow that lasts for days needs all its files again, or a withdrawal of that

@@ -52,7 +52,8 @@ impl MessageRange {
 }
 
 impl FileMessages {
-    pub fn add_message(&mut self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) {
+    /// Returns the first one of the consecutive messages that end with `message`.
+    pub fn add_message(&mut self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) -> MessageSummary {
         let is_continued =
             |range: &MessageRange| range.last.precedes(message) && sequence.is_consecutive(range.last, message);
         let mut ranges = self
@@ -83,6 +84,14 @@ impl FileMessages {
                 });
             }
         }
+        self.received_ranges[0].first
+    }
+
+    /// Returns the least and the greatest export time.
+    pub fn get_export_times_ms(&self) -> Option<[u64; 2]> {
+        (self.received_ranges.iter())
+            .map(|range| [range.first.time.unix_ms, range.last.time.unix_ms])
+            .reduce(|left, right| [left[0].min(right[0]), left[1].max(right[1])])
     }
 
     /// Returns the last of the consecutive messages that include `message` by both its number and its time. The number
@@ -110,8 +119,18 @@ impl FileMessages {
     }
 
     pub fn contains_messages(&self, file: &Self) -> bool {
-        (file.received_ranges.iter())
-            .all(|new| (self.received_ranges.iter()).any(|range| range.covers_range(new.domain, [new.first, new.last])))
+        file.received_ranges.iter().all(|new| {
+            // Overlapping files have a range each.
+            let extend_message = |known: &MessageSummary| {
+                (self.received_ranges.iter())
+                    .find(|range| range.covers_range(new.domain, [*known; 2]) && !range.last.precedes(*known))
+                    .map(|range| range.last)
+            };
+            let mut starts = std::iter::successors(Some(new.first), extend_message).take(MAX_ENTRY_COUNT);
+            starts.any(|known| {
+                (self.received_ranges.iter()).any(|range| range.covers_range(new.domain, [known, new.last]))
+            })
+        })
     }
 
     /// Returns whether `file` has messages, and a range ends at or after one of its ranges.
@@ -182,12 +201,6 @@ impl FileMessages {
                     ]
                     .contains(&step)
             }) && !ranges().any(|range| range.first.precedes(new.last) && new.first.precedes(range.last))
-        })
-    }
-
-    pub fn contains_predecessor(&self, domain: u32, message: MessageSummary, sequence: &SequenceTracker) -> bool {
-        (self.received_ranges.iter()).any(|range| {
-            range.domain == domain && range.last.precedes(message) && sequence.is_consecutive(range.last, message)
         })
     }
 

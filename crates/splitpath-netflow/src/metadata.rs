@@ -471,6 +471,12 @@ impl Metadata {
             .or(process.boot_ms.filter(|_| !self.is_boot_time_announced))
     }
 
+    /// Returns the longest active timeout that was announced for any meter.
+    #[inline]
+    pub fn get_longest_timeout_ms(&self, process: &ProcessMetadata) -> Option<u64> {
+        self.active_timeout_ms.or(process.active_timeout_ms)
+    }
+
     /// Returns `None` also if the meters' timeouts differ, and none is that of the template `template_id`.
     pub fn get_active_timeout_ms(&self, template_id: u16, process: &ProcessMetadata) -> Option<u64> {
         let timeouts_ms = &self.meter_timeouts_ms;
@@ -478,7 +484,7 @@ impl Metadata {
             .values()
             .all(|&timeout_ms| Some(timeout_ms) == self.active_timeout_ms)
         {
-            return self.active_timeout_ms.or(process.active_timeout_ms);
+            return self.get_longest_timeout_ms(process);
         }
         timeouts_ms.get(&hash_scopes(&[], template_id.into())).copied()
     }
@@ -496,7 +502,7 @@ impl Metadata {
         self.count_options(process) > 0
             || self.is_sampling_announced
             || self.previous_sampling.is_some()
-            || self.active_timeout_ms.or(process.active_timeout_ms).is_some()
+            || self.get_longest_timeout_ms(process).is_some()
     }
 
     /// Returns whether the sampling of a record can depend on its interface.

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// A row that ends this much before the latest one is repeated, or is that of a flow with a long idle timeout.
 pub const MAX_ROW_OVERLAP_MS: u64 = 5 * 60_000;
+/// The first message of an overlap has records that have ended up to this long before its export.
+const MAX_EXPORT_DELAY_MS: u64 = 60_000;
 /// They take 64 MiB.
 const MAX_INCREASE_COUNT: usize = 1 << 20;
 
@@ -67,7 +69,8 @@ impl RecentIncreases {
         if increase.byte_count > 0 {
             let latest_end_ms =
                 (self.increases.back()).map_or(total.end_ms, |last| last.latest_end_ms.max(total.end_ms));
-            let is_old = |first: &CountedIncrease| first.latest_end_ms + MAX_ROW_OVERLAP_MS < latest_end_ms;
+            let max_age_ms = MAX_ROW_OVERLAP_MS + MAX_EXPORT_DELAY_MS;
+            let is_old = |first: &CountedIncrease| first.latest_end_ms + max_age_ms < latest_end_ms;
             while self.increases.len() >= MAX_INCREASE_COUNT || self.increases.front().is_some_and(is_old) {
                 self.increases.pop_front();
             }

@@ -18,6 +18,23 @@ pub struct DomainTemplates {
 }
 
 impl FileFindings {
+    /// Returns the time before which an increase can include a total that the collector of resent files has not read.
+    /// Returns `None` if the file has no messages, which would show that.
+    pub fn get_unread_until_ms(&self) -> Option<u64> {
+        let unchecked_until_ms = self.unchecked_increases_ms.as_ref().map_or(0, |time_ms| time_ms.end);
+        (self.get_export_times_ms()).map(|_| self.unread_until_ms.max(unchecked_until_ms))
+    }
+
+    /// Returns the least and the greatest export time of the file's messages.
+    pub fn get_export_times_ms(&self) -> Option<[u64; 2]> {
+        self.messages.get_export_times_ms()
+    }
+
+    /// Returns whether earlier files have had all of the file's messages.
+    pub fn has_only_repeated_messages(&self) -> bool {
+        self.get_export_times_ms().is_some() && self.earlier_messages.contains_messages(&self.messages)
+    }
+
     /// Returns the ids of the sequence numbers at which the file begins (even) and ends (odd). A file directly follows
     /// another one if an id of each differs only in bit 0.
     pub fn list_boundary_ids(&self) -> Vec<u64> {
@@ -53,15 +70,22 @@ impl InterimTable {
         if self.unknown_until_ms == 0 {
             return;
         }
-        let discontinuity_ms = self.file_findings.discontinuity_ms.get_or_insert(0);
+        let findings = &mut self.file_findings;
+        let increases_ms = findings.unchecked_increases_ms.take();
         if self.counted_messages.contains_message(domain, message) {
-            self.file_findings.overtaken_count = overtaken_count;
+            findings.overtaken_count = overtaken_count;
             return;
         }
-        if !self.counted_messages.contains_predecessor(domain, message, sequence) {
-            *discontinuity_ms = (message.time.unix_ms + EXPORT_TIME_RESOLUTION_MS).max(*discontinuity_ms);
+        let first = self.counted_messages.add_message(domain, message, sequence);
+        findings.has_detached_message |= first.digest == message.digest;
+        if let Some(increases_ms) = increases_ms {
+            // The clock of the headers can be behind that of the records.
+            let lead_ms = increases_ms.end.saturating_sub(message.time.unix_ms);
+            let read_from_ms = first.time.unix_ms + EXPORT_TIME_RESOLUTION_MS + lead_ms;
+            if increases_ms.start < read_from_ms {
+                findings.unread_until_ms = findings.unread_until_ms.max(read_from_ms);
+            }
         }
-        self.counted_messages.add_message(domain, message, sequence);
     }
 }
 
@@ -92,17 +116,20 @@ impl Collector {
             let candidates = (self.sessions.iter_candidates(Exporter::Local, message))
                 .filter(|(_, entry)| entry.identity.may_have_address(local_address));
             let (_, key) = candidates.filter_map(measure_distance).min()?;
+            let SessionEntry { session, identity, .. } = &self.sessions.entries[&key];
             Some((
-                self.sessions.entries[&key].session.clone(),
+                session.clone(),
+                identity.first_export_ms < message.time.unix_ms,
                 self.sessions.processes[&key.process_id].clone(),
             ))
         });
         let key = self
             .sessions
             .begin_session(Exporter::Local, local_address, message, None);
-        if let Some((original_session, original_process)) = original {
+        if let Some((original_session, is_mid_session, original_process)) = original {
             let index = self.sessions.open_entry(key);
             let session = &mut self.sessions.entries[index].session;
+            session.profile.has_repeated_starts |= is_mid_session && original_session.profile.has_repeated_starts;
             session.templates = original_session.templates;
             session.metadata = original_session.metadata;
             session.has_wait_timed_out = original_session.has_wait_timed_out;
@@ -161,17 +188,16 @@ impl Collector {
         self.interim_table.unknown_until_ms
     }
 
-    /// For the collector of resent files, returns whether the file with `findings` directly follows its messages.
-    pub fn is_continued_by_resent_file(&self, findings: &FileFindings) -> bool {
-        !findings.messages.list_domains().is_empty()
-            && (self.interim_table.counted_messages).is_continued_by(&findings.messages)
-    }
-
     /// For the collector of resent files, returns whether the file with `findings` is the next one of a series that is
     /// sent again. The collector that has found them must have had its last messages, or later ones.
     pub fn awaits_late_file(&self, findings: &FileFindings) -> bool {
         findings.earlier_messages.reaches_messages(&findings.messages)
             && self.file_messages.is_continued_by(&findings.messages)
+    }
+
+    /// For the collector of resent files, returns whether it has had a message since the latest withdrawal.
+    pub fn has_counted_messages(&self) -> bool {
+        self.interim_table.counted_messages.get_export_times_ms().is_some()
     }
 
     pub fn extend_unknown_time(&mut self, until_ms: u64) {

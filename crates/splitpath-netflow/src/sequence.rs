@@ -80,8 +80,8 @@ impl MessageSummary {
     /// Returns whether `other` is this message or a later one of its sequence.
     pub fn precedes(self, other: Self) -> bool {
         let is_ordered = match other.sequence.wrapping_sub(self.sequence) {
-            // An IPFIX message without records has the number of the next one.
-            0 => self.counts.flow_count <= other.counts.flow_count,
+            // An IPFIX message without records has the number of the next one or, with `own-records`, the previous one.
+            0 => self.counts.flow_count <= other.counts.flow_count || self.time.unix_ms < other.time.unix_ms,
             step => step < MAX_GAP_LENGTH,
         };
         is_ordered && self.time.unix_ms <= other.time.unix_ms
@@ -278,7 +278,8 @@ impl SequenceTracker {
                 .time
                 .uptime_ms
                 .is_some_and(|uptime_ms| u64::from(uptime_ms) <= silence_ms + MIN_RESTART_SILENCE_MS)
-            && (is_renumbered || message.time.uptime_ms < newest.time.uptime_ms && step != 1);
+            && (is_renumbered
+                || message.time.uptime_ms < newest.time.uptime_ms && (step != 1 || message.sequence == 0));
         let is_initial =
             message.sequence < MAX_INITIAL_SEQUENCE && (silence_ms > 0 || step.wrapping_neg() > MAX_REORDER_DISTANCE);
         has_rebooted
@@ -306,6 +307,12 @@ impl SequenceTracker {
     /// Returns whether the number of an IPFIX message includes its own records.
     pub fn counts_own_records(&self) -> bool {
         self.get_standard_score() < 0
+    }
+
+    /// Whether the step after `previous` can be evidence of `own-records`. After a message without flows, a lost or
+    /// overtaken one with as many records as the next gives the same step, and the messages of a router mostly have as many.
+    fn may_count_own_records(&self, previous: MessageSummary) -> bool {
+        self.counts_own_records() || previous.counts.flow_count > 0
     }
 
     fn get_standard_score(&self) -> i8 {
@@ -436,7 +443,8 @@ impl SequenceTracker {
             _ if self.counts_messages() => step == 1,
             IPFIX_VERSION => {
                 let score = self.get_standard_score();
-                score > -4 && explains_step(previous.counts) || score <= 0 && explains_step(next.counts)
+                score > -4 && explains_step(previous.counts)
+                    || score <= 0 && self.may_count_own_records(previous) && explains_step(next.counts)
             }
             _ => explains_step(previous.counts),
         }
@@ -445,7 +453,8 @@ impl SequenceTracker {
     pub fn update_score(&mut self, previous: MessageSummary, next: MessageSummary) {
         if !previous.counts.is_incomplete && !next.counts.is_incomplete {
             let step = next.sequence.wrapping_sub(previous.sequence);
-            let change = i8::from(previous.counts.is_step(step)) - i8::from(next.counts.is_step(step));
+            let is_own_step = next.counts.is_step(step) && (step == 0 || self.may_count_own_records(previous));
+            let change = i8::from(previous.counts.is_step(step)) - i8::from(is_own_step);
             self.standard_score = (self.standard_score + change).clamp(-MAX_STANDARD_SCORE, MAX_STANDARD_SCORE);
             let counted = if self.counts_own_records() {
                 next.counts
@@ -568,6 +577,10 @@ impl SequenceTracker {
         }
         let MessageSpan { first: next, last, .. } = self.spans.remove(0);
         let previous = self.settled.replace(last)?;
+        // Later steps have shown the numbering, which `may_count_own_records` had left open.
+        if previous.counts.flow_count == 0 && self.counts_own_records() && self.is_proven_step(previous, next) {
+            return self.take_overdue_gap(now_ms, min_later_count);
+        }
         Some(self.describe_gap(previous, next))
     }
 

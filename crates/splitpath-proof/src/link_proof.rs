@@ -52,6 +52,10 @@ enum Repetition {
     Unnoticed,
 }
 
+fn shares_digest(left: &MessageRange, right: &MessageRange) -> bool {
+    (left.digests.iter()).any(|digest| *digest != ContentDigest::default() && right.digests.contains(digest))
+}
+
 impl LinkProof {
     /// Returns the export times whose ranges [`add_evidence`](Self::add_evidence) needs in its `history`.
     pub fn list_overlapped_times(&self, evidence: &CoverageEvidence) -> SequenceSet {
@@ -80,9 +84,7 @@ impl LinkProof {
         let ranges = || (evidence.ranges.iter()).filter(|range| range.stream.version != 0 && !may_lack_original(range));
         // Only the first and the last message of a range have a digest, so one match stands for its neighbours too.
         let has_saved_message = |range: &&MessageRange| {
-            let is_shared =
-                |digest: &ContentDigest| *digest != ContentDigest::default() && range.digests.contains(digest);
-            (self.list_saved_overlaps(&Run::from(*range), history)).any(|saved| saved.digests.iter().any(is_shared))
+            (self.list_saved_overlaps(&Run::from(*range), history)).any(|saved| shares_digest(saved, range))
                 && range.record_time_ms.is_some()
         };
         // A repetition that the tap has noticed is no sign that it has missed others.
@@ -184,7 +186,7 @@ impl LinkProof {
                 .rfind(|withdrawal| withdrawal.has_records(&part))
                 .is_some_and(|withdrawal| withdrawal.later.iter().any(|later| later.may_share_message(&part)));
         let pieces = match (is_resent || is_repeated || part.record_time_ms.is_none()) && !has_reused_numbers {
-            true => self.subtract_saved(&part, history),
+            true => self.subtract_saved(range, history),
             false => None,
         };
         if pieces.is_some() && repetition == Repetition::Unnoticed && !is_resent {
@@ -214,8 +216,9 @@ impl LinkProof {
         lacks_original
     }
 
-    /// Returns the parts of `part` that no saved range has, or `None` if that is all of it.
-    fn subtract_saved(&self, part: &Run, history: &RangeHistory) -> Option<Vec<Run>> {
+    /// Returns the parts of `range` that no saved range has, or `None` if that is all of it.
+    fn subtract_saved(&self, range: &MessageRange, history: &RangeHistory) -> Option<Vec<Run>> {
+        let part = &Run::from(range);
         // A range that continues a run lacks the messages that another router has sent with the same numbers.
         let is_continuation = (self.runs.iter())
             .any(|run| run.stream == part.stream && run.has_next_number(part) && run.may_precede(part));
@@ -227,7 +230,10 @@ impl LinkProof {
         let has_saved_records = part.is_resent
             && (part.record_time_ms.clone()).is_some_and(|time_ms| self.withdrawn_ms.is_disjoint(&time_ms.into()));
         // A run of `part.stream` never joins the run of the same router under another name, which would fill its gap.
-        let is_original = |saved: &Run| has_saved_records && saved.stream != part.stream;
+        // A common message shows that too, also without records, and in withdrawn time.
+        let has_common_message = (self.list_saved_overlaps(part, history))
+            .any(|saved| saved.stream != part.stream && shares_digest(saved, range));
+        let is_original = |saved: &Run| (has_saved_records || has_common_message) && saved.stream != part.stream;
         let saved = (self.list_saved_overlaps(part, history).map(Run::from))
             .filter(|saved| saved.number_count.max(part.number_count) < MAX_COMPARABLE_COUNT)
             .filter(|saved| !is_continuation || is_of_later_run(saved) || is_original(saved));

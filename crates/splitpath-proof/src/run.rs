@@ -234,6 +234,30 @@ impl Run {
             && (self.has_gaps || other.number_count == 0 && has_number)
     }
 
+    /// If `other` continues the numbers before an early silence of this run within that silence, the numbers after it
+    /// have matched by chance, as after a restart. Removes and returns the part after that silence.
+    fn split_chance_join(&mut self, other: &Self) -> Option<Self> {
+        let index = self.early_silences.iter().position(|silence| {
+            silence.number == other.first_number
+                && silence.time_ms.start <= other.first_ms + MAX_REORDER_MS
+                && other.last_ms + MAX_REORDER_MS < silence.time_ms.end
+        })?;
+        let number_count = u64::from(other.first_number.wrapping_sub(self.first_number));
+        if self.stream != other.stream || other.number_count == 0 || self.has_gaps || number_count > self.number_count {
+            return None;
+        }
+        let mut later = self.clone();
+        later.early_silences = self.early_silences.split_off(index + 1);
+        let Silence { time_ms, number } = self.early_silences.pop()?;
+        (later.first_number, later.first_ms, later.clock_step_silence_ms) = (number, time_ms.end, None);
+        later.number_count -= number_count;
+        (self.number_count, self.last_ms, self.ending) = (number_count, time_ms.start - 1, Ending::Open);
+        for part in [&mut *self, &mut later] {
+            part.max_silence_ms = part.max_silence_ms.min(part.last_ms - part.first_ms);
+        }
+        Some(later)
+    }
+
     /// Returns the parts before and after the messages of `other`. Requires `may_share_message`, and comparable runs.
     pub fn subtract_run(&self, other: &Self) -> impl Iterator<Item = Self> + use<> {
         let offset = self.get_offset(other);
@@ -264,6 +288,10 @@ pub(crate) fn insert_run(runs: &mut Vec<Run>, mut run: Run) {
             enclosing.ending = run.ending;
         }
         return enclosing.merge_content(run);
+    }
+    if !runs.iter().any(|other| other.is_continued_by(&run)) {
+        let later = runs.iter_mut().find_map(|other| other.split_chance_join(&run));
+        runs.extend(later);
     }
     let candidates = (0..runs.len()).filter(|&index| runs[index].is_continued_by(&run));
     if let Some(index) = candidates.min_by_key(|&index| runs[index].last_ms.abs_diff(run.first_ms)) {

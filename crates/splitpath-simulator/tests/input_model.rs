@@ -15,14 +15,15 @@ const UNDECLARED: InputModel = InputModel {
     ..DECLARED
 };
 const SEEDS: Range<u64> = 0..400;
-/// Each of these declared seeds has had a wrong measured interval, for a cause in journal/bugs/input/model-seeds.md.
-const REGRESSION_SEEDS: [u64; 47] = [
+/// Each of these declared seeds has had a wrong interval, a false mark or a refusal. See journal/bugs/input/model-seeds.md.
+const REGRESSION_SEEDS: [u64; 63] = [
     100115, 100236, 100261, 100777, 101933, 102317, 102522, 102630, 103646, 103779, 103936, 104110, 104458, 104516,
     105466, 105625, 106227, 106724, 106727, 109806, 110200, 110660, 112029, 112051, 112375, 112775, 200633, 200659,
     205000, 209266, 301116, 302065, 305691, 309250, 309460, 313541, 405074, 500355, 505346, 506130, 507821, 507828,
-    507967, 507993, 508032, 508798, 603690,
+    507967, 507993, 508032, 508798, 603690, 700006, 700075, 700128, 700178, 700245, 700330, 700458, 700545, 701100,
+    701242, 701404, 702793, 703842, 706423, 706928, 802666,
 ];
-/// Each line has the selection, a seed and one of its failures. These are the known issues I1 and I3.
+/// Each line has the selection, a seed and one of its failures. These are the known issues I1 and I7.
 const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");
 
 const EXPECTED_FEATURES: [&str; 22] = [
@@ -100,9 +101,7 @@ fn check_seeds(model: InputModel) -> Vec<SimulationOutcome> {
 
 fn check_regression_seeds() -> Vec<SimulationOutcome> {
     let outcomes = run_seeds(DECLARED, &REGRESSION_SEEDS);
-    let is_wrong = |failure: &String| failure.starts_with("a measured interval") || failure.contains("is partial");
-    let failures =
-        (REGRESSION_SEEDS.iter().zip(&outcomes)).filter(|(_, outcome)| outcome.failures.iter().any(is_wrong));
+    let failures = (REGRESSION_SEEDS.iter().zip(&outcomes)).filter(|(_, outcome)| !outcome.failures.is_empty());
     assert_eq!(Vec::from_iter(failures.map(|(seed, _)| *seed)), [0; 0]);
     outcomes
 }

@@ -115,6 +115,13 @@ fn withdrawal_removes_marks_of_undecodable_files() {
 }
 
 #[test]
+fn reordered_first_datagrams_leave_no_gap() {
+    for seed in [5065, 5244] {
+        check_seeds(seed..seed + 1);
+    }
+}
+
+#[test]
 fn a_seed_determines_the_history() {
     let outcomes: Vec<_> = (100..106).map(run_seed).collect();
     assert_eq!(outcomes, (100..106).map(run_seed).collect::<Vec<_>>());

@@ -35,6 +35,48 @@ Each follows a reboot with the clock behind. None is indistinguishable from heal
 Neither rule covers a first message that has exactly the next old number (the blind spot `RestartAtExpectedNumber`), or a wrap like
 that of 505346 beside records that the tap finds saved.
 
+## A later search
+
+20,000 new declared seeds had 4 with a wrong interval, all in the second half.
+
+| cause | seeds | rule |
+|---|---|---|
+| NetFlow v9 rebooted exactly at the wrap of its numbers. A step of 1 was never a reboot, since templates can have an uptime of their own | 802666 | It is one at the number 0, and the tap marks it |
+| Only a lost batch, or only the standby, had the last messages. Their marks were withdrawn, a resend ended early, and `--until` closed it | 808074, 809452 | None. That is the operator's word, and an end that never closes would mark each complete backfill after a crash |
+| A stream had used no number before its reboot, whose clock was behind | 809917 | None. It is `RestartAtExpectedNumber`, which the model recognises only with a right clock |
+
+False marks of the same seeds:
+
+| cause | seeds of the first 10,000 | rule |
+|---|---|---|
+| [Running totals that are sent again](../../design/running-totals-in-files.md#false-refusals-of-a-complete-series) were refused | 79 | there |
+| A repeated last delta was cold although it was saved, or another link's | 21 | It states its assumption without times, so that applies only to new records of the link in its message |
+| An overlapping file or piped run began a session that did not know of the repeated starts | among those, and 3 | It takes that from the session that has had its first message |
+| The first run of a stream joined the run after a restart, whose number was its next one, before the file between them arrived | 6 | A range that continues the numbers inside an early silence splits the run there |
+
+## Undeclared seeds
+
+Of seeds 0 to 3,999, 53 had a wrong interval before these rules, and 47 (1.2%) after them. Each rule but the last has a case in `faults/test_small_input_errors.py`.
+
+- A gap marks the announced active timeout, even if no record has been that old.
+- A socket's first message begins a run even if it is never decoded, so that a gap can follow it.
+- A first row of nfdump that outlasts the other deltas is cold at any length (N393). Rows have no first number that could show the start of an export.
+- The step after a message without flows is no evidence of `own-records`. A lost first message of the usual size had passed for that.
+
+The rest were classified by their features and the size of the error, and about half were traced. A true profile settles each.
+
+| seeds | cause | why no rule finds it |
+|---|---|---|
+| 19 | A stream fails before it has a saved record of the link, or reaches the active tap late, or all its records are withdrawn | It equals a domain of another link |
+| 7 | Totals in element 1, with under 16 comparisons before a takeover or the end | So do random deltas, half of the time. On a real link, the 16 come within seconds, and the mark reaches back |
+| 7 | Sampled copies without element 61, under 16 of them | The same |
+| 7 | Two routers have one domain id. One gets the other's rate, or continues its numbers | Their files name no exporter, or the numbers are equal |
+| 5 | A reboot of a stream with 15 flows an hour, mostly with the clock behind | Too few records show its age or its numbers |
+| 2 | The router announces its old rate after the change | Two equal announcements enclose the records |
+
+Healthy undeclared seeds with a false mark fell from 53 to 12. In most, a file without `--exporter` overlapped live input by a message without records, or in withdrawn time.
+A common digest now shows that both are one router. Nine of the remaining marks, and all 36 refusals, need two routers with one domain id.
+
 ## Marks in the cluster simulator with standbys
 
 Its routers are undeclared, and their datagrams are reordered. In no case is a standby the cause.
@@ -45,6 +87,9 @@ Its routers are undeclared, and their datagrams are reordered. In no case is a s
 | 5065 (`gap`) | product | The first records arrive in the order 1003, 1002, 1000. The step from the template (1000) equals the 3 records of message 1003, so the tap infers own-records numbering. It saves 1000..1003, 1001..1002 and 998..1000, and never 1003..1006. A declared `numbering` overrides that score (not run). 5244 has the same failure, and was not traced |
 | 223 (`export_delay`) | check | The tap assumes an export delay of 720 s for an undeclared router. `EXPECTED_CAUSES` lacks that assumption |
 | 5037, 5159 (version 2) | check, probably | In 5037, the simulated watermark passes a router's last message between bursts, and the next burst lifts the `silence` mark. `check_promises` accepts only versions that add marks. The marks of the two versions were not compared. 5159 passes since the schedule changed |
+
+All are fixed. The rule for `own-records` above removed the gaps. The first attempt gave a late message inside such a step an empty range; that fixed nothing
+for certain, and two other seeds then had gaps. The checks now expect `export_delay`, a version that only lifts marks beside live input, and the counters of filled gaps in an interval with an expected mark.
 
 ## The premise about clocks
 

@@ -21,6 +21,9 @@ pub(crate) struct ColdDeltas {
     last_records_ms: Option<Range<u64>>,
     /// One of those is too long for one delta, so it has repeated its start.
     has_long_last_record: bool,
+    /// The current chunk has such a record of an exporter that is known to repeat starts.
+    #[serde(skip)]
+    pub has_cold_row: bool,
 }
 
 impl ColdDeltas {
@@ -52,7 +55,12 @@ impl ColdDeltas {
 
     /// Takes a delta without a predecessor that may end its flow. It then covers only a part of `active_timeout_ms`.
     /// Its times are exact to `jitter_ms`. If it lasts beyond `max_duration_ms`, it has repeated its start.
-    pub fn add_last_record(&mut self, record: &Record, active_timeout_ms: u64, jitter_ms: u64, max_duration_ms: u64) {
+    pub fn add_last_record(
+        &mut self,
+        record: &Record,
+        [active_timeout_ms, jitter_ms, max_duration_ms]: [u64; 3],
+        has_repeated_starts: bool,
+    ) {
         let is_expired = |time_ms: &mut Range<u64>| record.end_ms.abs_diff(time_ms.end) > MAX_ACTIVE_TIMEOUT_MS;
         self.last_records_ms.take_if(is_expired);
         let duration_ms = record.end_ms - record.start_ms;
@@ -63,8 +71,12 @@ impl ColdDeltas {
         };
         let is_whole = duration_ms.next_multiple_of(active_timeout_ms.max(1)) - duration_ms <= jitter_ms;
         if duration_ms > active_timeout_ms && !is_whole && start_ms / INTERVAL_MS < (record.end_ms - 1) / INTERVAL_MS {
-            extend_range(&mut self.last_records_ms, start_ms..record.end_ms);
-            self.has_long_last_record |= duration_ms > max_duration_ms;
+            if has_repeated_starts {
+                self.has_cold_row = true;
+            } else {
+                extend_range(&mut self.last_records_ms, start_ms..record.end_ms);
+                self.has_long_last_record |= duration_ms > max_duration_ms;
+            }
         }
     }
 

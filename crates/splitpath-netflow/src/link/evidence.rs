@@ -3,7 +3,7 @@
 use super::LinkOptions;
 use crate::ExportedRun;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{CoverageEvidence, MessageRange, RecordRun, StatedAssumption, cover_times};
+use splitpath_record::{CoverageEvidence, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times};
 use std::ops::Range;
 
 #[derive(Debug, Default)]
@@ -70,8 +70,14 @@ impl LinkEvidence {
             return;
         }
         let export_ms = *range.export_time_ms.end();
+        // The decoder's value is the announced active timeout, for which a missing record can have lasted.
+        let compute_max_age_ms = |time_ms: &Range<u64>| {
+            let announced_ms = range.max_age_ms + export_ms.saturating_sub(time_ms.end);
+            let observed_ms = export_ms.saturating_sub(time_ms.start);
+            combine_ages_ms(observed_ms, announced_ms.max(observed_ms))
+        };
         self.finished.ranges.push(MessageRange {
-            max_age_ms: (record_time_ms.as_ref()).map_or(0, |time_ms| export_ms.saturating_sub(time_ms.start)),
+            max_age_ms: record_time_ms.as_ref().map_or(0, compute_max_age_ms),
             record_time_ms,
             ..range.clone()
         });

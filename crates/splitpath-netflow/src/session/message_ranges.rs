@@ -18,6 +18,14 @@ pub(crate) struct SetOrigin {
     pub late_counts: RecordCounts,
 }
 
+impl SetOrigin {
+    /// Returns the range of the message while a part of it is not decoded.
+    fn get_empty_numbers(&self) -> Range<u32> {
+        let start = (self.numbers.as_ref()).map_or(self.message.sequence, |numbers| numbers.start);
+        start..start
+    }
+}
+
 /// How a message relates to the newest one before it.
 pub(super) struct MessageStart {
     /// See `SequenceTracker::find_common_number`.
@@ -39,7 +47,7 @@ impl Session {
         waiting_set_count: usize,
         context: &mut SessionContext,
     ) {
-        self.has_ranges = true;
+        let is_first = !std::mem::replace(&mut self.has_ranges, true);
         let numbers = self.sequence.assign_numbers(message, start.common_number);
         let mut origin = SetOrigin {
             message,
@@ -56,7 +64,10 @@ impl Session {
             for set in self.pending_sets.range_mut(first_index..) {
                 set.origin = Some(origin.clone());
             }
-            return self.report_range(&origin, start.first_digest, None, context);
+            // The proof must begin here even if the sets are never decoded. Otherwise no gap would follow them.
+            // Files come in any order, so an empty range of one could join a later file that begins with the same number.
+            let numbers = (is_first && context.file_messages.is_none()).then(|| origin.get_empty_numbers());
+            return self.report_range(&origin, start.first_digest, numbers, context);
         }
         self.report_range(&origin, start.first_digest, numbers, context);
         if self.sequence.counts_own_records() {
@@ -155,14 +166,12 @@ impl Session {
             destination.assume(Assumption::Unnumbered, message.time.unix_ms);
         }
         let is_complete = numbers.is_some();
-        let numbers = numbers.unwrap_or_else(|| {
-            let start = (origin.numbers.as_ref()).map_or(message.sequence, |numbers| numbers.start);
-            start..start
-        });
+        let numbers = numbers.unwrap_or_else(|| origin.get_empty_numbers());
         let range = MessageRange {
             clock_step_silence_ms: origin.clock_step_silence_ms,
             has_saved_records: std::mem::take(&mut destination.interim_table.has_repeated_total),
             digests: [first_digest, message.digest],
+            max_age_ms: self.metadata.get_longest_timeout_ms(context.process).unwrap_or(0),
             continuation_ms: self.profile.estimate_continuation_ms(),
             ..MessageRange::from_message(destination.stream, numbers, message.time.unix_ms, message.digest)
         };

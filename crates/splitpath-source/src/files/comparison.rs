@@ -140,6 +140,9 @@ pub(super) async fn plan_file(
         _ => !entry.summary.is_intact(&ledger),
     });
     let has_unsaved_totals = times.findings.repeated_ends_ms.is_some() && (has_other_options || has_changed_file);
+    // The current state has had the later deltas of the same flows, so it would give these other starts.
+    let has_unsaved_deltas =
+        has_changed_file && times.has_repeated_starts && times.findings.has_only_repeated_messages();
     let lacks_totals = times.has_running_totals
         && !times
             .time_ms
@@ -168,10 +171,11 @@ pub(super) async fn plan_file(
         .filter(|time_ms| time_ms.get_bounds().start > 0);
     // The state of resent files has not had the records that follow the gap.
     let late_deltas = times.findings.late_deltas.clone();
+    let export_times_ms = times.findings.get_export_times_ms();
     let mut resent_start_ms = None;
     if has_exporter_state
         && let Some(time_ms) = find_resent_time(times, &entries, &matches, &ledger)
-            .or((has_unsaved_totals || lacks_totals).then_some(file_ms))
+            .or((has_unsaved_totals || has_unsaved_deltas || lacks_totals).then_some(file_ms))
             .or(awaited_ms)
     {
         let mut reader = FileReader::open(version, options, &round.exporter_states.current, false)?;
@@ -183,6 +187,7 @@ pub(super) async fn plan_file(
         let may_repeat_totals = times.has_running_totals && !has_other_options;
         let resent_times = round.exporter_states.prepare_resent_state(
             time_ms.get_bounds(),
+            export_times_ms.map(|[first_ms, _]| first_ms),
             may_repeat_totals,
             ledger.count_withdrawals(),
             scan_file,
@@ -203,7 +208,36 @@ pub(super) async fn plan_file(
                 .is_some_and(|digest| digest != options_digest)
         });
         matches.retain(|found| entries.iter().any(|entry| Arc::ptr_eq(entry, &found.entry)));
+    } else if let Some([first_ms, last_ms]) = export_times_ms
+        && times.findings.has_only_repeated_messages()
+        && round.exporter_states.current.has_continued_flows()
+        && first_ms < ledger.get_changed_ms(0).get_bounds().end
+    {
+        // The next file of a series that is sent again can need the totals of this one, although it has nothing to save.
+        let states = &mut round.exporter_states;
+        states.prepare_resent_state(
+            first_ms..last_ms + 1,
+            Some(first_ms),
+            true,
+            ledger.count_withdrawals(),
+            scan_file,
+        )?;
+        if let Some((end_ms, state)) = &mut states.resent {
+            let mut reader = FileReader::open(version, options, state, false)?;
+            reader.scan_times(&SequenceSet::default())?;
+            let previous = state.clone();
+            reader.records.swap_collector(state);
+            state.keep_reported_marks(previous);
+            *end_ms = last_ms.max(*end_ms);
+        }
     }
+    tracing::debug!(
+        is_resent = plan.resent_until_ms.is_some(),
+        unknown_until_ms = (round.exporter_states.resent.as_ref()).map(|(_, state)| state.get_unknown_until_ms()),
+        "{}: the records are in {:?}",
+        version.path.display(),
+        queue[0].time_ms.get_bounds(),
+    );
     let times = &queue[0];
     let state = round.exporter_states.get_state(plan.resent_until_ms.is_some());
     let (matches, other_matches): (Vec<_>, Vec<_>) = (matches.into_iter()).partition(|found| {

@@ -68,23 +68,32 @@ impl ExporterStates {
 
     /// Makes `resent` fit a file of `time_ms`, and returns what `scan_file` finds under that state. It keeps its history
     /// if the file follows the last one or that of its router, or if all running totals that the file repeats are from messages that it has had.
+    /// `first_export_ms` is that of the file's first message.
     pub fn prepare_resent_state(
         &mut self,
         time_ms: Range<u64>,
+        first_export_ms: Option<u64>,
         may_repeat_totals: bool,
         withdrawal_count: usize,
         scan_file: impl Fn(&Collector) -> Result<FileTimes>,
     ) -> Result<FileTimes> {
         let mut continued_times = None;
-        if let Some((end_ms, state)) = &self.resent {
+        // The history from before a withdrawal, or from a refused file, is of use only to later files.
+        let is_stale = |(end_ms, state): &(u64, Collector)| {
+            !state.has_counted_messages()
+                && first_export_ms.is_some_and(|export_ms| export_ms < state.get_unknown_until_ms().max(*end_ms))
+        };
+        if let Some((end_ms, state)) = self.resent.as_ref().filter(|resent| !is_stale(resent)) {
             if may_repeat_totals || time_ms.contains(end_ms) {
                 continued_times = Some(scan_file(state)?);
-            } else if state.has_repeated_starts() {
+            } else if first_export_ms.is_some() || state.has_repeated_starts() {
                 // The files of several routers alternate, and end at different times. The comparison refuses a record
                 // whose predecessor the state lacks.
                 continued_times = Some(scan_file(state)?).filter(|FileTimes { findings, .. }| {
-                    findings.overtaken_records.is_empty()
-                        && (time_ms.start <= *end_ms || state.is_continued_by_resent_file(findings))
+                    first_export_ms.is_some() && !findings.has_detached_message
+                        || state.has_repeated_starts()
+                            && findings.overtaken_records.is_empty()
+                            && time_ms.start <= *end_ms
                 });
             }
         }
@@ -100,16 +109,13 @@ impl ExporterStates {
                     defects: &mut Defects::default(),
                     source: &"",
                 };
-                collector.mark_history_incomplete(time_ms.start - 1, &mut output);
+                let start_ms = first_export_ms.unwrap_or(u64::MAX).min(time_ms.start);
+                collector.mark_history_incomplete(start_ms.max(2) - 1, &mut output);
                 collector.inherit_marks(self.resent.take().map(|(_, previous)| previous), withdrawal_count);
                 scan_file(&self.resent.insert((0, collector)).1)?
             }
         };
-        let unknown_until_ms = match times.findings.discontinuity_ms {
-            Some(export_ms) if export_ms == 0 || export_ms >= times.time_ms.get_bounds().start => export_ms,
-            // The file has no message headers, or their clock is behind that of the records.
-            _ => time_ms.end,
-        };
+        let unknown_until_ms = times.findings.get_unread_until_ms().unwrap_or(time_ms.end);
         self.resent
             .iter_mut()
             .for_each(|(_, state)| state.extend_unknown_time(unknown_until_ms));

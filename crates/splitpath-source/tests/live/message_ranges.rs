@@ -146,16 +146,14 @@ async fn constant_numbers_are_an_assumption() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn message_without_its_template_has_no_range() {
+async fn messages_without_their_template_prove_only_the_start_of_their_stream() {
     let messages = encode_export(Convention::Standard);
     let mut fixture = LiveFixture::new();
     let mut tap = start_tap(&fixture, &ManualClockHost::new(0), Arc::default());
     tap.receive_messages(0, &messages[1..3]);
     tap.save_after(&mut fixture, 1000).await;
-    assert_eq!(
-        (fixture.quality.undecodable_sets, fixture.evidence.ranges.len()),
-        (2, 0)
-    );
+    let lengths = Vec::from_iter(fixture.evidence.ranges.iter().map(|range| range.sequence.len()));
+    assert_eq!((fixture.quality.undecodable_sets, lengths), (2, vec![0]));
 }
 
 #[tokio::test(start_paused = true)]
