@@ -110,15 +110,10 @@ def measure_alarms(cluster: Cluster) -> None:
         write_counters(cluster.directory, links)
         if now % 10 == 5:
             record_alarms(cluster, links)
+    print("link, seconds from the fault to the alarm, partial intervals in the 10 minutes before the hour boundary")
     for link in links:
-        link.tap.stop_process()
-    cluster.publish_hours(boundary + HOUR)
-    print("link, seconds from the fault to the alarm, partial intervals before and after the hour boundary")
-    for link in links:
-        periods = [(boundary - 2 * INTERVAL, boundary), (boundary, boundary + DURATION_AFTER_BOUNDARY)]
-        statements = [cluster.get_statement(link.name, start=start, end=end) for start, end in periods]
-        partial_counts = [statement["range"]["partial_sample_count"] for statement in statements]
-        print(link.name, link.alarm_time and round(link.alarm_time - link.fault_time), *partial_counts)
+        coverage = cluster.get_statement(link.name, start=boundary - 2 * INTERVAL, end=boundary)["range"]
+        print(link.name, link.alarm_time and round(link.alarm_time - link.fault_time), coverage["partial_sample_count"])
 
 
 if __name__ == "__main__":

@@ -17,6 +17,8 @@ Deleted: `live_gaps`, `input_transitions`, `address_change`, the restarts and al
 resumptions and listening gaps, and the detection of two routers in files. `removed_marks.rs` has the frozen types, so the state of 0.4.0 opens. Its open marks stay.
 The design had estimated 3,400 lines for both sides of stage 3. The table under "What stays" has the difference.
 
+With the later rules and the work on speed, the crates have 25,131 and 22,491 lines, and `splitpath-proof` has 4,508. So the input side has grown by a fifth since 0.4.0.
+
 ## The counters
 
 Reports and `status` give `sequence_gaps`, `lost_records` and `listening_gaps`, and every row with such a counter implies a mark.
@@ -58,6 +60,8 @@ The full test run found three more:
 | The mark at a takeover without a common message | another destination's numbers can continue the saved ones by chance (`test_standby_numbering.py`) |
 | Listening gaps and interruptions of text and of constant numbers | they have no numbers |
 | `unscaled_predecessors`, the rest of `succession` | a rate that only the replacing session announces. An assumption could not be retracted if the old session continues |
+| `late_interims`, 143 lines | a late file fills its gap, which lifts the gap's mark. But the record after that gap was saved with the time of both, and need not have looked cold. Only a comparison of records shows that. Without it, 7 cases of `faults/files` had wrong measured intervals |
+| `rate_history`, 125 lines | it makes no mark. It produces the proof's input: the assumption that an overdue or replaced rate still held. Sequence numbers say nothing about rates |
 | `reported_gaps`, `file_messages` | they have no marks now. They tell a late message from a repeated one, and let a standby forward it |
 
 Undeclared seed 57 is now wrong without a mark, and is listed under I1. Its live input has too few totals in element 1 for their detection, and a

@@ -41,6 +41,19 @@ enclose the interval, which the proof of an outage needs.
 - **Long records.** The bound "all bytes within one timeout of the window's edges" is 20% of 10 minutes for a timeout of 60 s, which
   would hide everything. Spreading is a moving average, so it moves nothing at a steady rate. The allowance is therefore the variation of the counters nearby.
 
+## The delay in real time
+
+`faults/measure_counter_alarm.py`, with Debian's snmpd, 13 live taps at `--max-delay 120s`, and 10 flows a second on each link. One run of 47 minutes on an overloaded machine.
+The table has the seconds from the start of the fault to the alarm, which was read every 10 s. The healthy link had none.
+
+| the fault begins at minute | 50 | 52.5 | 55 | 57.5 | 0 | 12.5 |
+|---|---|---|---|---|---|---|
+| 30% of the flows are missing, as for an address family | 515 | 605 | 455 | 905 | 755 | 635 |
+| an unannounced rate of 1 in 10 | 515 | 365 | 455 | 305 | 515 | 365 |
+
+The worst case is the limit below: half an interval before the boundary stays within the hour's tolerance, and the next hour needs two intervals.
+That alarm came 600 s after the first faulty interval was counted.
+
 ## Limits
 
 - The 10-minute rule does not span two hours, so that a version depends only on its hour. A loss of 15% from minute 55 to minute 5 passes.
