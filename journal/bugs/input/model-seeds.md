@@ -88,7 +88,7 @@ Its routers are undeclared, and their datagrams are reordered. In no case is a s
 | 223 (`export_delay`) | check | The tap assumes an export delay of 720 s for an undeclared router. `EXPECTED_CAUSES` lacks that assumption |
 | 5037, 5159 (version 2) | check, probably | In 5037, the simulated watermark passes a router's last message between bursts, and the next burst lifts the `silence` mark. `check_promises` accepts only versions that add marks. The marks of the two versions were not compared. 5159 passes since the schedule changed |
 
-All are fixed. The rule for `own-records` above removed the gaps. The first attempt gave a late message inside such a step an empty range; that fixed nothing
+These seeds pass. The rule for `own-records` above removed their gaps, but seed 30364 still has one, which was not traced. The first attempt gave a late message inside such a step an empty range; that fixed nothing
 for certain, and two other seeds then had gaps. The checks now expect `export_delay`, a version that only lifts marks beside live input, and the counters of filled gaps in an interval with an expected mark.
 
 ## The premise about clocks
