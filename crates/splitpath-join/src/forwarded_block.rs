@@ -6,19 +6,20 @@ use crate::frame_writer::FrameWriter;
 use crate::packed_frame::{NAME_INDEX_BYTES, SegmentHeader};
 use bytes::Bytes;
 use splitpath_record::{
-    BlockEntry, BlockError, BlockReader, EntryPages, LocatedPage, Page, PageContext, PagePart, PageReader,
-    PartitionSet, RowAttributes, UnitMask,
+    BlockError, BlockReader, EntryPages, LocatedPage, Page, PageContext, PagePart, PageReader, PartitionSet,
+    RowAttributes, RowColumns, RowPart, UnitMask,
 };
 use std::ops::Range;
 
 /// What is known of a page without reading it.
 struct PageSummary {
     partitions: Range<u16>,
-    /// Those that have not been decoded.
+    /// Those that have not been decoded, and whether those are all.
     forwarded_units: UnitMask,
-    offset: u32,
+    is_whole: bool,
+    bytes: Range<u32>,
     first_entry_index: u32,
-    first_name_index: u32,
+    names: Range<u32>,
     /// The size of the forwarded units' entries in a frame of version 2.
     entry_bytes: u32,
 }
@@ -60,13 +61,17 @@ impl ForwardedBlock {
         translation: &IndexTranslation,
     ) -> Result<Self, BlockError> {
         let mut summaries = Vec::new();
-        pages.for_each_page(|located @ LocatedPage { page, .. }| {
+        pages.for_each_page(|located| {
+            let LocatedPage {
+                page, first_name_index, ..
+            } = located;
             summaries.push(PageSummary {
                 partitions: page.get_partitions(),
                 forwarded_units: page.get_all_units(),
-                offset: located.offset as u32,
+                is_whole: true,
+                bytes: located.bytes.start as u32..located.bytes.end as u32,
                 first_entry_index: located.first_entry_index as u32,
-                first_name_index: located.first_name_index as u32,
+                names: first_name_index as u32..(first_name_index + page.count_names()) as u32,
                 entry_bytes: estimate_entry_bytes(&page, page.count_rows()),
             });
             Some(())
@@ -99,32 +104,37 @@ impl ForwardedBlock {
         self.encoded.len() + size_of_val(&self.pages[..]) + size_of_val(&self.name_indexes[..])
     }
 
-    /// Stops forwarding the units that can have rows of `partitions`, and calls `visit_burst` with their entries, whose
+    /// Stops forwarding the units that can have rows of `partitions`, and calls `visit_rows` with them. Their
     /// indexes are translated.
     pub fn decode_partitions(
         &mut self,
         partitions: &PartitionSet,
         server_name_count: usize,
-        visit_burst: &mut dyn FnMut(&[BlockEntry]),
+        visit_rows: &mut dyn FnMut(&RowColumns),
     ) -> Result<(), BlockError> {
-        let mut burst = Vec::new();
         for summary in &mut self.pages {
             let Some((page, units)) = summary.find_units(&self.encoded, partitions) else {
                 continue;
             };
             let context = PageContext {
                 attributes: &self.attributes,
-                name_indexes: self.name_indexes[summary.first_name_index as usize..].as_flattened(),
+                name_indexes: self.name_indexes[summary.names.start as usize..].as_flattened(),
                 name_index_bytes: NAME_INDEX_BYTES,
                 server_name_count,
             };
-            PageReader::with_reused(|reader| reader.read_bursts((&page, &context), units, &mut burst, visit_burst))
-                .ok_or(BlockError::InvalidRowGroup(summary.first_entry_index))?;
+            page.prefetch_bytes();
+            PageReader::with_reused(|reader| {
+                reader.read_stripes((&page, &context), units, RowPart::KeysAndRecords, &mut |rows, _| {
+                    visit_rows(rows);
+                    Some(())
+                })
+            })
+            .ok_or(BlockError::InvalidRowGroup(summary.first_entry_index))?;
+            summary.is_whole = false;
             summary.forwarded_units &= !units;
             let row_counts = page.iter_parts(summary.forwarded_units).map(|part| part.row_count);
             summary.entry_bytes = estimate_entry_bytes(&page, row_counts.sum());
         }
-        visit_burst(&burst);
         Ok(())
     }
 
@@ -143,20 +153,31 @@ impl ForwardedBlock {
 
     /// Returns the forwarded units that can have rows of `partitions`, unless there are none.
     pub fn select_units(&self, partitions: &PartitionSet) -> Option<Segment<'_>> {
-        let mut parts = Vec::new();
+        let mut segment = Segment {
+            block: self,
+            whole_pages: Vec::new(),
+            page_count: 0,
+            parts: Vec::new(),
+        };
         for summary in &self.pages {
-            if let Some((page, units)) = summary.find_units(&self.encoded, partitions) {
-                let name_indexes = &self.name_indexes[summary.first_name_index as usize..];
-                parts.extend(
-                    page.iter_parts(units)
-                        .map(|part| (&name_indexes[part.names.clone()], part)),
-                );
+            let overlap = partitions.iter_overlaps(summary.partitions.clone()).next();
+            if summary.is_whole && overlap.as_ref() == Some(&summary.partitions) {
+                segment.page_count += 1;
+                match segment.whole_pages.last_mut() {
+                    Some([names, bytes]) if bytes.end == summary.bytes.start => {
+                        (names.end, bytes.end) = (summary.names.end, summary.bytes.end);
+                    }
+                    _ => segment.whole_pages.push([summary.names.clone(), summary.bytes.clone()]),
+                }
+            } else if let Some((page, units)) = overlap.and_then(|_| summary.find_units(&self.encoded, partitions)) {
+                let name_indexes = &self.name_indexes[summary.names.start as usize..];
+                for part in page.iter_parts(units) {
+                    segment.page_count += 1;
+                    segment.parts.push((&name_indexes[part.names.clone()], part));
+                }
             }
         }
-        (!parts.is_empty()).then_some(Segment {
-            attributes_indexes: &self.attributes_indexes,
-            parts,
-        })
+        (segment.page_count > 0).then_some(segment)
     }
 }
 
@@ -165,7 +186,7 @@ impl PageSummary {
     #[inline(always)]
     fn find_units<'a>(&self, encoded: &'a [u8], partitions: &PartitionSet) -> Option<(Page<'a>, UnitMask)> {
         partitions.iter_overlaps(self.partitions.clone()).next()?;
-        let page = Page::take_from(&mut &encoded[self.offset as usize..]).expect("the page was parsed before");
+        let page = Page::take_from(&mut &encoded[self.bytes.start as usize..]).expect("the page was parsed before");
         let units = page.find_units(partitions) & self.forwarded_units;
         (units != 0).then_some((page, units))
     }
@@ -173,31 +194,42 @@ impl PageSummary {
 
 /// Some units of a block.
 pub(crate) struct Segment<'a> {
-    attributes_indexes: &'a [u16],
+    block: &'a ForwardedBlock,
+    /// The server name indexes and the bytes of adjacent pages.
+    whole_pages: Vec<[Range<u32>; 2]>,
     /// Each with its server name indexes.
     parts: Vec<(&'a [[u8; NAME_INDEX_BYTES]], PagePart<'a>)>,
+    page_count: u32,
 }
 
 impl Segment<'_> {
-    /// Returns an upper bound of the size that `write_to` appends.
+    fn iter_name_indexes(&self) -> impl Iterator<Item = &[[u8; NAME_INDEX_BYTES]]> {
+        let whole = (self.whole_pages.iter())
+            .map(|[names, _]| &self.block.name_indexes[names.start as usize..names.end as usize]);
+        (whole.chain(self.parts.iter().map(|&(names, _)| names))).filter(|names| !names.is_empty())
+    }
+
+    fn iter_sections(&self) -> impl Iterator<Item = &[u8]> {
+        let whole =
+            (self.whole_pages.iter()).map(|[_, bytes]| &self.block.encoded[bytes.start as usize..bytes.end as usize]);
+        whole.chain(self.parts.iter().flat_map(|(_, part)| part.iter_sections()))
+    }
+
+    /// Returns about the size that `write_to` appends.
     pub fn estimate_packed_bytes(&self) -> usize {
-        let part_bytes = (self.parts.iter())
-            .map(|(names, part)| size_of_val(*names) + part.iter_sections().map(<[u8]>::len).sum::<usize>());
-        size_of::<SegmentHeader>() + size_of_val(self.attributes_indexes) + part_bytes.sum::<usize>()
+        let lengths = (self.iter_name_indexes().map(size_of_val)).chain(self.iter_sections().map(<[u8]>::len));
+        size_of::<SegmentHeader>() + size_of_val(&self.block.attributes_indexes[..]) + lengths.sum::<usize>()
     }
 
     pub fn write_to(&self, writer: &mut FrameWriter) {
         writer.push_value(&SegmentHeader {
-            attributes_count: self.attributes_indexes.len() as u32,
-            name_count: self.parts.iter().map(|(names, _)| names.len() as u32).sum(),
-            page_count: self.parts.len() as u32,
+            attributes_count: self.block.attributes_indexes.len() as u32,
+            name_count: self.iter_name_indexes().map(|names| names.len() as u32).sum(),
+            page_count: self.page_count,
         });
-        writer.push_attributes_indexes(self.attributes_indexes.iter().copied());
-        for (names, _) in self.parts.iter().filter(|(names, _)| !names.is_empty()) {
-            writer.push_name_indexes(names);
-        }
-        for (_, part) in &self.parts {
-            part.iter_sections().for_each(|section| writer.push_bytes(section));
-        }
+        writer.push_attributes_indexes(self.block.attributes_indexes.iter().copied());
+        self.iter_name_indexes()
+            .for_each(|names| writer.push_name_indexes(names));
+        self.iter_sections().for_each(|section| writer.push_bytes(section));
     }
 }

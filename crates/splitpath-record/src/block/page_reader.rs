@@ -10,7 +10,6 @@ use super::layout::{
 };
 use super::page::{Page, UNIT_LENGTH_LIMIT, Unit, UnitMask};
 use super::row_columns::{Column, MAX_STRIPE_UNIT_COUNT, RowColumns};
-use super::{BlockEntry, MAX_BURST_LENGTH};
 use crate::lanes::{select_first_rows, sum_row_prefixes};
 use crate::time::{INTERVAL_MS, SLICE_MS};
 use fearless_simd::prelude::*;
@@ -148,29 +147,6 @@ impl PageReader {
             visit_stripe(&self.rows, &self.units)?;
         }
         Some(())
-    }
-
-    /// Appends the entries of `units` to `burst`, and passes that to `visit_burst` whenever it is full. The caller must
-    /// pass the rest. Returns `None` at the first invalid stripe.
-    pub fn read_bursts(
-        &mut self,
-        source: (&Page, &PageContext),
-        units: UnitMask,
-        burst: &mut Vec<BlockEntry>,
-        visit_burst: &mut dyn FnMut(&[BlockEntry]),
-    ) -> Option<()> {
-        self.read_stripes(source, units, RowPart::KeysAndRecords, &mut |rows, _| {
-            let mut start = 0;
-            while start < rows.row_count {
-                let end = rows.row_count.min(start + MAX_BURST_LENGTH - burst.len());
-                rows.append_entries(std::mem::replace(&mut start, end)..end, burst);
-                if burst.len() == MAX_BURST_LENGTH {
-                    visit_burst(burst);
-                    burst.clear();
-                }
-            }
-            Some(())
-        })
     }
 
     fn read_spans(&mut self, page: &Page) -> Option<()> {

@@ -4,12 +4,13 @@
 
 use super::header::BlockHeader;
 use super::page::Page;
-use super::page_reader::{PageContext, PageReader, RowAttributes};
+use super::page_reader::{PageContext, PageReader, RowAttributes, RowPart};
 use super::{BlockEntry, BlockError, BlockReader, BlockRecord, MAX_BURST_LENGTH};
 use crate::time::INTERVAL_MS;
 use crate::{PartitionSet, hash_flow_key};
 use serde::{Deserialize, Serialize};
 use splitpath_limits::Limits;
+use std::ops::Range;
 
 /// For each unit, the little-endian server name indexes of its first records, and then those of its second records.
 pub(super) const NAME_COLUMN: u8 = 0;
@@ -46,7 +47,7 @@ fn touches_boundary(start_in_interval_ms: u64, duration_ms: u64) -> bool {
 pub struct LocatedPage<'a> {
     pub page: Page<'a>,
     /// In [`EntryPages::as_bytes`].
-    pub offset: usize,
+    pub bytes: Range<usize>,
     /// The numbers of entries, and of values in the column of names, before it.
     pub first_entry_index: usize,
     pub first_name_index: usize,
@@ -127,7 +128,7 @@ impl<'a> EntryPages<'a> {
             let page = Page::take_from(&mut input).ok_or(error)?;
             let located = LocatedPage {
                 page,
-                offset,
+                bytes: offset..self.encoded.len() - input.len(),
                 first_entry_index: entry_index,
                 first_name_index: name_index,
             };
@@ -164,7 +165,10 @@ impl<'a> EntryPages<'a> {
                 match page.find_units(partitions) {
                     0 => Some(()),
                     units => PageReader::with_reused(|reader| {
-                        reader.read_bursts((&page, &context), units, &mut burst, visit_burst)
+                        reader.read_stripes((&page, &context), units, RowPart::KeysAndRecords, &mut |rows, _| {
+                            rows.extend_burst(&mut burst, visit_burst);
+                            Some(())
+                        })
                     }),
                 }
             },

@@ -1,7 +1,7 @@
 //! The unpacked rows of a stripe.
 
 use super::layout::{EntryShape, NARROW_BYTE_WIDTH, NARROW_PACKET_WIDTH, UNIT_ROW_COUNT};
-use super::{BlockEntry, BlockRecord};
+use super::{BlockEntry, BlockRecord, MAX_BURST_LENGTH};
 use crate::lanes::UnitLanes;
 use crate::{Address, Endpoint};
 use fearless_simd::prelude::*;
@@ -90,6 +90,44 @@ impl RowColumns {
     pub fn iter_wide_rows(&self) -> impl Iterator<Item = usize> {
         let rows = self.excess.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
         rows.map(|excess| excess[0].0 / 2)
+    }
+
+    /// Returns whether all rows have one key.
+    #[inline]
+    pub fn has_one_key(&self) -> bool {
+        let address_columns =
+            (self.addresses.iter()).flat_map(|words| &words[if self.shape.is_ipv6 { 0 } else { 3 }..]);
+        [&self.ports, &self.protocols]
+            .into_iter()
+            .chain(address_columns)
+            .all(|column| {
+                let values = &column.0.as_flattened()[..self.row_count];
+                values.iter().fold(0, |bits, value| bits | value ^ column.get_value(0)) == 0
+            })
+    }
+
+    /// Calls `visit_record` with each record, and returns true, unless some have wide counters.
+    #[inline(always)]
+    pub fn try_visit_records(&self, mut visit_record: impl FnMut(BlockRecord)) -> bool {
+        if self.excess.is_empty() {
+            for records in &self.records[..self.shape.get_record_count()] {
+                (0..self.row_count.min(MAX_STRIPE_ROW_COUNT)).for_each(|index| visit_record(records.get_record(index)));
+            }
+        }
+        self.excess.is_empty()
+    }
+
+    /// Appends all entries to `burst`, and passes that to `visit_burst` whenever it is full. The caller must pass the rest.
+    pub fn extend_burst(&self, burst: &mut Vec<BlockEntry>, visit_burst: &mut dyn FnMut(&[BlockEntry])) {
+        let mut start = 0;
+        while start < self.row_count {
+            let end = self.row_count.min(start + MAX_BURST_LENGTH - burst.len());
+            self.append_entries(std::mem::replace(&mut start, end)..end, burst);
+            if burst.len() == MAX_BURST_LENGTH {
+                visit_burst(burst);
+                burst.clear();
+            }
+        }
     }
 
     /// Appends the entries of `row_indexes` to `output`. The records must have been unpacked.
