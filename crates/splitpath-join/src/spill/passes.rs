@@ -2,11 +2,15 @@
 
 use crate::frame::IndexedFrame;
 use crate::key::PARTITIONS_PER_GROUP;
+use crate::slice_join::MAX_TILE_ENTRY_COUNT;
 use crate::{JoinError, Joiner, KeySet, SlicePolicy};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{PARTITION_COUNT, PartitionSet};
 use std::collections::BTreeSet;
 use std::ops::Range;
+
+/// A set of this many keys stays in the L2 cache. Runs are no wider than a tile, so each is still read for one set.
+const MAX_SET_KEY_COUNT: usize = 4 * MAX_TILE_ENTRY_COUNT;
 
 impl Joiner {
     /// Returns whether the input before `slice_end_ms` cannot be joined at once and from memory.
@@ -91,15 +95,24 @@ impl Joiner {
             let Some(runs) = self.spilled_runs.get_mut(&group) else {
                 continue;
             };
-            let partitions = group * PARTITIONS_PER_GROUP..(group + 1) * PARTITIONS_PER_GROUP;
-            // With a known length, the set does not grow while it is built.
-            let keys = Vec::from_iter(frames.iter().flat_map(|frame| frame.iter_hashes_of(partitions.clone())));
-            let keys = KeySet::from_iter(keys);
-            for run in runs {
-                let flows = run.find_flows(keys.partitions(), |key| keys.contains(key))?;
-                if let Some(loaded) = run.load_flows(&flows, &mut self.classes)? {
-                    run.remove_flows(&flows);
-                    self.live_flows.entry(group).or_default().push(loaded);
+            let group_partitions = group * PARTITIONS_PER_GROUP..(group + 1) * PARTITIONS_PER_GROUP;
+            let count_keys = |frame: &IndexedFrame| frame.count_entries_of(group_partitions.clone());
+            let set_count = (frames.iter().map(count_keys).sum::<usize>() / MAX_SET_KEY_COUNT + 1).next_power_of_two();
+            let width = (usize::from(PARTITIONS_PER_GROUP) / set_count).max(1);
+            for start in group_partitions.step_by(width) {
+                // With a known length, the set does not grow while it is built.
+                let keys = Vec::from_iter(
+                    frames
+                        .iter()
+                        .flat_map(|frame| frame.iter_hashes_of(start..start + width as u16)),
+                );
+                let keys = KeySet::from_iter(keys);
+                for run in &mut *runs {
+                    let flows = run.find_flows(keys.partitions(), |key| keys.contains(key))?;
+                    if let Some(loaded) = run.load_flows(&flows, &mut self.classes)? {
+                        run.remove_flows(&flows);
+                        self.live_flows.entry(group).or_default().push(loaded);
+                    }
                 }
             }
         }
