@@ -4,7 +4,7 @@
 //! they are still in the cache. Small tiles thus share their bursts.
 
 use crate::entry::{FrameEntry, Shape};
-use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns};
+use crate::grouping::{FingerprintColumn, PAIR_WEIGHT, SINGLE_WEIGHT, SetPattern, find_patterns, is_large_tile};
 use crate::key::PARTITIONS_PER_GROUP;
 use crate::key_join::KeyJoin;
 use crate::pair_burst::{PairQueue, RecordPair};
@@ -91,13 +91,26 @@ impl<'a> BandJoin<'a> {
         let TileBuffers {
             ipv4_pairs, ipv6_pairs, ..
         } = &mut self.tile_buffers;
-        for (columns, decoder) in self.columns_by_frame.iter().zip(*decoders) {
-            for grouped in columns {
-                let patterns = &self.patterns[grouped.first_pattern_index..];
-                for start in (0..grouped.column.fingerprints.len()).step_by(u64::BITS as usize) {
-                    grouped.join_entries(start, &patterns[start..], decoder, ipv4_pairs, key_join);
-                    grouped.join_entries(start, &patterns[start..], decoder, ipv6_pairs, key_join);
+        let columns = self.columns_by_frame.iter().flatten();
+        // A large tile has evicted its own entries.
+        let is_cached = !is_large_tile(self.patterns.len());
+        let mut later_columns = columns.clone().skip(2);
+        let mut later_chunks = columns
+            .clone()
+            .flat_map(|grouped| grouped.iter_starts().map(move |start| (grouped, start)))
+            .skip(1);
+        for grouped in columns {
+            if !is_cached {
+                later_columns.next().inspect(|later| later.column.prefetch_index());
+            }
+            let decoder = &decoders[grouped.column.source_index as usize];
+            let patterns = &self.patterns[grouped.first_pattern_index..];
+            for start in grouped.iter_starts() {
+                if !is_cached && let Some((later, later_start)) = later_chunks.next() {
+                    later.column.prefetch_entries(later_start);
                 }
+                grouped.join_entries(start, &patterns[start..], decoder, ipv4_pairs, key_join);
+                grouped.join_entries(start, &patterns[start..], decoder, ipv6_pairs, key_join);
             }
         }
         ipv4_pairs.join_all_pairs(key_join);
@@ -107,6 +120,11 @@ impl<'a> BandJoin<'a> {
 }
 
 impl<'a> GroupedColumn<'a> {
+    /// Returns the first index of each 64 entries.
+    fn iter_starts(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..self.column.fingerprints.len()).step_by(u64::BITS as usize)
+    }
+
     /// Joins the unshared entries of one address family among the 64 from `start` on, or adds them to `pairs`.
     #[inline(never)]
     fn join_entries<const IS_IPV6: bool>(
