@@ -295,20 +295,21 @@ impl Accumulator {
     }
 
     fn flush_cells(&mut self, classes: &ClassTable) {
-        let create_delta = |(cell_index, counters): (usize, Counters)| Delta {
-            time_ms: self.interval_start_ms,
-            link: self.links[cell_index / self.label_count],
-            label: Label((cell_index % self.label_count) as u32),
-            counters,
-        };
         for matrix in &mut self.matrices {
             matrix.apply_additions();
-            let deltas = matrix
-                .overflows
-                .drain(..)
-                .map(create_delta)
-                .chain(matrix.deltas.drain(..));
-            add_deltas(&mut self.totals, classes, &self.sparse_context, deltas);
+            // A busy thread has emptied whole matrices into these.
+            let mut overflows = std::mem::take(&mut matrix.overflows);
+            overflows.sort_by_key(|&(cell_index, _)| cell_index);
+            for row in overflows.chunk_by(|left, right| left.0 / self.label_count == right.0 / self.label_count) {
+                let cells = (row.iter()).map(|&(index, counters)| (Label((index % self.label_count) as u32), counters));
+                (self.totals).add_row(
+                    classes,
+                    &self.sparse_context,
+                    self.links[row[0].0 / self.label_count],
+                    cells,
+                );
+            }
+            add_deltas(&mut self.totals, classes, &self.sparse_context, matrix.deltas.drain(..));
             self.totals.totals.merge(&matrix.sparse.take_totals());
         }
         let mut used_matrices = self
@@ -324,7 +325,10 @@ impl Accumulator {
             }
             matrix.applied_count = 0;
             for (row, &link) in matrix.cells.chunks_mut(self.label_count).zip(&self.links) {
-                self.totals.take_row(classes, &self.sparse_context, link, row);
+                let cells = (0..)
+                    .zip(row)
+                    .filter_map(|(label, cell)| Some((Label(label), take_counters(cell)?)));
+                self.totals.add_row(classes, &self.sparse_context, link, cells);
             }
         }
     }
@@ -378,18 +382,21 @@ impl ClassTotals {
         (time_ms, (tap, direction)): (u64, Link),
         cells: &[(usize, Counters)],
     ) {
-        if !context.has_flow_dimensions {
+        let groups = (cells.iter()).map(|&(class_index, _)| context.groups.indexes[class_index] as usize);
+        let (true, Some(first_group), Some(last_group)) =
+            (context.has_flow_dimensions, groups.clone().min(), groups.max())
+        else {
             return;
-        }
-        let mut sums = vec![[Counters::default(); Evidence::None as usize + 1]; context.groups.names.len()];
+        };
+        let mut sums = vec![[Counters::default(); Evidence::None as usize + 1]; last_group + 1 - first_group];
         for &(class_index, counters) in cells {
             let evidence = match class_index {
                 ..FIXED_CLASS_COUNT => Evidence::None,
                 _ => split_evidence(&classes.names()[class_index].1).1,
             };
-            sums[context.groups.indexes[class_index] as usize][evidence as usize] += counters;
+            sums[context.groups.indexes[class_index] as usize - first_group][evidence as usize] += counters;
         }
-        for (label, sums) in context.groups.names.iter().zip(sums) {
+        for (label, sums) in context.groups.names[first_group..].iter().zip(sums) {
             if sums.iter().any(|sum| !sum.is_zero()) {
                 let known_cells = (0..).zip(sums).skip(1);
                 (self.totals).add_sparse_cells(
@@ -402,36 +409,31 @@ impl ClassTotals {
         }
     }
 
-    /// Empties the cells of one `row` of a matrix into the totals.
-    fn take_row(
+    /// Adds some cells of one `row` of a matrix, in order of label.
+    fn add_row(
         &mut self,
         classes: &ClassTable,
         context: &SparseContext,
         (tap, direction): Link,
-        row: &mut [NarrowSums],
+        row: impl Iterator<Item = (Label, Counters)>,
     ) {
         let time_ms = context.interval_start_ms;
-        let mut cells = Vec::with_capacity(row.len() / 2);
+        let mut cells = Vec::<(usize, Counters)>::new();
         // All labels from the last two of these on have the outcomes of those two.
-        let mut label_sums = [NarrowSums::default(); 2 * (FIXED_CLASS_COUNT + 1)];
-        for (class_index, pair) in row.as_chunks_mut::<2>().0.iter_mut().enumerate() {
-            let Some(counters) = take_counters(&mut add_sums(pair[0], pair[1])) else {
-                continue;
-            };
-            cells.push((class_index, counters));
-            for (sum, cell) in label_sums[2 * class_index.min(FIXED_CLASS_COUNT)..]
-                .iter_mut()
-                .zip(pair)
-            {
-                *sum = add_sums(*sum, std::mem::take(cell));
+        let mut label_sums = [Counters::default(); 2 * (FIXED_CLASS_COUNT + 1)];
+        for (label, counters) in row {
+            match cells.last_mut() {
+                Some((class_index, sum)) if *class_index == label.class_index() => *sum += counters,
+                _ => cells.push((label.class_index(), counters)),
             }
+            label_sums[2 * label.class_index().min(FIXED_CLASS_COUNT) + label.0 as usize % 2] += counters;
         }
         self.add_evidence(classes, context, (time_ms, (tap, direction)), &cells);
         let identify_class = |(class_index, counters)| (self.find_class_id(classes, class_index), counters);
         let cells = Vec::from_iter(cells.into_iter().map(identify_class));
         self.totals.add_link_traffic(time_ms, tap, direction, &cells);
-        for (label, sum) in (0..).map(Label).zip(&mut label_sums) {
-            if let Some(counters) = take_counters(sum) {
+        for (label, counters) in (0..).map(Label).zip(label_sums) {
+            if !counters.is_zero() {
                 for &outcome in label.get_outcomes() {
                     self.totals.add_outcome(time_ms, tap, outcome, counters);
                 }
