@@ -1,5 +1,7 @@
 # Block 5, frame 3 and checkpoint part 4
 
+The rows and groups below were replaced before any release: see [vector-pages.md](vector-pages.md). Their code is in commit bae7f4a3.
+
 ## Problem
 
 At fb20cf84 a holder decodes each block, hashes and sorts its entries, and writes frames of 55 to 69 bytes per flow, which the owner hashes
