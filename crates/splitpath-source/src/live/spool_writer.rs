@@ -24,8 +24,6 @@ const DEFERRED_SEGMENT_DIVISOR: u64 = 16;
 /// Each deferred group occupies a slot of the staging file, however small it is. Beyond the first count, they must have
 /// half of a deferred segment's size on average.
 const DEFERRED_GROUP_COUNTS: RangeInclusive<usize> = 8..=32;
-/// More remain only if the snapshots are too large for one at each segment, and the input would be written later anyway.
-const MAX_DEFERRED_SEGMENT_COUNT: usize = 5;
 
 /// The writing side of a spool.
 pub struct SpoolWriter {
@@ -134,11 +132,10 @@ impl SpoolWriter {
         let deferred_sizes = recent_frames.iter_deferred_groups().map(|group| group.frames.len());
         let sizes = Vec::from_iter(deferred_sizes.chain(groups.iter().map(FrameGroup::get_size_bytes)));
         let max_count = 2 * sizes.iter().sum::<usize>() / self.get_deferred_segment_bytes() as usize;
-        let segment_count = (recent_frames.iter_deferred_groups())
-            .filter(|group| group.start.offset == 0)
-            .count();
+        // More remain only if snapshots are large and therefore rare, and the input would be written later anyway.
+        let deferred_bytes = sizes[..sizes.len() - groups.len()].iter().sum::<usize>() as u64;
         intake.defers_writes.load(Ordering::Relaxed)
-            && segment_count < MAX_DEFERRED_SEGMENT_COUNT
+            && deferred_bytes < intake.get_segment_bytes()
             && !intake.is_stopping()
             && self.clock.get_monotonic_ms() < deadline_ms
             && sizes.len() <= max_count.clamp(*DEFERRED_GROUP_COUNTS.start(), *DEFERRED_GROUP_COUNTS.end())
