@@ -22,7 +22,7 @@ pub struct SenderArguments {
     #[arg(long, value_name = "NODE_NAME")]
     home_node: Option<String>,
     /// How long live or paced input fills one batch. Shorter intervals save records sooner and cost more CPU
-    /// [default: 750 for sockets without --standby or zones, else 250]
+    /// [default: 750 for sockets without --standby, else 250. With zones, 750 needs net.ipv4.tcp_slow_start_after_idle = 0]
     #[arg(long, value_name = "MS")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
     batch_interval_ms: Option<u64>,
@@ -71,6 +71,11 @@ impl SaveReport {
     }
 }
 
+/// Returns whether TCP may shrink the congestion window of a connection between two batches. See tcp(7).
+fn has_slow_start_after_idle() -> bool {
+    !std::fs::read_to_string("/proc/sys/net/ipv4/tcp_slow_start_after_idle").is_ok_and(|value| value.trim() == "0")
+}
+
 impl SenderArguments {
     pub fn build_config(&self) -> Result<TapConfig> {
         self.build_config_with_interval(DEFAULT_BATCH_INTERVAL_MS)
@@ -87,8 +92,10 @@ impl SenderArguments {
         Ok(TapConfig {
             home_node,
             batch_interval,
-            cross_zone_batch_interval: (self.batch_interval_ms)
-                .map_or(defaults.cross_zone_batch_interval, Duration::from_millis),
+            cross_zone_batch_interval: match self.batch_interval_ms.is_none() && has_slow_start_after_idle() {
+                true => defaults.cross_zone_batch_interval,
+                false => batch_interval,
+            },
             max_batch_records: defaults.max_batch_records * record_limit_factor,
             max_extra_delay_ms: self.max_extra_delay_ms,
             ..defaults
