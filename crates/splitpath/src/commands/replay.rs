@@ -17,6 +17,11 @@ use std::path::PathBuf;
 const FINAL_WATERMARK: &str = "--until=2099-12-31T23:59:59Z";
 /// Input up to this size is sent in seconds, so the nodes need no watermark before its end to keep their logs small.
 const MAX_SINGLE_PASS_BYTES: u64 = 8 << 30;
+/// While one tap waits for the cluster, another one computes.
+const TAPS_PER_CORE: usize = 2;
+/// Taps with less input on average mostly wait for Raft, which commits the commands of many together.
+const MAX_SMALL_TAP_BYTES: u64 = 4 << 20;
+const SMALL_TAP_CONCURRENCY: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,7 +54,8 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             .with_context(|| format!("cannot read {}", path.display()))?
             .len())
     };
-    let is_single_pass = arguments.files.iter().map(get_length).sum::<Result<u64>>()? <= MAX_SINGLE_PASS_BYTES;
+    let input_bytes = arguments.files.iter().map(get_length).sum::<Result<u64>>()?;
+    let is_single_pass = input_bytes <= MAX_SINGLE_PASS_BYTES;
     if is_single_pass {
         common_arguments.push("--single-pass".into());
     }
@@ -69,8 +75,13 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         ..ClusterPlan::default()
     };
     let reports = run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
-        // Larger input must be joined while it is sent, which needs the watermarks of all taps.
-        tap_threads::run_taps(cluster.layout, plan.node_count, taps, !is_single_pass).await?;
+        let max_running_count = match is_single_pass {
+            // Larger input must be joined while it is sent, which needs the watermarks of all taps.
+            false => usize::MAX,
+            true if input_bytes <= MAX_SMALL_TAP_BYTES * taps.len() as u64 => SMALL_TAP_CONCURRENCY,
+            true => TAPS_PER_CORE * tap_threads::get_core_count(),
+        };
+        tap_threads::run_taps(cluster.layout, plan.node_count, taps, max_running_count).await?;
         cluster.wait_for_reports().await?;
         fetch_reports(&cluster.client, HourQuery::default()).await
     });

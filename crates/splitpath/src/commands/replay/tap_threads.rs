@@ -17,11 +17,6 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use tokio::sync::oneshot;
 
-/// While one tap waits for the cluster, another one computes.
-const TAPS_PER_CORE: usize = 2;
-/// The taps of small files mostly wait for Raft, which commits their commands together.
-const MIN_RUNNING_TAP_COUNT: usize = 8;
-
 #[derive(Parser)]
 struct TapCommand {
     #[command(flatten)]
@@ -89,18 +84,18 @@ impl TapQueue {
     }
 }
 
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// Runs `splitpath tap` for each name and arguments of `taps`, and returns once all have saved their input.
 pub async fn run_taps(
     layout: &Layout,
     node_count: u16,
     taps: BTreeMap<String, Vec<OsString>>,
-    runs_all_at_once: bool,
+    max_running_count: usize,
 ) -> Result<()> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let running_count = match runs_all_at_once {
-        true => taps.len(),
-        false => taps.len().min(MIN_RUNNING_TAP_COUNT.max(TAPS_PER_CORE * core_count)),
-    };
+    let running_count = taps.len().min(max_running_count);
     let client_path = layout.get_client_path();
     let home_nodes = (1..=node_count).cycle().map(format_node_name);
     let waiting_taps = (taps.into_iter().zip(home_nodes).enumerate()).map(|(index, ((name, arguments), home_node))| {
@@ -120,7 +115,7 @@ pub async fn run_taps(
         waiting_taps: waiting_taps.into_iter().into(),
         progress: Progress::new("saving records"),
     });
-    let thread_count = running_count.min(core_count);
+    let thread_count = running_count.min(get_core_count());
     let run_thread = |_| queue.clone().run_on_thread(running_count.div_ceil(thread_count));
     try_join_all((0..thread_count).map(run_thread)).await.map(drop)
 }
