@@ -96,4 +96,4 @@ The floor of receiving, TCP, the cipher and the disk is about 200 ns on an idle 
 | after | 33.1, 37.5, 34.3 | 683, 692, 671 | 14.8, 21.1, 17.9 |
 
 The CPU time is that of starting a process and of its TLS handshakes, so it falls only if the taps share a process and a client.
-Sparse traffic is unchanged: it needs blocks that span an interval ([traffic-mixes.md](../measurements/traffic-mixes.md)).
+[intake-cost.md](intake-cost.md) later did that. Sparse traffic is unchanged: it needs blocks that span an interval ([traffic-mixes.md](../measurements/traffic-mixes.md)).
