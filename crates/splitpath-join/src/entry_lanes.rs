@@ -1,11 +1,13 @@
 //! Encodes the rows of a stripe as [entries](crate::entry). Vectors build their 16-byte *pieces*, which overlap in an entry.
 
 use crate::entry::{BYTE_COUNT_SHIFT, DURATION_SHIFT, IS_TCP, NARROW_RECORD_BYTES, SIDE_SHIFT, Shape};
-use crate::key::{FlowKey, IPV4_KEY_BYTES, IPV6_KEY_BYTES};
+use crate::key::{Fingerprint, FlowKey, IPV4_KEY_BYTES, IPV6_KEY_BYTES};
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 use splitpath_record::lanes::store_rows;
-use splitpath_record::{MAX_STRIPE_UNIT_COUNT, RecordFields, RowColumns, UNIT_ROW_COUNT, protocol};
+use splitpath_record::{
+    MAX_STRIPE_ROW_COUNT, MAX_STRIPE_UNIT_COUNT, RecordFields, RowColumns, UNIT_ROW_COUNT, protocol,
+};
 
 const PIECE_BYTES: usize = 16;
 
@@ -78,15 +80,26 @@ impl EntryPieces {
         }
     }
 
-    /// The row must have an IPv4 key.
-    #[inline(always)]
-    pub fn get_ipv4_key(&self, row_index: usize) -> FlowKey<'_> {
-        FlowKey::take_from(&mut &self.front.get_piece(row_index)[1..], false).expect("a piece has an IPv4 key")
+    /// Calls `encode_keys`, and sets the `fingerprints` and the `partitions` of the rows.
+    pub fn hash_keys(
+        &mut self,
+        rows: &RowColumns,
+        hash_seed: u64,
+        fingerprints: &mut [Fingerprint],
+        partitions: &mut [u16],
+    ) {
+        self.encode_keys(rows);
+        if rows.shape.is_ipv6 {
+            return hash_ipv6_keys(self, hash_seed, fingerprints, partitions);
+        }
+        let get_key =
+            |index| FlowKey::take_from(&mut &self.front.get_piece(index)[1..], false).expect("a piece has an IPv4 key");
+        hash_rows(get_key, hash_seed, fingerprints, partitions);
     }
 
     /// Writes the shape and the key of a row. For IPv4, it also writes the two bytes after them.
     #[inline(always)]
-    pub fn write_key(&self, is_ipv6: bool, row_index: usize, entry: &mut [u8]) {
+    fn write_key(&self, is_ipv6: bool, row_index: usize, entry: &mut [u8]) {
         entry[..PIECE_BYTES].copy_from_slice(self.front.get_piece(row_index));
         if is_ipv6 {
             entry[1 + IPV4_KEY_BYTES..][..PIECE_BYTES].copy_from_slice(self.ipv6[0].get_piece(row_index));
@@ -120,4 +133,30 @@ fn encode_fields<S: Simd>(simd: S, records: &RecordFields, index: usize) -> [u32
             | byte_counts << BYTE_COUNT_OFFSET,
         byte_counts >> (u32::BITS - BYTE_COUNT_OFFSET) | records.packet_counts.load_unit(simd, index) << u16::BITS,
     ]
+}
+
+#[inline(always)]
+fn hash_rows<'a>(
+    get_key: impl Fn(usize) -> FlowKey<'a>,
+    hash_seed: u64,
+    fingerprints: &mut [Fingerprint],
+    partitions: &mut [u16],
+) {
+    dispatch!(Level::new(), _ => {
+        for (index, (fingerprint, partition)) in (0..MAX_STRIPE_ROW_COUNT).zip(fingerprints.iter_mut().zip(partitions)) {
+            let hash = get_key(index).compute_hash(hash_seed);
+            (*fingerprint, *partition) = (hash.fingerprint, hash.partition);
+        }
+    });
+}
+
+/// Hashing a key directly after its pieces were stored would defeat store forwarding.
+#[inline(never)]
+fn hash_ipv6_keys(pieces: &EntryPieces, hash_seed: u64, fingerprints: &mut [Fingerprint], partitions: &mut [u16]) {
+    let mut keys = [[0; (1 + IPV6_KEY_BYTES).next_multiple_of(8)]; MAX_STRIPE_ROW_COUNT];
+    for (index, key) in keys.iter_mut().enumerate().take(partitions.len()) {
+        pieces.write_key(true, index, key);
+    }
+    let get_key = |index: usize| FlowKey::take_from(&mut &keys[index][1..], true).expect("the array has an IPv6 key");
+    hash_rows(get_key, hash_seed, fingerprints, partitions);
 }

@@ -6,10 +6,9 @@
 use crate::entry::{EntryLocation, FrameEntry, MAX_ENTRY_BYTES, Shape, encode_entry};
 use crate::entry_lanes::EntryPieces;
 use crate::frame::{FrameHeader, IndexedFrame};
-use crate::key::{Fingerprint, FlowKey, IPV6_KEY_BYTES, KeyHash};
+use crate::key::{Fingerprint, KeyHash};
 use crate::prefetch::prefetch_element;
 use bytes::Bytes;
-use fearless_simd::{Level, dispatch};
 use splitpath_record::{
     BlockRecord, MAX_STRIPE_ROW_COUNT, PARTITION_COUNT, Page, PageContext, PageReader, PartitionSet, RowColumns,
     RowPart, UNIT_ROW_COUNT, Unit,
@@ -108,18 +107,13 @@ impl<'a> EntryCounter<'a> {
     }
 
     fn count_rows(&mut self, rows: &RowColumns, units: &[Unit]) -> Option<()> {
-        let pieces = &mut *self.pieces;
-        pieces.encode_keys(rows);
         let row_count = rows.row_count.min(MAX_STRIPE_ROW_COUNT);
         let first_index = self.slots.len();
         self.fingerprints.resize(first_index + row_count, 0);
         self.slots.resize(first_index + row_count, 0);
         let (fingerprints, slots) = (&mut self.fingerprints[first_index..], &mut self.slots[first_index..]);
         // The slots have the partitions at first.
-        match rows.shape.is_ipv6 {
-            true => hash_ipv6_keys(pieces, self.hash_seed, fingerprints, slots),
-            false => hash_keys(|index| pieces.get_ipv4_key(index), self.hash_seed, fingerprints, slots),
-        }
+        self.pieces.hash_keys(rows, self.hash_seed, fingerprints, slots);
         for (unit, partitions) in units.iter().zip(slots.chunks(UNIT_ROW_COUNT)) {
             let distances = partitions
                 .iter()
@@ -275,33 +269,6 @@ impl<'a> EntryCounter<'a> {
             locations: output.locations,
         })
     }
-}
-
-/// Sets the `fingerprints` and the `partitions` of a stripe's rows.
-#[inline(always)]
-fn hash_keys<'a>(
-    get_key: impl Fn(usize) -> FlowKey<'a>,
-    hash_seed: u64,
-    fingerprints: &mut [Fingerprint],
-    partitions: &mut [u16],
-) {
-    dispatch!(Level::new(), _ => {
-        for (index, (fingerprint, partition)) in (0..MAX_STRIPE_ROW_COUNT).zip(fingerprints.iter_mut().zip(partitions)) {
-            let hash = get_key(index).compute_hash(hash_seed);
-            (*fingerprint, *partition) = (hash.fingerprint, hash.partition);
-        }
-    });
-}
-
-/// Like `hash_keys`. Hashing a key directly after its pieces were stored would defeat store forwarding.
-#[inline(never)]
-fn hash_ipv6_keys(pieces: &EntryPieces, hash_seed: u64, fingerprints: &mut [Fingerprint], partitions: &mut [u16]) {
-    let mut keys = [[0; (1 + IPV6_KEY_BYTES).next_multiple_of(8)]; MAX_STRIPE_ROW_COUNT];
-    for (index, key) in keys.iter_mut().enumerate().take(partitions.len()) {
-        pieces.write_key(true, index, key);
-    }
-    let get_key = |index: usize| FlowKey::take_from(&mut &keys[index][1..], true).expect("the array has an IPv6 key");
-    hash_keys(get_key, hash_seed, fingerprints, partitions);
 }
 
 /// The state of the second pass.

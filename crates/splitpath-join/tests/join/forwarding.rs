@@ -1,13 +1,15 @@
 //! Blocks that a holder forwards give the same totals as blocks that it decodes.
 
 use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapBlock, TestRecord, build_blocks, fetch_input};
+use crate::memory_store::MemorySettings;
 use fastrand::Rng;
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{JoinError, JoinInput, Joiner, Scatter};
+use splitpath_join::{JoinError, JoinInput, Joiner, KeyFilter, Scatter, list_block_keys};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, SourceProgress};
 use splitpath_report::Totals;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 /// Returns `flow_count` flows of one slice, of which `hot_percent` have one of three keys.
 fn generate_flows(random: &mut Rng, flow_count: usize, hot_percent: u32) -> Vec<TestRecord<'static>> {
@@ -131,4 +133,75 @@ fn the_estimate_of_a_frame_falls_with_its_partitions_within_one_group() {
     scatter.add_block(tap, &block).unwrap();
     let chunk = scatter.finish().unwrap();
     assert!(2 * chunk.estimate_bytes(&(0..1024).into()) < chunk.estimate_bytes(&PartitionSet::all()));
+}
+
+#[test]
+fn a_filter_selects_the_same_entries_from_pages_as_from_version_4() {
+    let records = generate_flows(&mut Rng::with_seed(0), 20_000, 10);
+    let blocks = [false, true].map(|is_version_4| build_block(HASH_SEED, &records, is_version_4));
+    let keys = list_block_keys(HASH_SEED, [&blocks[0].1[..]]).unwrap();
+    for key_period in [2, 30, 1000] {
+        let filter = Arc::new(KeyFilter::from_iter(keys.iter().copied().step_by(key_period)));
+        let [actual, expected] = blocks.each_ref().map(|(tap, block)| {
+            let mut scatter = Scatter::with_keys(HASH_SEED, Some(filter.clone()));
+            scatter.add_block(*tap, block).unwrap();
+            let frames = scatter.finish().unwrap().extract(&PartitionSet::all());
+            let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
+            owner.process_slices([(START_MS, frames)].into(), &POLICY).unwrap();
+            owner.advance_to(END_MS, &POLICY).unwrap();
+            owner.take_totals()
+        });
+        assert!(
+            actual == expected && actual != Totals::default(),
+            "one key in {key_period}"
+        );
+    }
+}
+
+#[test]
+fn partitions_larger_than_a_tile_equal_the_model_with_and_without_spilled_flows() {
+    let mut records = generate_flows(&mut Rng::with_seed(0), 160_000, 95);
+    for (index, (_, record)) in (0..).zip(&mut records) {
+        record.start_ms += index % 2 * 2 * SLICE_MS;
+        record.end_ms += index % 2 * 2 * SLICE_MS;
+    }
+    records.sort_by_key(|&(tap, _)| tap);
+    let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
+    // Each slice has three keys with over 32,768 entries, since records with these distances are not paired.
+    let slices = Vec::from_iter(build_blocks(&records, 20_000));
+    for pool_bytes in [1 << 30, 1] {
+        let settings = MemorySettings {
+            pool_bytes,
+            pass_bytes: 1 << 30,
+            refusal_period: usize::MAX,
+        };
+        let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS)
+            .with_memory(settings.create_memory().0);
+        for slice in slices.chunks(1) {
+            let input = fetch_input(&owner, slice, 1, usize::MAX, None);
+            owner.process_input(input, slice[0].0 + SLICE_MS, &POLICY).unwrap();
+        }
+        owner.advance_to(END_MS, &POLICY).unwrap();
+        assert!(owner.take_totals() == expected, "pool of {pool_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_damaged_frame_of_many_pages_gives_an_error_or_totals() {
+    let mut random = Rng::with_seed(0);
+    let (tap, block) = build_block(HASH_SEED, &generate_flows(&mut random, 1000, 30), false);
+    let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
+    scatter.add_block(tap, &block).unwrap();
+    let frame = scatter.finish().unwrap().extract(&(100..3000).into()).concat();
+    let mut error_count = 0;
+    for _ in 0..2000 {
+        let mut damaged = frame.clone();
+        damaged[random.usize(..frame.len())] ^= random.u8(1..);
+        let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
+        match owner.process_slices([(START_MS, vec![damaged.into()])].into(), &POLICY) {
+            Ok(()) => owner.advance_to(END_MS, &POLICY).unwrap(),
+            Err(_) => error_count += 1,
+        }
+    }
+    assert!(error_count > 500, "{error_count} errors");
 }

@@ -3,11 +3,11 @@
 //! A column has values in the order of the pages' rows.
 
 use super::header::BlockHeader;
-use super::page::Page;
+use super::page::{Page, UnitMask};
 use super::page_reader::{PageContext, PageReader, RowAttributes, RowPart};
 use super::{BlockEntry, BlockError, BlockReader, BlockRecord, MAX_BURST_LENGTH};
+use crate::hash_flow_key;
 use crate::time::INTERVAL_MS;
-use crate::{PartitionSet, hash_flow_key};
 use serde::{Deserialize, Serialize};
 use splitpath_limits::Limits;
 use std::ops::Range;
@@ -142,11 +142,12 @@ impl<'a> EntryPages<'a> {
         Ok(())
     }
 
-    /// Like [`BlockReader::for_each_burst`], for the units that can have rows of `partitions`.
-    pub(super) fn for_each_burst(
+    /// Like [`BlockReader::for_each_burst`], for the units that `select_units` returns for each page. The result `None`
+    /// stands for an invalid page.
+    pub fn for_each_burst(
         &self,
         block: &BlockReader,
-        partitions: &PartitionSet,
+        select_units: &mut dyn FnMut(&Page, &PageContext) -> Option<UnitMask>,
         visit_burst: &mut dyn FnMut(&[BlockEntry]),
     ) -> Result<(), BlockError> {
         let attributes = (0..).zip(block.attributes());
@@ -162,7 +163,7 @@ impl<'a> EntryPages<'a> {
                     name_index_bytes: self.get_name_index_bytes(),
                     server_name_count: block.server_name_count(),
                 };
-                match page.find_units(partitions) {
+                match select_units(&page, &context)? {
                     0 => Some(()),
                     units => PageReader::with_reused(|reader| {
                         reader.read_stripes((&page, &context), units, RowPart::KeysAndRecords, &mut |rows, _| {
