@@ -49,12 +49,11 @@ def fetch_text(address, path):
         return response.read().decode()
 
 
-def divide_bytes(start, end, byte_count, unit):
-    """Yields (start, end, bytes) of each piece, by the rule of contract section 2."""
-    bounds = [start, *range(start - start % unit + unit, end, unit), end]
-    counted = [byte_count * (bound - start) // max(end - start, 1) for bound in bounds[:-1]] + [byte_count]
-    for index in range(len(bounds) - 1):
-        yield bounds[index], bounds[index + 1], counted[index + 1] - counted[index]
+def divide_bytes(start, end, byte_count):
+    """Returns the bytes by the start of their minute, by the rule of contract section 2."""
+    minutes = range(start - start % 60, max(end, start + 1), 60)
+    counted = [0, *(byte_count * (minute - start) // (end - start) for minute in minutes[1:]), byte_count]
+    return {minute: counted[index + 1] - counted[index] for index, minute in enumerate(minutes)}
 
 
 class Router:
@@ -71,10 +70,9 @@ class Router:
         fields = [*flow, (10, 4, interfaces[0]), (14, 4, interfaces[1])]
         send_datagrams(self.sender, [self.exporter.encode_records(fields, export_time=start + duration)], *taps)
         for interface, direction in zip(interfaces, ("in", "out"), strict=True):
-            for piece in divide_bytes(start, start + duration, byte_count, INTERVAL):
-                for piece_start, _, piece_bytes in divide_bytes(*piece, 60):
-                    if link := {11: "a", 12: "b"}.get(interface):
-                        self.minute_bytes[piece_start - piece_start % 60, link, direction] += piece_bytes
+            if link := {11: "a", 12: "b"}.get(interface):
+                for minute, minute_bytes in divide_bytes(start, start + duration, byte_count).items():
+                    self.minute_bytes[minute, link, direction] += minute_bytes
 
     def send_random_records(self, first_start, count, *taps):
         for start in sorted(first_start + self.random.randrange(INTERVAL) for _ in range(count)):

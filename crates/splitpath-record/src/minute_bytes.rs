@@ -1,7 +1,7 @@
 //! A block's bytes by minute and direction, which provisional traffic shows (journal/design/provisional-traffic.md).
 
-use crate::Direction;
 use crate::time::{INTERVAL_MS, MINUTE_MS};
+use crate::{Direction, Record};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -53,6 +53,23 @@ impl MinuteBytes {
             minute[direction as usize] += u128::from(elapsed_bytes - counted_bytes);
             counted_bytes = elapsed_bytes;
             elapsed_ms += MINUTE_MS;
+        }
+    }
+
+    /// Changes the rounding of the added `piece` to that of the `record` that it was cut from.
+    pub(crate) fn round_like_record(&mut self, record: &Record, piece: &Record) {
+        let boundaries_ms =
+            ((piece.start_ms + 1).next_multiple_of(MINUTE_MS)..piece.end_ms).step_by(MINUTE_MS as usize);
+        for (index, boundary_ms) in boundaries_ms.enumerate() {
+            let count_bytes_before =
+                |whole: &Record, time_ms| i128::from(whole.prorate_count(whole.byte_count, time_ms));
+            let moved_bytes = count_bytes_before(record, boundary_ms)
+                - count_bytes_before(record, piece.start_ms)
+                - count_bytes_before(piece, boundary_ms);
+            for (index, change) in [(index, moved_bytes), (index + 1, -moved_bytes)] {
+                let bytes = &mut self.0[index][piece.direction as usize];
+                *bytes = bytes.wrapping_add_signed(change);
+            }
         }
     }
 

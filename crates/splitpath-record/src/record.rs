@@ -177,9 +177,6 @@ impl Record<'_> {
             return emit_piece(self);
         }
         let mut boundary_ms = align_down(self.start_ms, INTERVAL_MS) + INTERVAL_MS;
-        let prorate = |total: u64, time_ms: u64| {
-            (u128::from(total) * u128::from(time_ms - self.start_ms) / u128::from(self.end_ms - self.start_ms)) as u64
-        };
         let totals = [self.byte_count, self.packet_count];
         let mut counts_at_start = [0; 2];
         let mut start_ms = self.start_ms;
@@ -191,7 +188,7 @@ impl Record<'_> {
             }
             let mut counts_at_end = totals;
             if end_ms != self.end_ms {
-                counts_at_end = totals.map(|total| prorate(total, end_ms));
+                counts_at_end = totals.map(|total| self.prorate_count(total, end_ms));
                 flags &= !(tcp_flags::FIN | tcp_flags::RST);
             }
             emit_piece(&Self {
@@ -206,6 +203,12 @@ impl Record<'_> {
             start_ms = end_ms;
             boundary_ms += INTERVAL_MS;
         }
+    }
+
+    /// Returns the part of `total` before `time_ms`, which must be within the record and before its end.
+    #[inline]
+    pub(crate) fn prorate_count(&self, total: u64, time_ms: u64) -> u64 {
+        (u128::from(total) * u128::from(time_ms - self.start_ms) / u128::from(self.end_ms - self.start_ms)) as u64
     }
 }
 

@@ -44,22 +44,21 @@ prop_compose! {
 
 proptest! {
     #[test]
-    fn each_piece_is_divided_in_proportion_to_its_time(records in prop::collection::vec(generate_record(), 1..200)) {
+    fn each_record_is_divided_in_proportion_to_its_time(records in prop::collection::vec(generate_record(), 1..200)) {
         let mut expected = BTreeMap::<u64, DirectionBytes>::new();
-        let mut add_piece = |piece: &Record| {
+        for record in &records {
             let count_bytes_before = |time_ms: u64| match time_ms {
-                _ if time_ms <= piece.start_ms => 0,
-                _ if time_ms >= piece.end_ms => u128::from(piece.byte_count),
-                _ => u128::from(piece.byte_count) * u128::from(time_ms - piece.start_ms)
-                    / u128::from(piece.end_ms - piece.start_ms),
+                _ if time_ms <= record.start_ms => 0,
+                _ if time_ms >= record.end_ms => u128::from(record.byte_count),
+                _ => u128::from(record.byte_count) * u128::from(time_ms - record.start_ms)
+                    / u128::from(record.end_ms - record.start_ms),
             };
-            for minute_ms in (align_down(piece.start_ms, MINUTE_MS)..=piece.end_ms).step_by(MINUTE_MS as usize) {
+            for minute_ms in (align_down(record.start_ms, MINUTE_MS)..=record.end_ms).step_by(MINUTE_MS as usize) {
                 if let bytes @ 1.. = count_bytes_before(minute_ms + MINUTE_MS) - count_bytes_before(minute_ms) {
-                    expected.entry(minute_ms).or_default()[piece.direction as usize] += bytes;
+                    expected.entry(minute_ms).or_default()[record.direction as usize] += bytes;
                 }
             }
-        };
-        records.iter().for_each(|record| record.cut_at_intervals(&mut add_piece));
+        }
         let header = build_batch(&records).header;
         prop_assert_eq!(sum_minutes(&header), expected);
         let decoded: BatchHeader = postcard::from_bytes(&postcard::to_vec(&header).unwrap()).unwrap();

@@ -181,7 +181,11 @@ impl SourceState {
             batch.convert_to_block_version_4();
         }
         if let Some(silence) = &mut self.silence {
-            silence.add_batch(!batch.header.blocks.is_empty(), Instant::now(), limits.wall_time_ms);
+            silence.add_batch(
+                batch.header.blocks.last().map(|block| block.slice_start_ms),
+                Instant::now(),
+                limits.wall_time_ms,
+            );
         }
         if !is_final {
             self.extra_delay

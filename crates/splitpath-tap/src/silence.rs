@@ -36,6 +36,7 @@ pub(crate) struct SilenceDetector {
     silent_duration: Duration,
     /// The wall time of the last batch with records, or else of the first batch.
     silent_from_ms: u64,
+    last_slice_ms: Option<u64>,
     /// Only those that can raise the timeout, oldest first.
     gaps: VecDeque<Gap>,
 }
@@ -48,14 +49,16 @@ impl SilenceDetector {
         }
     }
 
-    pub fn add_batch(&mut self, has_records: bool, now: Instant, wall_time_ms: u64) {
+    /// `last_slice_ms` is the start of the batch's latest slice, if it has records.
+    pub fn add_batch(&mut self, last_slice_ms: Option<u64>, now: Instant, wall_time_ms: u64) {
         match self.last_batch_at.replace(now) {
             Some(previous_at) => self.silent_duration += (now - previous_at).min(MAX_BATCH_DURATION),
             None => self.silent_from_ms = wall_time_ms,
         }
-        if !has_records {
+        let Some(slice_ms) = last_slice_ms else {
             return;
-        }
+        };
+        self.last_slice_ms = self.last_slice_ms.max(Some(slice_ms.min(wall_time_ms)));
         if self.first_record_at.is_some() && GAP_FACTOR * self.silent_duration > MIN_TIMEOUT {
             self.gaps.push_back(Gap {
                 ended_at: now,
@@ -95,7 +98,7 @@ impl SilenceDetector {
                  declare-outage {} --from {} --to TIME`",
                 format_time(self.silent_from_ms - self.silent_from_ms % 1000),
                 quote_argument(&self.link),
-                format_time(self.silent_from_ms.next_multiple_of(INTERVAL_MS)),
+                format_time((self.last_slice_ms.unwrap_or(self.silent_from_ms) + 1).next_multiple_of(INTERVAL_MS)),
             );
             (AlarmKind::SilentLink, message)
         })
@@ -112,7 +115,7 @@ mod tests {
         let begins_alarm = |&second: &u64| {
             let was_silent = detector.is_silent();
             detector.add_batch(
-                has_records(second),
+                has_records(second).then_some(0),
                 started_at + Duration::from_secs(second),
                 second * 1000,
             );
@@ -150,8 +153,12 @@ mod tests {
     #[test]
     fn alarm_names_the_command_with_the_first_interval_without_records() {
         let (mut detector, started_at) = (SilenceDetector::new("east 1".into()), Instant::now());
-        (0..100).for_each(|second| {
-            detector.add_batch(second < 20, started_at + Duration::from_secs(second), second * 1000)
+        (290..400).for_each(|second| {
+            detector.add_batch(
+                (second < 310).then_some(270_000),
+                started_at + Duration::from_secs(second),
+                second * 1000,
+            )
         });
         let (_, message) = detector.get_alarm().unwrap();
         assert!(

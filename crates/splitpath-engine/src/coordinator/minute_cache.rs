@@ -128,6 +128,10 @@ impl Coordinator {
 
 /// Returns those of `sequences` that can have records from `from_ms` on, without the retained history before it.
 fn list_needed_sequences(state: &ClusterState, stream: StreamId, from_ms: u64, sequences: Range<u64>) -> SequenceSet {
+    let known = &state.streams.streams[&stream];
+    if known.has_known_end() && known.saved_prefix.totals.time_ms.end <= from_ms {
+        return SequenceSet::default();
+    }
     let (_, checkpoint) = state.processing.live.find_restart_checkpoint(from_ms);
     checkpoint.get_needed_sequences(stream).intersection(&sequences.into())
 }

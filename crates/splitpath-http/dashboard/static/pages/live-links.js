@@ -97,7 +97,7 @@ function createUtilization(link) {
 
 /** @type {(rows: ProvisionalRow[], getColor: (label: string) => string) => Child} */
 function createLabelShares(rows, getColor) {
-  if (rows.length === 0) return createGroup("meter muted", "No traffic");
+  if (rows.length === 0) return createGroup("meter muted", "Nothing saved");
   const totalBytes = sumBytes(rows);
   const parts = rows
     .toSorted((left, right) => Number(left.label === "pending") - Number(right.label === "pending"))
