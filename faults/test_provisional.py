@@ -188,6 +188,23 @@ def test_withdrawn_records_disappear_and_their_replacements_count(cluster):
     assert query_provisional(cluster, *RANGE)["total_bytes"] == 430
 
 
+def test_moved_records_count_on_their_new_link_in_their_new_direction(cluster):
+    cluster.start_nodes("a", "b")
+    records = [build_record(START + offset, offset, build_key(offset), direction="out") for offset in (100, 400)]
+    cluster.send_file("a.csv", encode_csv(records))
+    cluster.publish_hours()
+    assert sum_rows(query_provisional(cluster, *RANGE), "link", "direction") == {("a", "out"): 500}
+    moved_range = ["--from", START, "--to", START + INTERVAL, "--reverse-direction"]
+    cluster.run_command(
+        "records", "move", "--tap", "a", "--to-tap", "b", *moved_range, "--reason", "wrong", "--confirm"
+    )
+    assert sum_rows(query_provisional(cluster, *RANGE, "--link", "b"), "link", "direction") == {("b", "in"): 100}
+    cluster.wait_until_published()
+    label = "unclassified-one-sided"
+    expected = {("a", "out", label): 400, ("b", "in", label): 100}
+    assert sum_rows(query_provisional(cluster, *RANGE), "link", "direction", "label") == expected
+
+
 def test_every_node_serves_what_the_command_prints(cluster):
     cluster.start_nodes("=a")
     cluster.send_file("a.csv", encode_csv([build_record(START + 100, 500)]), name="=a")
@@ -209,6 +226,8 @@ def test_invalid_query_is_refused_with_its_cause(cluster):
         ("--provisional --step day", "1m, 5m or hour"),
         ("--provisional --month 2027-01", "no calendar periods"),
         ("--provisional --link c", "neither a link nor a group"),
+        ("--provisional --group-by application", "only published"),
+        ("--provisional --application films", "no application"),
         ("--last 30m", "--provisional"),
     ]:
         result = cluster.run_command("traffic", *options.split(), check=False)

@@ -5,7 +5,7 @@ use super::Coordinator;
 use crate::provisional::ReadMinuteBytes;
 use anyhow::Result;
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{SequenceSet, StreamId, TapId};
+use splitpath_record::{Direction, DirectionBytes, SequenceSet, StreamId, TapId};
 use splitpath_report::provisional::{MinuteSeries, add_direction_bytes};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::BlockSelection;
@@ -27,7 +27,7 @@ pub(super) struct StreamMinutes {
     time_ms: Range<u64>,
     batch_count: u64,
     skipped_sequences: SequenceSet,
-    /// The batches at which a withdrawal ends.
+    /// The batches at which a withdrawal or a move ends.
     withdrawal_bounds: Vec<u64>,
     /// By the first sequence of each part that `withdrawal_bounds` divide the batches into.
     parts: BTreeMap<u64, MinuteSeries>,
@@ -63,9 +63,11 @@ impl StreamMinutes {
         let mut minutes = LinkMinutes::new();
         for (&sequence, part) in &self.parts {
             for (&minute_ms, &bytes) in part.range(time_ms.clone()) {
-                let mut withdrawals = state.processing.withdrawals.list_for_tap(stream.tap);
-                if !withdrawals.any(|entry| entry.has_block(stream, sequence, minute_ms)) {
-                    minutes.push((stream.tap, minute_ms, bytes));
+                if let Some(attribution) = (state.processing.withdrawals).find_attribution(stream, sequence, minute_ms)
+                {
+                    let get_bytes = |direction| bytes[attribution.convert_direction(direction) as usize];
+                    let directions = [Direction::Unknown, Direction::In, Direction::Out];
+                    minutes.push((attribution.tap, minute_ms, directions.map(get_bytes)));
                 }
             }
         }
@@ -73,7 +75,7 @@ impl StreamMinutes {
     }
 }
 
-type LinkMinutes = Vec<(TapId, u64, splitpath_record::DirectionBytes)>;
+type LinkMinutes = Vec<(TapId, u64, DirectionBytes)>;
 
 impl Coordinator {
     /// Returns what at least the first `batch_count` batches of `stream` have in `time_ms`, which are whole intervals.

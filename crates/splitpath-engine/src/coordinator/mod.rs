@@ -10,6 +10,7 @@ mod digest_secret;
 mod hour_builder;
 mod interface_counters;
 mod inventories;
+mod label_cache;
 mod late_arrival;
 mod legacy_defects;
 mod legacy_losses;
@@ -58,6 +59,7 @@ struct Coordinator {
     /// long one.
     publication_lock: Mutex<()>,
     refusals: parking_lot::Mutex<refusals::RefusalDetector>,
+    label_cache: label_cache::LabelCache,
     minute_cache: minute_cache::MinuteCache,
     proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
@@ -72,6 +74,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
         refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
+        label_cache: Default::default(),
         minute_cache: Default::default(),
         proofs: Default::default(),
         clock: Default::default(),

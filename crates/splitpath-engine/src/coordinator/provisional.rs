@@ -6,11 +6,8 @@ use crate::provisional::GetProvisionalTraffic;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use splitpath_archive::VersionSelection;
 use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
-use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{AlarmKind, LinkSettings, TapId};
-use splitpath_report::Totals;
 use splitpath_report::provisional::{LinkCounters, LinkState, MinuteSeries, ProvisionalPlan, add_direction_bytes};
 use splitpath_report::range::QueryError;
 use splitpath_runtime::WorkClass;
@@ -55,7 +52,7 @@ impl Coordinator {
         let taps = select_taps(&state, &settings, &plan)?;
         let read_labels = async {
             match plan.options.needs_labels() {
-                true => timeout_at(deadline, self.read_joined_totals(&state, &plan.range.time_ms)).await?,
+                true => timeout_at(deadline, self.read_labels(&state, plan.range.time_ms.clone())).await?,
                 false => Ok(Vec::new()),
             }
         };
@@ -119,10 +116,14 @@ impl Coordinator {
         deadline: Instant,
     ) -> BTreeMap<TapId, MinuteSeries> {
         (self.minute_cache.lock()).retain(|stream, _| saved.batch_counts.contains_key(stream));
-        let streams = saved
-            .batch_counts
-            .iter()
-            .filter(|(stream, _)| taps.contains(&stream.tap));
+        let withdrawals = &state.processing.withdrawals;
+        let list_sources = |&tap| {
+            let moves = withdrawals.list_incoming_moves(tap).into_iter();
+            (tap, Vec::from_iter(moves.map(|entry| entry.request.tap).chain([tap])))
+        };
+        let sources_by_tap = BTreeMap::from_iter(taps.iter().map(list_sources));
+        let sources = BTreeSet::from_iter(sources_by_tap.values().flatten());
+        let streams = (saved.batch_counts.iter()).filter(|(stream, _)| sources.contains(&stream.tap));
         let reads = streams.map(|(&stream, &batch_count)| {
             let read = (self.clone()).read_stream_minutes(state.clone(), (stream, batch_count), time_ms.clone());
             async move { (stream, timeout_at(deadline, read).await) }
@@ -130,7 +131,7 @@ impl Coordinator {
         let mut links = BTreeMap::from_iter(taps.iter().map(|&tap| (tap, MinuteSeries::new())));
         for (stream, result) in join_all(Vec::from_iter(reads)).await {
             let Ok(Ok(minutes)) = result else {
-                links.remove(&stream.tap);
+                links.retain(|tap, _| !sources_by_tap[tap].contains(&stream.tap));
                 continue;
             };
             for (tap, minute_ms, bytes) in minutes {
@@ -140,27 +141,6 @@ impl Coordinator {
             }
         }
         links
-    }
-
-    /// Returns the published and the summed totals of the hours that overlap `time_ms`.
-    async fn read_joined_totals(&self, state: &ClusterState, time_ms: &Range<u64>) -> Result<Vec<Totals>> {
-        let hours_ms = align_down(time_ms.start, HOUR_MS)..time_ms.end;
-        let published_until_ms = state.archive.published_until_ms;
-        let mut totals = Vec::new();
-        if hours_ms.end > published_until_ms {
-            let hours = self.load_unpublished_hours(state).await?.0.into_values();
-            totals.extend((hours.filter(|hour| hours_ms.contains(&hour.hour_start_ms))).map(|hour| hour.totals));
-        }
-        let selection = VersionSelection::AsOf(state.get_publication_number());
-        for hour_start_ms in (hours_ms.start..hours_ms.end.min(published_until_ms)).step_by(HOUR_MS as usize) {
-            let hour = self
-                .services
-                .archive
-                .read_selected_content(hour_start_ms, selection)
-                .await?;
-            totals.extend(hour.map(|hour| hour.totals));
-        }
-        Ok(totals)
     }
 }
 

@@ -257,7 +257,7 @@ impl Coordinator {
         Ok(hours)
     }
 
-    pub(super) async fn load_unpublished_hours(&self, state: &ClusterState) -> Result<HourSums> {
+    async fn load_unpublished_hours(&self, state: &ClusterState) -> Result<HourSums> {
         let processing = &state.processing;
         let hours_ms = state.archive.published_until_ms..u64::MAX;
         let mut hours = HourSums::default();

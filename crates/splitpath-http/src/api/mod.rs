@@ -28,7 +28,7 @@ use crate::HttpState;
 use crate::error::ApiError;
 
 pub const DESCRIPTION_PATH: &str = "/api/v1/openapi.json";
-/// For traffic reports, and again for listings and statements. A result waits in memory until it is rendered.
+/// For traffic reports, again for provisional ones, and again for listings and statements. A result waits in memory until it is rendered.
 const MAX_CONCURRENT_REPORT_COUNT: usize = 2;
 
 #[derive(OpenApi)]
@@ -73,7 +73,11 @@ pub fn build_routes(memory_budget: MemoryBudget, large_query_count: usize) -> Ro
                 .routes(routes!(ranges::get_traffic))
                 .route_layer(create_admission()),
         )
-        .routes(routes!(ranges::get_provisional_traffic))
+        .merge(
+            OpenApiRouter::new()
+                .routes(routes!(ranges::get_provisional_traffic))
+                .route_layer(create_admission()),
+        )
         .routes(routes!(ranges::get_breakdown))
         .routes(routes!(hours::get_hour))
         .routes(routes!(hours::list_hour_versions))

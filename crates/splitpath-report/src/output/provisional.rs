@@ -66,7 +66,6 @@ impl ProvisionalTraffic {
                 convert_text(&row.link),
                 row.direction.map(|direction| format_variant(&direction).into()),
                 convert_text(&row.label),
-                convert_text(&row.application),
                 Some(Value::Percent(compute_percent(row.bytes, self.total_bytes))),
                 Some(Value::Bytes(row.bytes)),
                 Some(Value::Rate(row.bits_per_second)),

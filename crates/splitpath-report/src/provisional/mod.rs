@@ -2,6 +2,7 @@
 //!
 //! No statement, bill or version reads this module.
 
+mod labels;
 mod link;
 mod options;
 mod rows;
@@ -15,13 +16,13 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::{Direction, DirectionBytes};
 use utoipa::ToSchema;
 
-use crate::Totals;
 use crate::range::{Dimension, QueryError, Step};
 
+pub use labels::LabelSums;
 pub use link::{HIGH_UTILIZATION_PERCENT, LinkCounters, LinkRate, LinkState, ProvisionalLink};
 pub use options::{ProvisionalOptions, ProvisionalPlan};
 
-/// The label and application of the bytes that the join has not reached.
+/// The label of the bytes that the join has not reached.
 pub const PENDING_LABEL: &str = "pending";
 
 /// By the start of the minute.
@@ -64,7 +65,6 @@ pub struct ProvisionalRow {
     pub direction: Option<Direction>,
     /// `pending` for the bytes that the join has not reached.
     pub label: Option<Arc<str>>,
-    pub application: Option<Arc<str>>,
     pub bytes: i128,
     /// Mean over the part of the period or range that has passed. From `complete_until` on, it is a lower bound.
     pub bits_per_second: i128,
@@ -75,7 +75,7 @@ impl ProvisionalPlan {
     pub fn build_report(
         self,
         links: &[LinkCounters],
-        joined: &[Totals],
+        joined: &[Arc<LabelSums>],
         mut notes: Vec<String>,
     ) -> Result<ProvisionalTraffic, QueryError> {
         let rows = rows::build_rows(&self, links, joined)?;

@@ -22,12 +22,7 @@ const DEFAULT_DURATION_MS: u64 = 30 * MINUTE_MS;
 /// A query reads the index of the log for its whole range.
 const MAX_DURATION_HOURS: u64 = 6;
 /// In the order of the columns.
-const DIMENSIONS: [Dimension; 4] = [
-    Dimension::Link,
-    Dimension::Direction,
-    Dimension::Label,
-    Dimension::Application,
-];
+const DIMENSIONS: [Dimension; 3] = [Dimension::Link, Dimension::Direction, Dimension::Label];
 
 /// The range, grouping and filters of [`ProvisionalTraffic`](super::ProvisionalTraffic).
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -50,8 +45,6 @@ pub struct ProvisionalOptions {
     pub step: Option<Step>,
     /// Count only this label
     pub label: Option<String>,
-    /// Count only this application
-    pub application: Option<String>,
     /// Count only this link or group of links
     pub link: Option<String>,
     /// Count only this direction
@@ -86,7 +79,7 @@ impl ProvisionalOptions {
             group_by,
             step,
             label,
-            application,
+            application: None,
             link,
             direction,
             remote_as: None,
@@ -96,7 +89,7 @@ impl ProvisionalOptions {
         } = options
         else {
             return Err(QueryError(
-                "provisional traffic has no remote AS, evidence or reverse link".into(),
+                "provisional traffic has no application, remote AS, evidence or reverse link".into(),
             ));
         };
         Ok(Self {
@@ -107,7 +100,6 @@ impl ProvisionalOptions {
             group_by,
             step,
             label,
-            application,
             link,
             direction,
         })
@@ -118,15 +110,12 @@ impl ProvisionalOptions {
     }
 
     pub fn needs_labels(&self) -> bool {
-        self.is_grouped_by(Dimension::Label)
-            || self.is_grouped_by(Dimension::Application)
-            || self.label.is_some()
-            || self.application.is_some()
+        self.is_grouped_by(Dimension::Label) || self.label.is_some()
     }
 
     pub(super) fn list_filters(&self) -> BTreeMap<String, String> {
         let direction = self.direction.as_ref().map(format_variant);
-        let values = [&self.link, &direction, &self.label, &self.application];
+        let values = [&self.link, &direction, &self.label];
         let filters = DIMENSIONS.iter().zip(values);
         filters
             .filter_map(|(dimension, value)| Some((dimension.to_string(), value.clone()?)))
@@ -173,8 +162,7 @@ impl ProvisionalOptions {
         let has_minutes = self.step == Some(Step::Minute);
         if has_minutes && self.needs_labels() {
             return Err(QueryError(
-                "labels and applications have 5-minute intervals: use the step 5m, or neither group nor filter by them"
-                    .into(),
+                "labels have 5-minute intervals: use the step 5m, or neither group nor filter by them".into(),
             ));
         }
         self.group_by = match self.group_by.is_empty() {

@@ -7,16 +7,15 @@ use rustc_hash::FxHashMap;
 use splitpath_record::time::{INTERVAL_MS, MINUTE_MS, align_down};
 use splitpath_record::{Direction, TapId};
 
-use super::{LinkCounters, PENDING_LABEL, ProvisionalPlan, ProvisionalRow};
+use super::{LabelSums, LinkCounters, PENDING_LABEL, ProvisionalPlan, ProvisionalRow};
 use crate::range::{Dimension, QueryError};
 use crate::units::compute_rate;
-use crate::{CellKey, Totals};
 
 /// Enough for 6 hours of 100 links by minute and direction.
 const MAX_ROW_COUNT: usize = 120_000;
 
 /// The start of a minute or an interval, with a link and a direction.
-type CounterKey = (u64, TapId, Direction);
+pub(super) type CounterKey = (u64, TapId, Direction);
 
 /// A field that the report is not grouped by is `None`.
 #[derive(PartialEq, Eq, Hash)]
@@ -25,7 +24,6 @@ struct GroupKey<'a> {
     tap: Option<TapId>,
     direction: Option<Direction>,
     label: Option<&'a str>,
-    application: Option<&'a str>,
 }
 
 struct Groups<'a> {
@@ -34,18 +32,16 @@ struct Groups<'a> {
 }
 
 impl<'a> Groups<'a> {
-    fn add_bytes(&mut self, (time_ms, tap, direction): CounterKey, [label, application]: [&'a str; 2], bytes: i128) {
+    fn add_bytes(&mut self, (time_ms, tap, direction): CounterKey, label: &'a str, bytes: i128) {
         let options = &self.plan.options;
         let is_selected = options.direction.is_none_or(|filter| filter == direction)
-            && options.label.as_ref().is_none_or(|filter| filter == label)
-            && options.application.as_ref().is_none_or(|filter| filter == application);
+            && options.label.as_ref().is_none_or(|filter| filter == label);
         if is_selected && bytes != 0 && self.bytes.len() <= MAX_ROW_COUNT {
             let key = GroupKey {
                 period_ms: options.step.map(|_| align_down(time_ms, self.plan.unit_ms)),
                 tap: options.is_grouped_by(Dimension::Link).then_some(tap),
                 direction: options.is_grouped_by(Dimension::Direction).then_some(direction),
                 label: options.is_grouped_by(Dimension::Label).then_some(label),
-                application: options.is_grouped_by(Dimension::Application).then_some(application),
             };
             *self.bytes.entry(key).or_default() += bytes;
         }
@@ -74,16 +70,13 @@ fn sum_counters(plan: &ProvisionalPlan, links: &[LinkCounters]) -> FxHashMap<Cou
 pub(super) fn build_rows(
     plan: &ProvisionalPlan,
     links: &[LinkCounters],
-    joined: &[Totals],
+    joined: &[Arc<LabelSums>],
 ) -> Result<Vec<ProvisionalRow>, QueryError> {
     let counters = sum_counters(plan, links);
-    let get_key = |cell: CellKey| (cell.interval.start_ms(), cell.tap, cell.direction);
-    let iter_cells = || joined.iter().flat_map(Totals::iter_traffic);
+    let iter_cells = || joined.iter().flat_map(|sums| sums.iter_cells());
     let mut pending = counters.clone();
-    for (cell, _, labelled) in iter_cells() {
-        pending
-            .entry(get_key(cell))
-            .and_modify(|bytes| *bytes -= labelled.bytes);
+    for (key, _, labelled_bytes) in iter_cells() {
+        pending.entry(key).and_modify(|bytes| *bytes -= labelled_bytes);
     }
     // The join has more than the counters until a correction has applied a withdrawal. Its labels are then left out.
     pending.retain(|_, bytes| *bytes >= 0);
@@ -91,11 +84,11 @@ pub(super) fn build_rows(
         plan,
         bytes: FxHashMap::default(),
     };
-    for (cell, class, labelled) in iter_cells().filter(|(cell, ..)| pending.contains_key(&get_key(*cell))) {
-        groups.add_bytes(get_key(cell), [&class.label, &class.application], labelled.bytes);
+    for (key, label, bytes) in iter_cells().filter(|(key, ..)| pending.contains_key(key)) {
+        groups.add_bytes(key, label, bytes);
     }
     for (key, bytes) in counters {
-        groups.add_bytes(key, [PENDING_LABEL; 2], pending.get(&key).copied().unwrap_or(bytes));
+        groups.add_bytes(key, PENDING_LABEL, pending.get(&key).copied().unwrap_or(bytes));
     }
     if groups.bytes.len() > MAX_ROW_COUNT {
         return Err(QueryError(format!(
@@ -125,7 +118,6 @@ fn convert_to_rows(Groups { plan, bytes }: Groups, links: &[LinkCounters]) -> Ve
             link: key.tap.map(|tap| names[&tap].clone()),
             direction: key.direction,
             label: key.label.map(Arc::from),
-            application: key.application.map(Arc::from),
             bytes,
             bits_per_second: compute_rate(bytes, end_ms - period_ms.start),
         };

@@ -1,7 +1,7 @@
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MINUTE_MS, format_time};
 
 use super::*;
-use crate::Counters;
+use crate::{Counters, Totals};
 
 const START_MS: u64 = 1_799_020_800_000;
 const NOW_MS: u64 = START_MS + 12 * MINUTE_MS + 20_000;
@@ -21,15 +21,15 @@ fn create_link(state: LinkState, watermark_ms: u64, minute_indexes: std::ops::Ra
     }
 }
 
-fn build_report(options: ProvisionalOptions, link: LinkCounters, joined: &[Totals]) -> ProvisionalTraffic {
+fn build_report(options: ProvisionalOptions, link: LinkCounters, joined: &[Arc<LabelSums>]) -> ProvisionalTraffic {
     let plan = options.create_plan(NOW_MS, 0).unwrap();
     plan.build_report(&[link], joined, Vec::new()).unwrap()
 }
 
-fn create_totals(cells: &[(u64, &str, i128)]) -> Totals {
+fn create_sums(cells: &[(u64, &str, i128)]) -> Arc<LabelSums> {
     let mut totals = Totals::default();
     for &(interval_index, label, bytes) in cells {
-        let class = totals.intern_class(label, label);
+        let class = totals.intern_class(label, &bytes.to_string());
         let counters = Counters {
             bytes,
             ..Counters::default()
@@ -42,14 +42,17 @@ fn create_totals(cells: &[(u64, &str, i128)]) -> Totals {
             counters,
         );
     }
-    totals
+    let mut sums = LabelSums::default();
+    sums.add_totals(&totals);
+    sums.into()
 }
 
 #[test]
 fn bytes_that_the_join_lacks_or_still_has_after_a_withdrawal_are_pending() {
     let link = create_link(LinkState::Live, START_MS + 7 * MINUTE_MS, 1..12);
-    let joined = [create_totals(&[
-        (0, "video", 70_000),
+    let joined = [create_sums(&[
+        (0, "video", 50_000),
+        (0, "video", 20_000),
         (0, "web", 4000),
         (1, "video", 999_999),
         (3, "web", 1),
@@ -111,7 +114,7 @@ fn unread_link_is_neither_complete_nor_zero() {
         minutes: None,
         ..create_link(LinkState::Live, NOW_MS, 0..0)
     };
-    let report = build_report(ProvisionalOptions::default(), link, &[create_totals(&[(0, "web", 1)])]);
+    let report = build_report(ProvisionalOptions::default(), link, &[create_sums(&[(0, "web", 1)])]);
     let link = &report.links[0];
     assert_eq!((&link.complete_until, link.bytes, &link.rate), (&None, None, &None));
     assert!(report.rows.is_empty() && report.notes[0].contains("\"east\""));
