@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from datetime import datetime
+from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
@@ -19,6 +20,7 @@ from store_driver import (
     prepare_store,
     restore_from_store,
     wait_for_backup,
+    write_table,
 )
 
 FLOW_COUNT = 6
@@ -40,12 +42,15 @@ def build_halves(hour, tap, **columns):
 
 
 def start_nodes(cluster, store, engine_settings=ENGINE_SETTINGS, storage_settings=None, node_count=3, **settings):
+    # A short retention is accepted only together with `engine_settings`.
+    retention = {"retention": f'"{settings.pop("retention")}"'} if "retention" in settings else {}
     prepare_store(cluster, **store.settings, **settings)
     cluster.start_nodes("a", "b", node_count=node_count)
     cluster.stop_nodes()
     for path in cluster.data_directory.glob("node-*.toml"):
         config = path.read_text()
-        for table, values in (("[engine]\n", engine_settings), ("[storage]\n", storage_settings or {})):
+        tables = {"[engine]\n": engine_settings, "[storage]\n": storage_settings or {}, "[object_store]\n": retention}
+        for table, values in tables.items():
             config = config.replace(table, table + "".join(f"{key} = {value}\n" for key, value in values.items()))
         path.write_text(config)
     cluster.start_nodes()
@@ -434,6 +439,125 @@ def test_small_disks_evict_or_else_expire(cluster, is_store_down):
     assert (status["retained_from"], parse_time(status["local_from"]) > hours[1]) == (None, True)
     send_halves(cluster, hours[:1], "b")
     cluster.wait_until(lambda: build_rows(hours[:1]).items() <= list_rows(cluster).items(), "the correction")
+
+
+def send_load(cluster, hour):
+    """Publishes `hour` with about 1 MB of log, and with the halves of `build_halves`."""
+    keys = (build_key(200_000 + index * 7919 % 9_000_000) for index in range(40_000))
+    records = [
+        build_record(hour + index * HOUR // 40_000, 40 + index * 31 % 1400, key) for index, key in enumerate(keys)
+    ]
+    send_halves(cluster, [hour], "b", "--until", hour + HOUR + 30)
+    records += build_halves(hour, "a")
+    cluster.send_file("load.csv", encode_csv(records), "--until", hour + HOUR + 30, timeout=120)
+    cluster.wait_until(lambda: hour in cluster.get_hourly_bytes(), "the report", timeout=120)
+
+
+def get_store_status(cluster):
+    return cluster.query_json("status")["replication"]["object_store"]
+
+
+@pytest.mark.slow
+def test_time_that_the_store_has_stays_correctable_after_an_outage_fills_the_disks(cluster):
+    """Only the time that was never uploaded leaves retention. A flow of the last hour before it continues into it."""
+    store = create_store(cluster)
+    settings = {"correction_interval_ms": 100, "checkpoint_bytes": 1}
+    start_nodes(cluster, store, settings, {"disk_budget_bytes": 2 << 20})
+    hours = list_hours(12, START - 4 * HOUR)
+    long_flow = build_record(hours[2] + 10, 2400, build_key(7), 2 * HOUR, server_name="video.example")
+    cluster.send_file("long.csv", encode_csv([long_flow]), "--until", hours[0])
+    publish_hours(cluster, hours[:5], [hours[0], hours[1]])
+    cluster.wait_until(lambda: get_store_status(cluster)["uploaded_until_ms"] >= hours[5] * 1000, "the uploads")
+    store.start_outage()
+    send_halves(cluster, [hours[0]], "b")
+    cluster.wait_until(lambda: build_rows(hours[:1]).items() <= list_rows(cluster).items(), "the first correction")
+    for hour in hours[5:]:
+        send_load(cluster, hour)
+    status = get_store_status(cluster)
+    assert status["error_count"] and status["backlog_batch_count"]
+    store.end_outage()
+    cluster.wait_until(lambda: not get_store_status(cluster)["backlog_batch_count"], "the uploads", timeout=90)
+    (gap,) = get_store_status(cluster)["gaps_ms"]
+    assert hours[3] * 1000 <= gap["start"] <= hours[5] * 1000 < hours[7] * 1000 <= gap["end"]
+    assert cluster.query_json("status")["retained_from"] is None
+    assert "was never uploaded" in cluster.run_command("status").stdout
+
+    # Before the gap: a late file, a swap, the late half of the long flow, and a reclassification.
+    send_halves(cluster, [hours[1]], "b")
+    swap = ["records", "move", "--tap", "a", "--to-tap", "b", "--swap", "--reason", "test", "--confirm"]
+    cluster.run_command(*swap, "--from", hours[0], "--to", hours[1])
+    cluster.send_file(
+        "half.csv", encode_csv([build_record(hours[2] + 11, 500, build_key(7).swap_endpoints())]), name="b"
+    )
+    # In the gap: a withdrawal, and a late record.
+    assert "left retention" in cluster.run_command(*swap, "--from", hours[5], "--to", hours[6], check=False).stderr
+    withdrawal = ["records", "withdraw", "--tap", "b", "--reason", "test", "--confirm", "--to", hours[6]]
+    assert "never uploaded" in cluster.run_command(*withdrawal, "--from", hours[0], check=False).stderr
+    hourly_bytes = cluster.get_hourly_bytes()
+    cluster.run_command(*withdrawal, "--from", hours[5])
+    cluster.send_file(
+        "late.csv", encode_csv([build_record(hours[6], 77, build_key(8))]), "--allow-duplicates", name="b"
+    )
+    cluster.wait_until_published(90)
+    cluster.run_command("rules", "reclassify", cluster.write_file("other.toml", OTHER_RULES))
+    cluster.wait_until_published(90)
+
+    rows = list_rows(cluster)
+    assert build_rows(hours[:2], "streaming").items() <= rows.items()
+    assert rows[hours[2], "streaming"][1] == FLOW_COUNT + 1
+    assert (hours[6], "video") in rows
+    changes = [cluster.get_hourly_bytes()[hour] - hourly_bytes[hour] for hour in hours[5:8]]
+    assert changes == [-1000 * FLOW_COUNT, 77, 0]
+    (report,) = cluster.query_json("report", "--hour", gap["start"] // 1000)
+    assert any("never uploaded" in note for note in report["notes"])
+    cluster.run_command("versions", "verify")
+
+
+def test_withdrawal_of_evicted_time_delays_no_report_during_an_outage(cluster):
+    store = create_store(cluster)
+    start_nodes(cluster, store)
+    hours = list_hours(5)
+    publish_hours(cluster, hours[:4])
+    wait_for_eviction(cluster, hours[3])
+    # The preview reads the index of the log, which stays readable. The correction needs a checkpoint.
+    blobs = store.list_objects("*/blobs/*") if isinstance(store, DirectoryStore) else pytest.skip("needs a directory")
+    for path in blobs:
+        flip_last_bit(path)
+    withdrawal = ["records", "withdraw", "--tap", "b", "--reason", "test", "--confirm"]
+    cluster.run_command(*withdrawal, "--from", hours[1], "--to", hours[2])
+    cluster.wait_until(lambda: list_store_alarms(cluster, "damaged"), "the alarm")
+    for tap in ("a", "b"):
+        send_halves(cluster, hours[4:], tap, "--until", hours[4] + HOUR - 60)
+    cluster.wait_until(
+        lambda: parse_time(cluster.query_json("status")["processed_until"]) >= hours[4] + HOUR - 60, "the step"
+    )
+    cluster.run_command(*withdrawal, "--from", hours[4], "--to", hours[4] + HOUR)
+    for tap in ("a", "b"):
+        cluster.run_tap("--until", hours[4] + HOUR + 30, name=tap)
+    one_sided = {(hour, ONE_SIDED): (100 * FLOW_COUNT, FLOW_COUNT) for hour in (hours[1], hours[4])}
+    wait_for_rows(cluster, build_rows(hours[:4]) | {(hours[4], ONE_SIDED): one_sided[hours[4], ONE_SIDED]})
+    for path in blobs:
+        flip_last_bit(path)
+    wait_for_rows(cluster, build_rows([hours[0], *hours[2:4]]) | one_sided, timeout=90)
+
+
+def test_status_and_metrics_show_the_store_and_a_retention_of_seconds_is_refused(cluster):
+    store = create_store(cluster)
+    start_nodes(cluster, store, {})
+    publish_hours(cluster, [START])
+    expected = f"Object store: log uploaded until {format_time(START + HOUR + 30)}, backlog of 0 batches, 0 errors"
+    cluster.wait_until(lambda: expected in cluster.run_command("status").stdout, expected)
+
+    def read_metrics():
+        urls = [f"http://127.0.0.1:{cluster.base_port + 1 + 4 * index}/metrics" for index in range(3)]
+        return "".join(build_opener(ProxyHandler({})).open(url, timeout=30).read().decode() for url in urls)
+
+    metric = f"splitpath_object_store_uploaded_until_seconds {START + HOUR + 30}"
+    cluster.wait_until(lambda: metric in read_metrics(), metric)
+    cluster.stop_nodes()
+    table = write_table(cluster, **store.settings, retention="1s")
+    options = ["--data-dir", "cluster", "--nodes", 3, "--taps", "a,b", "--object-store", table]
+    assert 'expected at least "1h"' in cluster.run_command("cluster", "up", *options, check=False).stderr
 
 
 @pytest.mark.slow

@@ -12,8 +12,7 @@ backup file can lose 24 reports, and has no records. And one publication without
 | A second tier with its own floor and a chain of hourly manifests that list objects, late batches and patches (the first plan) | Corrections, withdrawals, patches and loss planning all iterate `Track::checkpoints`. Each would need a second, asynchronous path, and the state machine cannot read a manifest |
 | **One list of checkpoints and one floor, which is 45 days old. The state says what is uploaded and evicted** | The join, corrections and withdrawals have no change. Five `Storage` functions and `get_blob` choose the place. An evicted checkpoint keeps about 150 bytes in Raft, since its position moves into its manifest |
 
-The cost of one floor: a gap in the log ends all retention before it (OS1). A correction before a gap can need to follow a flow into it, so
-gaps need a rule for such flows, and a mark.
+With one floor, deleting log that was never uploaded would end all retention before it. [Gaps](log-gaps.md) avoid that.
 
 **Recent time must not touch the store.** Withdrawals and the comparison of files ask for all batches from the floor on, and name a time range. With an
 outage, a file for the current hour would have waited for a listing. An evicted batch has nothing from the local floor on, by the definition of a position,
@@ -46,6 +45,9 @@ The first version had the secret in `node.toml`. The install steps make that fil
 
 `object_store` with `aws` brings `aws-lc-rs`. With `aws-base`, `ring` and reqwest's `rustls-no-provider`, the build has 48 more crates, and with `idna_adapter` 1.0
 it has 28. The Unicode tables had also changed the features of `syn`, which rebuilds every derive macro.
+
+`LocalFileSystem::put` creates all missing parents, the store's own directory too. After an unmount between the opening and the write, later objects went to the
+mount point, and the next mount hid them. So a directory has its own write, which creates one level at a time.
 
 ## Backups
 
@@ -80,10 +82,10 @@ the same empty part of a checkpoint at once, and that each took the other's copy
 
 ## What is left
 
-1. **Gaps** (OS1), and **withdrawals behind a waiting one** (OS2). One correction applies all pending withdrawals. Those of local time need one of their own, as late records have.
+1. **A withdrawal or reclassification that waits for the store** keeps a gap from covering its time, so a full disk then delays saving.
 2. **Evicted objects are verified only when they are read.** The hourly listing finds missing ones. A slow scrub would find damage while a versioned bucket can still undo it.
 3. **One missing object blocks all corrections of its stream's evicted time** until it is released, because its name had its times.
 4. **The sweep lists everything each hour,** and holds the names of all blobs, about 130 MB at full load (estimated). Expiry alone needs only each stream's first page.
 5. **A restore marks the whole unpublished hour,** and asks for `links confirm-restore`, since late records of the last minutes may be lost.
-6. A withdrawn record stays in its object until that expires. The key cannot be changed. There are no metrics for the age of the backup and of the uploads.
-7. A crash during a write to a directory leaves an encrypted `NAME#1` file, which no listing shows.
+6. A withdrawn record stays in its object until that expires. The key cannot be changed. There is no metric for the age of the backup.
+7. A crash during a write to a directory leaves an encrypted `upload*#1` file, which no listing shows.

@@ -112,7 +112,10 @@ async fn compute_breakdown(
     let state = services.control.get_state();
     let range_ms = parse_utc_time(&range.from)?..parse_utc_time(&range.to)?;
     let settings = state.settings.join;
-    let retained_from_ms = state.processing.get_joinable_from_ms().next_multiple_of(INTERVAL_MS);
+    let retained_from_ms = state
+        .processing
+        .get_joinable_from_ms_at(range_ms.end.saturating_sub(1))
+        .next_multiple_of(INTERVAL_MS);
     let create_error = |cause: &str| QueryError(format!("the range from {} {cause}", range.format_period()));
     ensure!(
         range_ms.end - range_ms.start <= HOUR_MS,

@@ -267,6 +267,32 @@ impl Metrics {
         ] {
             self.add_gauge(name, help, count as f64);
         }
+        let Some(store) = &status.object_store else { return };
+        let gap_duration_ms: u64 = store.gaps_ms.iter().map(|gap_ms| gap_ms.end - gap_ms.start).sum();
+        for (name, help, value) in [
+            (
+                "object_store_uploaded_until_seconds",
+                "The event time before which the store has the log",
+                store.uploaded_until_ms / 1000,
+            ),
+            (
+                "object_store_backlog_batches",
+                "Saved batches that are not uploaded",
+                store.backlog_batch_count,
+            ),
+            (
+                "object_store_gap_seconds",
+                "Retained event time whose log was deleted before its upload",
+                gap_duration_ms / 1000,
+            ),
+            (
+                "object_store_errors",
+                "Alarms of the store, on all nodes",
+                store.error_count as u64,
+            ),
+        ] {
+            self.add_gauge(name, help, value as f64);
+        }
     }
 
     async fn add_alarm_metrics(

@@ -85,7 +85,7 @@ pub async fn withdraw_records(
 ) -> Result<WithdrawalSummary> {
     let state = client.fetch_state().await?;
     let tap = state.streams.require_tap(&tap_name)?;
-    let retained_from_ms = state.processing.get_joinable_from_ms();
+    let retained_from_ms = state.processing.get_joinable_from_ms_at(time_ms.start);
     let retained_from = (time_ms.start < retained_from_ms).then(|| format_time(retained_from_ms));
     let request = WithdrawalRequest {
         id: client.environment().host.generate_random(),
@@ -94,6 +94,7 @@ pub async fn withdraw_records(
         reason,
     };
     request.check_fields()?;
+    request.check_gaps(&state)?;
     let bills = fetch_covering_bills(client, &tap_name, request.time_ms.clone()).await?;
     let ledger_version = if is_confirmed {
         Some(splitpath_tap::wait_for_ledger(client, tap).await?)

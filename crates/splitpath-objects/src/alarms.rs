@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
+pub const ALARM_PREFIX: &str = "object store: ";
 /// An activity that takes longer than this raises its alarm.
 const SLOW_ACTIVITY_DELAY: Duration = Duration::from_secs(30);
 /// How long damage is reported after it was last seen. A repaired object still shows that the store loses data.
@@ -27,7 +28,7 @@ impl StoreAlarms {
         let failures = failures.iter().map(|(activity, error)| format!("{activity}: {error}"));
         let damage = (self.last_damage.lock().clone()).filter(|(time, _)| time.elapsed() < DAMAGE_ALARM_DURATION);
         let messages = failures.chain(damage.map(|(_, message)| message));
-        messages.map(|message| format!("object store: {message}")).collect()
+        messages.map(|message| format!("{ALARM_PREFIX}{message}")).collect()
     }
 
     /// Sets the alarm of `activity` to `cause`, or clears it.

@@ -9,7 +9,7 @@ mod layout;
 pub mod memory;
 mod store;
 
-pub use alarms::StoreAlarms;
+pub use alarms::{ALARM_PREFIX, StoreAlarms};
 pub use cipher::{DecryptionError, FORMAT_MAGIC, StoreKey};
 pub use config::ObjectStoreConfig;
 pub use layout::{

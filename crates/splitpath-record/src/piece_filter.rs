@@ -167,6 +167,14 @@ impl PieceFilter {
         self.times.slices_ms.union(&self.candidates.slices_ms)
     }
 
+    /// Returns a time after the start of each record that the filter is meant for. Without slices, that can be any.
+    pub fn get_end_ms(&self) -> u64 {
+        self.get_slices_ms()
+            .ranges()
+            .last()
+            .map_or(u64::MAX, |time_ms| time_ms.end)
+    }
+
     /// Appends the selected pieces of the block of `reader` to `pieces`.
     pub(crate) fn select_pieces(&self, reader: &BlockReader, pieces: &mut Vec<RecordDigest>) -> Result<(), BlockError> {
         let has_slice = self.times.slices_ms.contains(reader.slice_start_ms());

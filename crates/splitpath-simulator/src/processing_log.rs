@@ -241,6 +241,10 @@ impl ProcessingLog {
             ("shedding", new_step.is_some_and(|step| step.is_shed)),
             ("rule change", new.rules.change_count > old.rules.change_count),
             ("eviction", new.local_floor_ms > old.local_floor_ms),
+            (
+                "log gap",
+                new.live.get_last_gap_end_ms() > old.live.get_last_gap_end_ms(),
+            ),
             ("log expiry", new.live.get_floor().0 > old.live.get_floor().0),
         ])
     }

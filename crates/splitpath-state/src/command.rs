@@ -70,6 +70,9 @@ impl Command {
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,
             Self::Processing(processing::ProcessingCommand::ReportLosses(_)) => 5,
             Self::Processing(processing::ProcessingCommand::Move(_)) => 5,
+            Self::Processing(processing::ProcessingCommand::StartCorrection(
+                processing::CorrectionScope::WithdrawalsFrom(_),
+            )) => 5,
             Self::RecordRecovery { .. } | Self::Streams(streams::StreamsCommand::AnnounceLateRecords { .. }) => 4,
             Self::Processing(processing::ProcessingCommand::StartCorrection(processing::CorrectionScope::Masks)) => 4,
             Self::Streams(

@@ -177,7 +177,7 @@ impl Storage {
         request.peer.authorize_tap(&state.streams.taps[&tap].name)?;
         let mut page = PieceDigestPage {
             end_sequence: sequences.end,
-            retained_from_ms: state.processing.get_retained_from_ms(tap),
+            retained_from_ms: state.processing.get_retained_from_ms(tap, filter.get_end_ms()),
         };
         let mut needed = SequenceSet::from(sequences).difference(&state.processing.get_expired_sequences(stream));
         let mut blocks = Vec::new();

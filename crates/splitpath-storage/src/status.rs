@@ -1,6 +1,6 @@
 //! What has fewer than two copies, and how full the disks are.
 
-use crate::DiskUsage;
+use crate::{DiskUsage, ObjectStoreStatus};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -26,6 +26,8 @@ pub struct ReplicationStatus {
     pub missing_archive_copy_count: u64,
     /// The names of the nodes whose read errors may hide some of the unavailable data.
     pub unreadable_nodes: Vec<String>,
+    #[serde(with = "splitpath_record::since_v5", default)]
+    pub object_store: Option<ObjectStoreStatus>,
 }
 
 impl ReplicationStatus {

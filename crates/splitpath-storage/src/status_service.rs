@@ -72,6 +72,8 @@ impl ReplicationStatus {
                 }
             }
         }
+        status.object_store =
+            crate::ObjectStoreStatus::new(state, &SavedData::count_batches(state, inventories), &status.alarms);
         status
     }
 }

@@ -258,7 +258,8 @@ async fn read_available_blob(
     };
     let state = client.fetch_state().await?;
     let is_lost = !(state.streams.taps[&tap].ledger.value.content.collect_digests()).contains(&digest);
-    let is_retained = time_ms.is_disjoint(&(0..state.processing.get_retained_from_ms(tap)).into());
+    let is_retained =
+        time_ms.is_disjoint(&(0..state.processing.get_retained_from_ms(tap, time_ms.get_bounds().end)).into());
     if is_lost || state.membership.are_holders_down(&blob.holders) && is_retained {
         return Ok(None);
     }

@@ -42,9 +42,11 @@ pub(crate) async fn read_saved_pieces(
     let timeout = query.has_timeout.then_some(QUERY_TIMEOUT);
     let state = retry_operation(ACTIVITY, None, || client.fetch_state()).await?;
     let mut saved = query.known;
-    saved.retained_from_ms = saved
-        .retained_from_ms
-        .max(state.processing.get_retained_from_ms(own_stream.tap));
+    saved.retained_from_ms = saved.retained_from_ms.max(
+        state
+            .processing
+            .get_retained_from_ms(own_stream.tap, saved.filter.get_end_ms()),
+    );
     let slices_ms = saved.filter.get_slices_ms();
     let mut reads = Vec::new();
     for (stream, entry) in Vec::from_iter(state.streams.list_streams(own_stream.tap)) {

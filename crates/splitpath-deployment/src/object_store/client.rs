@@ -9,6 +9,7 @@ use splitpath_runtime::os::start_event_loop;
 use splitpath_runtime::{ObjectInfo, ObjectStore};
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,14 +20,20 @@ pub(super) type OpenBackend = Arc<dyn Fn() -> io::Result<Backend> + Send + Sync>
 
 pub(super) struct StoreClient {
     open_backend: OpenBackend,
+    /// Set if the store is a directory.
+    directory: Option<PathBuf>,
     /// TLS and the digests of the requests must not delay the node's other threads.
     runtime: Handle,
 }
 
 impl StoreClient {
-    pub fn start(open_backend: OpenBackend) -> io::Result<Self> {
+    pub fn start(open_backend: OpenBackend, directory: Option<PathBuf>) -> io::Result<Self> {
         let runtime = start_event_loop("object-store")?;
-        Ok(Self { open_backend, runtime })
+        Ok(Self {
+            open_backend,
+            directory,
+            runtime,
+        })
     }
 
     fn run_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
@@ -74,6 +81,12 @@ fn get_relative_name(location: &Path, directory: &str) -> String {
 
 impl ObjectStore for StoreClient {
     fn put_object(&self, name: String, content: Bytes) -> BoxFuture<'_, io::Result<()>> {
+        if let Some(directory) = self.directory.clone() {
+            let open_backend = self.open_backend.clone();
+            let write =
+                move || open_backend().and_then(|_| super::directory::write_object(&directory, &name, &content));
+            return self.runtime.spawn_blocking(write).map(|result| result?).boxed();
+        }
         self.run_request(|backend| async move { backend.put(&name.into(), content.into()).await.map(drop) })
     }
 

@@ -1,15 +1,15 @@
 //! The keys of `[object_store]`, and the files that belong to it.
 
 use super::client::{Backend, OpenBackend, StoreClient};
+use super::directory::open_directory;
 use crate::config::{NodeFile, read_config, read_text, write_config, write_text};
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{Certificate, ClientOptions, RetryConfig};
 use serde::{Deserialize, Serialize};
 use splitpath_objects::{ObjectStoreConfig, StoreKey};
-use splitpath_record::time::{DAY_MS, parse_duration_ms};
+use splitpath_record::time::{DAY_MS, HOUR_MS, parse_duration_ms};
 use splitpath_runtime::ObjectStore;
 use splitpath_runtime::os::OsHost;
 use std::io;
@@ -85,10 +85,22 @@ impl ObjectStoreSection {
         let open = || {
             let key_path = config_path.with_file_name(self.key_file.as_deref().unwrap_or(KEY_FILE_NAME.as_ref()));
             let config = self.build_config(read_key(&key_path)?)?;
-            let client: Arc<dyn ObjectStore> = Arc::new(StoreClient::start(self.prepare_backend(config_path)?)?);
+            let (open_backend, directory) = self.prepare_backend(config_path)?;
+            let client: Arc<dyn ObjectStore> = Arc::new(StoreClient::start(open_backend, directory)?);
             anyhow::Ok((client, config))
         };
         open().with_context(|| format!("invalid [object_store] in {}", config_path.display()))
+    }
+
+    /// Fails if `retention` is so short that it is probably a mistake, which would delete the log for good.
+    pub fn check_retention(&self, local_retention_ms: u64) -> Result<()> {
+        let retention = parse_duration("retention", &self.retention, Duration::MAX)?;
+        ensure!(
+            retention >= Duration::from_millis(HOUR_MS.min(local_retention_ms)),
+            "`retention` of [object_store] is {retention:?}, expected at least \"1h\". It also deletes the log on the \
+             nodes, so a shorter one needs an equally short `retention_ms` in [engine]"
+        );
+        Ok(())
     }
 
     fn build_config(&self, key: StoreKey) -> Result<ObjectStoreConfig> {
@@ -103,19 +115,21 @@ impl ObjectStoreSection {
         })
     }
 
-    fn prepare_backend(&self, config_path: &Path) -> Result<OpenBackend> {
+    /// Also returns the directory, if the store is one.
+    fn prepare_backend(&self, config_path: &Path) -> Result<(OpenBackend, Option<PathBuf>)> {
         let is_plain = |url: &Url| url.authority() == url.host_str().unwrap_or_default() && url.query().is_none();
         let url = Url::parse(&self.url).ok();
         let url = url.filter(|url| is_plain(url) && url.fragment().is_none() && self.url.contains("://"));
         match url.as_ref().map(|url| (url, url.scheme(), url.host_str())) {
-            Some((url, "s3", Some(bucket))) => self.prepare_bucket(bucket, url.path(), config_path),
+            Some((url, "s3", Some(bucket))) => Ok((self.prepare_bucket(bucket, url.path(), config_path)?, None)),
             Some((url, "file", None)) if let Ok(directory) = url.to_file_path() => {
                 let s3_files = [&self.credentials_file, &self.ca_certificate];
                 ensure!(
                     self.endpoint.is_none() && self.region.is_none() && s3_files.iter().all(|path| path.is_none()),
                     "`url` is a directory, so `endpoint`, `region`, `credentials_file` and `ca_certificate` have no effect"
                 );
-                Ok(Arc::new(move || open_directory(&directory)))
+                let path = directory.clone();
+                Ok((Arc::new(move || open_directory(&path)), Some(directory)))
             }
             // The value is not repeated, since it may hold a password.
             _ => bail!("`url` must be s3://BUCKET, s3://BUCKET/PREFIX or file:///DIRECTORY"),
@@ -184,16 +198,6 @@ impl ObjectStoreSection {
     }
 }
 
-/// Never creates `directory`, because its file system may not be mounted.
-fn open_directory(directory: &Path) -> io::Result<Backend> {
-    let describe_error = |cause: String| io::Error::other(format!("cannot open {}: {cause}", directory.display()));
-    directory
-        .read_dir()
-        .map_err(|error| describe_error(error.to_string()))?;
-    let backend = LocalFileSystem::new_with_prefix(directory).map_err(|error| describe_error(error.to_string()))?;
-    Ok(Arc::new(backend.with_fsync(true)))
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SiteFile {
@@ -254,6 +258,10 @@ impl SiteStore {
 
     /// Gives the table to the site, and to the nodes of `node_paths`. Returns those of them that have changed.
     pub fn write_files(&self, site_directory: &Path, node_paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+        for path in &node_paths {
+            self.section
+                .check_retention(read_config::<NodeFile>(path)?.engine.retention_ms)?;
+        }
         let site_path = site_directory.join(SITE_FILE_NAME);
         self.write_referenced_files(&site_path)?;
         let object_store = self.section.clone();

@@ -92,7 +92,7 @@ fn get_expired_ms(state: &ClusterState, request: &WithdrawalRequest) -> Range<u6
     start
         ..state
             .processing
-            .get_joinable_from_ms()
+            .get_joinable_from_ms_at(start)
             .next_multiple_of(INTERVAL_MS)
             .clamp(start, end)
 }
@@ -195,7 +195,7 @@ impl Coordinator {
             }
         }
         // Before `retained_from_ms`, the hours lack the blocks that await a correction or a plan.
-        let joinable_from_ms = state.processing.get_joinable_from_ms();
+        let joinable_from_ms = state.processing.get_joinable_from_ms_at(start);
         let source_taps = list_source_taps(state, request.tap);
         let uncounted = (state.processing.list_uncounted_blocks())
             .filter(|late| source_taps.contains(&late.blocks.stream.tap))
@@ -208,7 +208,7 @@ impl Coordinator {
         let uncounted_from_ms = state
             .processing
             .counted_until_ms
-            .max(state.processing.get_retained_from_ms(request.tap));
+            .max(state.processing.get_retained_from_ms(request.tap, end));
         let mut batch_counts = BTreeMap::new();
         for tap in source_taps {
             batch_counts.append(&mut self.count_batches(state, tap).await?);

@@ -88,6 +88,9 @@ pub struct StageResult {
     /// If set, it has the totals.
     #[serde(with = "splitpath_record::since_v5")]
     pub totals_manifest: Option<ManifestRef>,
+    /// It ends at a gap of the log, where flows still differed. Its patch is empty.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub is_cut: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

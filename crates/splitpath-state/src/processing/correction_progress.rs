@@ -163,7 +163,8 @@ impl ProcessingState {
         loop {
             let checkpoints = Vec::from_iter(&live.checkpoints);
             let excess = (checkpoints.windows(3))
-                .filter(|window| spare_ms.contains(window[1].0) && window[1].1.patches.len() > MAX_PATCH_COUNT);
+                .filter(|window| spare_ms.contains(window[1].0) && window[1].1.patches.len() > MAX_PATCH_COUNT)
+                .filter(|window| window[1].1.gap_from_ms.is_none());
             let patches = excess.clone().flat_map(|window| &window[1].1.patches);
             let blob_count: usize = patches.map(|patch| patch.list_blobs().count().max(1)).sum();
             let closest = excess.min_by_key(|window| window[2].1.wall_time_ms.saturating_sub(window[0].1.wall_time_ms));
@@ -189,6 +190,7 @@ pub(super) fn change_correction(
         .iter()
         .position(|correction| correction.revision == revision);
     let index = index.ok_or(Conflict::Revision)?;
+    let unreadable_ms = state.list_unreadable_times();
     let correction = Arc::make_mut(&mut state.processing.corrections[index]);
     match (change, &mut correction.phase) {
         (
@@ -218,12 +220,14 @@ pub(super) fn change_correction(
             stage.patch.flows.extend(patch.flows);
             if stage.totals.is_complete() {
                 let totals = stage.totals.list_blobs().cloned().collect();
-                let patch = stage.patch.clone();
+                let is_cut = !stage.patch.is_empty() && unreadable_ms.contains(end_ms);
+                let patch = if is_cut { Patch::default() } else { stage.patch.clone() };
                 correction.results.push(StageResult {
                     end_ms,
                     totals,
                     patch: Some(Arc::new(patch)),
                     totals_manifest: None,
+                    is_cut,
                 });
                 correction.phase = CorrectionPhase::Planning {
                     is_final: stage.plan.is_final,
@@ -266,7 +270,8 @@ fn create_next_phase(
         .range(start + 1..)
         .next()
         .map_or(live.planned_until_ms, |(&time_ms, _)| time_ms);
-    if !is_contiguous || end <= start || (end > limit_ms && !correction.is_expired()) {
+    let is_readable = end <= limit_ms && state.list_unreadable_times().is_disjoint(&(start..end).into());
+    if !is_contiguous || end <= start || !(is_readable || correction.is_expired()) {
         return Err(Conflict::Plan);
     }
     // The same node gets every stage, and so keeps the differing flows in memory.
@@ -313,7 +318,9 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
         .filter(|entry| entry.index < correction.withdrawal_count)
     {
         match *correction.kind {
-            CorrectionKind::Withdrawals => entry.pending_ms = 0..0,
+            CorrectionKind::Withdrawals if entry.pending_ms.is_empty() || entry.is_applied_by(&correction) => {
+                entry.pending_ms = 0..0
+            }
             CorrectionKind::ExpiredRecords(_) => entry.is_mask_pending = false,
             _ => {}
         }
@@ -334,6 +341,15 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
         processing.attach_patches(&correction, max_excess_blob_count);
         processing.truncate_corrections(correction.time_ms.start);
     }
-    sums.losses.into_iter().for_each(|loss| report_loss(state, loss));
+    let cut_results = correction.results.iter().filter(|result| result.is_cut);
+    let cut_losses = cut_results.map(|result| ReportedLoss {
+        taps: Vec::new(),
+        time_ms: result.end_ms..result.end_ms + 1,
+        text: "the log of this hour was never uploaded, so flows of a corrected earlier hour keep their labels from here on".to_owned(),
+    });
+    sums.losses
+        .into_iter()
+        .chain(cut_losses)
+        .for_each(|loss| report_loss(state, loss));
     state.archive.apply_command(sums.publication)
 }

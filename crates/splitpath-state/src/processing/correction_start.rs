@@ -10,13 +10,15 @@ use super::withdrawal_changes::cancel_withdrawals;
 use crate::effect::Effect;
 use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
+use splitpath_record::SequenceSet;
+use splitpath_record::time::INTERVAL_MS;
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::Arc;
 
 /// The second one is for an hour that closes while the first one runs.
-const MAX_LATE_CORRECTION_COUNT: usize = 2;
+const MAX_CORRECTION_COUNT: usize = 2;
 
 /// The pending changes that a new correction takes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub enum CorrectionScope {
     Policies,
     /// Like `ExpiredRecords`, but the queued blocks keep waiting for those that are sent with them.
     Masks,
+    /// Like `Withdrawals`, for a result of `find_independent_from_ms`. It runs beside a correction of earlier ones.
+    WithdrawalsFrom(u64),
 }
 
 /// Returns the retained periods that were not labelled as the rule schedule says, and whether their rules differ.
@@ -35,9 +39,11 @@ pub fn list_stale_policies(state: &ClusterState) -> Vec<(Range<u64>, bool)> {
     let processing = &state.processing;
     let rules = &state.processing.rules;
     let expected = PolicySchedule::from_rules(&rules.schedule, &state.settings.join);
-    rules
-        .applied
-        .list_differences(&expected, processing.live.get_floor().0..processing.counted_until_ms)
+    let readable_ms = SequenceSet::from(processing.live.get_floor().0..processing.counted_until_ms)
+        .difference(&state.list_unreadable_times());
+    (readable_ms.ranges().iter())
+        .flat_map(|time_ms| rules.applied.list_differences(&expected, time_ms.clone()))
+        .collect()
 }
 
 fn get_bounds(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
@@ -110,6 +116,10 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
     let list_reasons = |withdrawals: &[Withdrawal], is_pending: fn(&&Withdrawal) -> bool| {
         Vec::from_iter(withdrawals.iter().filter(is_pending).map(Withdrawal::format_reason))
     };
+    let allows_second = matches!(
+        scope,
+        CorrectionScope::LateRecords(_) | CorrectionScope::WithdrawalsFrom(_)
+    );
     let (kind, time_ms, reasons) = match scope {
         CorrectionScope::LateRecords(starts_ms) => {
             let (time_ms, late) =
@@ -131,14 +141,19 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
                 reasons,
             )
         }
-        CorrectionScope::Withdrawals => {
-            let entries = &processing.withdrawals.entries;
+        CorrectionScope::Withdrawals | CorrectionScope::WithdrawalsFrom(_) => {
+            let from_ms = if let CorrectionScope::WithdrawalsFrom(from_ms) = scope {
+                from_ms
+            } else {
+                0
+            };
+            if from_ms > 0 && processing.withdrawals.find_independent_from_ms(from_ms) != Some(from_ms) {
+                return Err(Conflict::Correction);
+            }
+            let mut entries = processing.withdrawals.entries.clone();
+            entries.retain(|entry| !entry.pending_ms.is_empty() && entry.pending_ms.start >= from_ms);
             let time_ms = get_bounds(entries.iter().map(|entry| entry.pending_ms.clone()));
-            (
-                CorrectionKind::Withdrawals,
-                time_ms,
-                list_reasons(entries, |entry| !entry.pending_ms.is_empty()),
-            )
+            (CorrectionKind::Withdrawals, time_ms, list_reasons(&entries, |_| true))
         }
         CorrectionScope::Policies => {
             let is_shed = stale
@@ -158,11 +173,7 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
             )
         }
     };
-    let max_count = if matches!(kind, CorrectionKind::LateRecords(_)) {
-        MAX_LATE_CORRECTION_COUNT
-    } else {
-        1
-    };
+    let max_count = if allows_second { MAX_CORRECTION_COUNT } else { 1 };
     let running = processing
         .corrections
         .iter()
@@ -171,7 +182,19 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
     let time_ms = time_ms.filter(|_| is_allowed).ok_or(Conflict::Correction)?;
     if Effect::ExpiredCorrections.applies_at(state.cluster_version) && matches!(kind, CorrectionKind::ExpiredRecords(_))
     {
-        processing.expired.until_ms = processing.expired.until_ms.max(time_ms.end);
+        // The records of a gap do not keep the time before it from being reclassified.
+        let first_gap_ms = processing
+            .live
+            .list_gaps()
+            .next()
+            .map_or(u64::MAX, |gap_ms| gap_ms.start);
+        let end_ms = match time_ms.end > first_gap_ms {
+            true => time_ms
+                .end
+                .min(processing.get_joinable_from_ms().next_multiple_of(INTERVAL_MS)),
+            false => time_ms.end,
+        };
+        processing.expired.until_ms = processing.expired.until_ms.max(end_ms);
     }
     processing.add_correction(kind, time_ms, reasons.join(", "));
     Ok(())
@@ -218,7 +241,11 @@ pub(super) fn cancel_correction(state: &mut ClusterState, id: Revision) -> Resul
         .ok_or_else(|| Rejection::Invalid("the correction has already ended".into()))?;
     processing.drop_corrections(|correction| correction.id == id);
     match *correction.kind {
-        CorrectionKind::Withdrawals => cancel_withdrawals(state, &correction)?,
+        CorrectionKind::Withdrawals => {
+            // A second one can apply some of the same withdrawals.
+            processing.drop_corrections(|other| matches!(*other.kind, CorrectionKind::Withdrawals));
+            cancel_withdrawals(state, &correction)?
+        }
         CorrectionKind::Policies(_) => {
             processing.rules.schedule = processing.rules.replaced_schedule.take().expect("it is cancellable");
             processing.rules.change_count += 1;

@@ -63,7 +63,7 @@ impl Track {
         Some(time_ms)
     }
 
-    /// Returns the checkpoints that are yet to be uploaded: the floor, and the first of each hour that has none in the store.
+    /// Returns the checkpoints that are yet to be uploaded: the floor, the ends of gaps, and the first of each hour that has none in the store.
     fn list_unstored_checkpoints(&self) -> impl Iterator<Item = (u64, &Arc<Checkpoint>)> {
         let (floor_ms, _) = self.get_floor();
         let uploaded = self
@@ -73,7 +73,9 @@ impl Track {
         let mut hours = BTreeSet::from_iter(uploaded.map(|(time_ms, _)| time_ms / HOUR_MS));
         self.list_usable_checkpoints().filter(move |&(time_ms, checkpoint)| {
             let has_flows = checkpoint.manifest.is_some() || !checkpoint.live_flows.parts.is_empty();
-            has_flows && !checkpoint.is_uploaded() && (hours.insert(time_ms / HOUR_MS) || time_ms == floor_ms)
+            has_flows
+                && !checkpoint.is_uploaded()
+                && (hours.insert(time_ms / HOUR_MS) || time_ms == floor_ms || checkpoint.gap_from_ms.is_some())
         })
     }
 }
@@ -147,11 +149,20 @@ impl ClusterState {
             .clone(),
             ..Checkpoint::default()
         };
+        let gap_end = live
+            .list_gaps()
+            .next_back()
+            .map(|gap_ms| &live.checkpoints[&gap_ms.end]);
         let mut batches = BTreeMap::new();
         for &stream in self.streams.streams.keys() {
             let uncounted = processing.get_uncounted_sequences(stream);
             let needed = checkpoint.get_needed_sequences(stream);
-            if !self.get_unstored_sequences(stream).is_subset(&needed.union(&uncounted)) {
+            let mut unstored = self.get_unstored_sequences(stream);
+            // Nodes keep the late batches that were saved during a gap, until they are uploaded.
+            if let Some(gap_end) = gap_end {
+                unstored = unstored.intersection(&gap_end.get_needed_sequences(stream));
+            }
+            if !unstored.is_subset(&needed.union(&uncounted)) {
                 return None;
             }
             let Some(stored) = self.object_store.streams.get(&stream) else {
@@ -167,7 +178,7 @@ impl ClusterState {
         let is_changed = |&(&time_ms, checkpoint): &(&u64, &Arc<Checkpoint>)| match checkpoint.is_uploaded() {
             true if Some(time_ms) == restore_point_ms => !checkpoint.has_evicted_flows(),
             true => !checkpoint.is_evicted,
-            false => time_ms != live.get_floor().0 && !checkpoint.is_evicted,
+            false => time_ms != live.get_floor().0 && !checkpoint.is_evicted && checkpoint.gap_from_ms.is_none(),
         };
         let checkpoints = live.checkpoints.range(..until_ms).filter(is_changed);
         Some(Eviction {

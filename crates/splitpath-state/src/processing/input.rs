@@ -96,9 +96,10 @@ impl<'a> BlockStatuses<'a> {
             sequence >= processing.get_planned_batch_count(*stream) && slice_ms < processing.counted_until_ms;
         let is_uncounted = is_unplanned || self.uncounted.iter().any(has_block);
         [false, true].map(|is_after| {
-            let is_withdrawing = is_after && matches!(kind, Some(CorrectionKind::Withdrawals));
+            let correction = self.correction.filter(|_| is_after);
             let is_applied = |entry: &Withdrawal| {
-                !entry.pending_ms.contains(&slice_ms) || is_withdrawing && precedes_correction(entry)
+                !entry.pending_ms.contains(&slice_ms)
+                    || correction.is_some_and(|correction| entry.is_applied_by(correction))
             };
             match is_uncounted && !(is_after && is_added) {
                 true => skipped.clone(),

@@ -41,27 +41,34 @@ impl ProcessingState {
         wall_time_ms: u64,
     ) {
         let floor_ms = self.live.get_floor().0;
-        let joinable_from_ms = self.get_joinable_from_ms();
+        let gaps_ms = Vec::from_iter(self.live.list_gaps());
+        // The retained log and live flows must also have the blocks that a frozen hour or a gap takes as expired ones.
+        let frozen_ms = SequenceSet::from_iter(
+            gaps_ms
+                .iter()
+                .cloned()
+                .chain(Some(floor_ms..self.get_joinable_from_ms())),
+        );
         for part in self.withdrawals.divide_sequences(stream, sequences) {
-            let expired_until_ms = self
-                .withdrawals
-                .extend_to_mask_end(stream, part.start, joinable_from_ms);
-            let end_ms = self.counted_until_ms.max(expired_until_ms);
-            let bounds = [
-                0,
-                floor_ms,
-                joinable_from_ms,
-                expired_until_ms,
-                open_hour_ms.saturating_sub(HOUR_MS),
-                open_hour_ms,
-                end_ms,
-            ];
-            let bounds = Vec::from_iter(BTreeSet::from(bounds.map(|time_ms| time_ms.min(end_ms))));
+            let extend_to_mask_end = |time_ms: Range<u64>| {
+                time_ms.start..self.withdrawals.extend_to_mask_end(stream, part.start, time_ms.end)
+            };
+            let expired_ms = SequenceSet::from_iter(
+                gaps_ms
+                    .iter()
+                    .cloned()
+                    .chain(Some(0..self.get_joinable_from_ms()))
+                    .map(extend_to_mask_end),
+            );
+            let end_ms = self.counted_until_ms.max(expired_ms.get_bounds().end);
+            let bounds = ([&frozen_ms, &expired_ms].into_iter().flat_map(SequenceSet::ranges))
+                .flat_map(|time_ms| [time_ms.start, time_ms.end])
+                .chain([0, floor_ms, open_hour_ms.saturating_sub(HOUR_MS), open_hour_ms, end_ms]);
+            let bounds = Vec::from_iter(BTreeSet::from_iter(bounds.map(|time_ms| time_ms.min(end_ms))));
             for time_ms in bounds.windows(2).map(|pair| pair[0]..pair[1]) {
                 let slices_ms = slices_ms.intersection(&time_ms.clone().into()).get_bounds();
-                let is_expired = time_ms.end <= expired_until_ms;
-                // A frozen hour takes the blocks as expired ones. The retained log and live flows must have them too.
-                let is_retained = !is_expired || (floor_ms..joinable_from_ms).contains(&time_ms.start);
+                let is_expired = expired_ms.contains(time_ms.start);
+                let is_retained = !is_expired || frozen_ms.contains(time_ms.start);
                 let kinds = [is_expired.then_some(true), is_retained.then_some(false)];
                 for is_expired in kinds.into_iter().flatten().filter(|_| !slices_ms.is_empty()) {
                     self.push_late_blocks(LateBlocks {
@@ -87,8 +94,33 @@ impl ProcessingState {
         }
     }
 
+    /// Queues the blocks of `gap_ms`, which has just become a gap, as expired ones too.
+    pub(super) fn freeze_late_blocks(&mut self, gap_ms: &SequenceSet) {
+        let other_ms = SequenceSet::from(0..u64::MAX).difference(gap_ms);
+        let mut queue = Vec::new();
+        for late in self.late_blocks.iter() {
+            if late.is_expired {
+                queue.push(late.clone());
+                continue;
+            }
+            queue.extend((other_ms.ranges().iter()).filter_map(|time_ms| late.select_time(time_ms.clone())));
+            for part in (gap_ms.ranges().iter()).filter_map(|time_ms| late.select_time(time_ms.clone())) {
+                queue.extend([
+                    LateBlocks {
+                        is_expired: true,
+                        ..part.clone()
+                    },
+                    part,
+                ]);
+            }
+        }
+        self.late_blocks = Arc::new(queue);
+    }
+
     /// Updates the queue after the floor or the frozen hours have advanced from `previous_joinable_from_ms`.
-    pub(super) fn expire_late_blocks(&mut self, previous_joinable_from_ms: u64) {
+    ///
+    /// Those of `previous_gaps_ms` are queued as expired ones already.
+    pub(super) fn expire_late_blocks(&mut self, previous_joinable_from_ms: u64, previous_gaps_ms: &SequenceSet) {
         let floor_ms = self.live.get_floor().0;
         let joinable_from_ms = self.get_joinable_from_ms();
         let parts = self.late_blocks.iter().flat_map(|late| {
@@ -96,6 +128,7 @@ impl ProcessingState {
                 return [Some(late.clone()), None];
             }
             let expired = late.select_time(previous_joinable_from_ms..joinable_from_ms);
+            let expired = expired.filter(|late| !previous_gaps_ms.contains(late.slices_ms.start));
             [
                 expired.map(|late| LateBlocks {
                     is_expired: true,

@@ -87,7 +87,7 @@ impl LostData {
                 .map_or(0, |position| position.batch_count)
                 .max(processing.get_published_batch_count(stream))
         };
-        let mut floors = list_floors(processing);
+        let mut floors = self.list_floors(processing);
         let floor = floors.find(|&(time_ms, checkpoint)| {
             !self.contains_any(checkpoint.list_blobs().chain(start.list_blobs()))
                 && !self.has_read_batches(checkpoint, get_read_count)
@@ -124,10 +124,16 @@ impl LostData {
         let recomputes_lost_hours = |time_ms| {
             lost_hours.is_none_or(|hours| get_closed_until_ms(time_ms, &state.settings.join) < hours.until_ms)
         };
-        let list_floors = || list_floors(processing).filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
+        let list_floors = || {
+            self.list_floors(processing)
+                .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms))
+        };
+        // No replay can cross a gap.
+        let gap_end_ms = live.get_last_gap_end_ms();
+        let list_starts = || list_floors().filter(|&(time_ms, _)| time_ms >= gap_end_ms);
         let mut starts = live
             .list_restart_checkpoints()
-            .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms));
+            .filter(|&(time_ms, _)| recomputes_lost_hours(time_ms) && time_ms >= gap_end_ms);
         if !self.affects_late_records(processing)
             && self.stream_ends.is_empty()
             && let Some((floor_ms, _)) = list_floors().find(|(_, checkpoint)| self.is_intact(checkpoint))
@@ -135,13 +141,18 @@ impl LostData {
         {
             return RecoveryPlan::Recompute { floor_ms, start_ms };
         }
-        let start = list_floors().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
-        let (start_ms, start) = start.unwrap_or(live.get_floor());
+        let start = list_starts().rfind(|(_, checkpoint)| !self.contains_any(&checkpoint.open_hours));
+        let (start_ms, start) = start.unwrap_or_else(|| {
+            let mut checkpoints = live.list_restart_checkpoints();
+            checkpoints
+                .find(|&(time_ms, _)| time_ms >= gap_end_ms)
+                .unwrap_or(live.get_floor())
+        });
         // The object store has the log, but only some checkpoints. One of them is better than a newer, incomplete one,
         // unless that has counted a lost batch.
         let has_sums = !(start.open_hours.is_empty() && live.closed_hours.is_empty());
         let get_counted_count = |stream| start.position.get(&stream).map_or(0, |read| read.batch_count);
-        let complete = list_floors()
+        let complete = list_starts()
             .filter(|_| state.object_store.retention_ms.is_some())
             .rfind(|&(time_ms, checkpoint)| {
                 !(self.contains_any(checkpoint.list_blobs())
@@ -152,15 +163,27 @@ impl LostData {
             start_ms: complete.map_or(start_ms, |(time_ms, _)| time_ms),
         }
     }
-}
 
-/// Returns the floor, and the checkpoints that can replace it once the running corrections are dropped.
-fn list_floors(processing: &ProcessingState) -> impl DoubleEndedIterator<Item = (u64, &Arc<Checkpoint>)> {
-    let limit_ms = processing.withdrawals.find_pending_from_ms().unwrap_or(u64::MAX);
-    processing
-        .live
-        .list_restart_checkpoints()
-        .filter(move |&(time_ms, _)| time_ms <= limit_ms)
+    /// Returns the floor, and the checkpoints that can replace it once the running corrections are dropped.
+    ///
+    /// Without the checkpoint at its end, the time after a gap would be corrected from one before it.
+    fn list_floors<'a>(
+        &self,
+        processing: &'a ProcessingState,
+    ) -> impl DoubleEndedIterator<Item = (u64, &'a Arc<Checkpoint>)> + use<'a> {
+        let live = &processing.live;
+        let limit_ms = processing.withdrawals.find_pending_from_ms().unwrap_or(u64::MAX);
+        let lost_gap = live
+            .list_gaps()
+            .rfind(|gap_ms| !self.is_kept(&live.checkpoints[&gap_ms.end]));
+        let times_ms = lost_gap.map_or(0, |gap_ms| gap_ms.end)..=limit_ms;
+        (live.list_restart_checkpoints()).filter(move |(time_ms, _)| times_ms.contains(time_ms))
+    }
+
+    /// An evicted checkpoint needs no batch that an intact floor does not.
+    fn is_kept(&self, checkpoint: &Checkpoint) -> bool {
+        self.is_intact(checkpoint) || checkpoint.is_evicted && !self.contains_any(checkpoint.list_blobs())
+    }
 }
 
 /// Drops the corrections, which start again by themselves, and makes the checkpoint at `floor_ms` the oldest one.
@@ -214,10 +237,7 @@ pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> 
     if lost.contains_any(state.processing.list_recovery_blobs()) {
         state.processing.restart_live_track(start_ms, &state.settings.join);
     }
-    // An evicted checkpoint needs no batch that the intact floor does not.
-    state.processing.live.checkpoints.retain(|_, checkpoint| {
-        lost.is_intact(checkpoint) || checkpoint.is_evicted && !lost.contains_any(checkpoint.list_blobs())
-    });
+    (state.processing.live.checkpoints).retain(|_, checkpoint| lost.is_kept(checkpoint));
     Ok(())
 }
 
@@ -324,5 +344,5 @@ fn freeze_published_hours(state: &mut ClusterState) {
     processing.drop_corrections(|_| true);
     processing.released.frozen_until_ms = state.archive.published_until_ms;
     processing.republished_from_ms = None;
-    processing.expire_late_blocks(joinable_from_ms);
+    processing.expire_late_blocks(joinable_from_ms, &processing.live.list_gaps().collect());
 }

@@ -51,13 +51,16 @@ pub enum ManifestCommand {
     /// Sets `is_uploaded` of the manifests with these digests.
     MarkUploaded(BTreeSet<Digest>),
     /// Applies [`ClusterState::plan_eviction`].
-    Evict { until_ms: u64 },
+    Evict {
+        until_ms: u64,
+    },
     /// Like [`TrackChange::AdvanceFloor`](super::TrackChange::AdvanceFloor), for an evicted checkpoint. `position` is from its manifest.
     AdvanceFloor {
         revision: Revision,
         floor_ms: u64,
         position: Arc<LogPosition>,
     },
+    AddGap(super::LogGap),
 }
 
 impl ManifestPlan {
@@ -229,6 +232,7 @@ pub(super) fn apply_command(state: &mut ClusterState, command: ManifestCommand) 
             |manifest| digests.contains(&manifest.blob.digest),
             |manifest| manifest.is_uploaded = true,
         ),
+        ManifestCommand::AddGap(gap) => state.add_gap(gap)?,
         ManifestCommand::Evict { until_ms } => state.evict_until(until_ms)?,
         ManifestCommand::AdvanceFloor {
             revision,

@@ -63,8 +63,14 @@ impl MoveRequest {
     /// Fails unless `state` can carry out the whole move.
     pub fn check_preconditions(&self, state: &ClusterState) -> Result<(), Rejection> {
         self.source.check_fields()?;
+        self.source.check_gaps(state)?;
         let retained_from_ms = (self.list_taps().into_iter())
-            .map(|tap| state.processing.get_retained_from_ms(tap).next_multiple_of(INTERVAL_MS))
+            .map(|tap| {
+                state
+                    .processing
+                    .get_retained_from_ms(tap, self.source.time_ms.end)
+                    .next_multiple_of(INTERVAL_MS)
+            })
             .fold(0, u64::max);
         let cause = if state.cluster_version < 5 {
             "a move needs cluster version 5; run `splitpath nodes finish-upgrade` first".to_owned()

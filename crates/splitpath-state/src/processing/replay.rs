@@ -29,7 +29,8 @@ pub fn find_replay_start_ms(state: &ClusterState, correction: &Correction) -> Op
         _ => replayable_from_ms,
     };
     let is_replayable = matches!(*correction.kind, CorrectionKind::LateRecords(_))
-        && correction.time_ms.start >= start_ms.max(first_ms);
+        && correction.time_ms.start >= start_ms.max(first_ms)
+        && start_ms >= processing.live.get_last_gap_end_ms();
     // A restart discards the other corrections, and replacements of withdrawn records must follow the withdrawal.
     let is_only_change = processing.corrections.len() == 1 && processing.withdrawals.find_pending_from_ms().is_none();
     (is_replayable && is_only_change && Effect::LiveReplay.applies_at(state.cluster_version)).then_some(start_ms)

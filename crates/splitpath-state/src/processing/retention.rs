@@ -40,6 +40,7 @@ impl Track {
                     checkpoint.position = Arc::default();
                 }
             }
+            Some(checkpoint) if checkpoint.gap_from_ms.is_some() => {}
             _ => drop(self.checkpoints.remove(&time_ms)),
         }
     }
@@ -52,6 +53,7 @@ impl Track {
         );
         if usable.len() > MAX_CHECKPOINT_COUNT {
             let windows = usable[..=usable.len() - RECENT_CHECKPOINT_COUNT].windows(3);
+            let windows = windows.filter(|window| window[1].1.gap_from_ms.is_none());
             let closest = windows.min_by_key(|window| {
                 let (first_ms, last_ms) = (window[0].1.wall_time_ms, window[2].1.wall_time_ms);
                 match Effect::FutureCheckpoints.applies_at(cluster_version) {
@@ -60,8 +62,9 @@ impl Track {
                     false => last_ms.saturating_sub(first_ms),
                 }
             });
-            let (time_ms, _) = closest.expect("there are more than three old checkpoints")[1];
-            self.release_checkpoint(time_ms);
+            if let Some(time_ms) = closest.map(|window| window[1].0) {
+                self.release_checkpoint(time_ms);
+            }
         }
     }
 }
@@ -126,7 +129,7 @@ impl ProcessingState {
             .range(..self.live.get_recovery_checkpoint().0)
             .skip(1);
         times_ms
-            .filter(|(_, checkpoint)| !checkpoint.has_evicted_flows())
+            .filter(|(_, checkpoint)| !checkpoint.has_evicted_flows() && checkpoint.gap_from_ms.is_none())
             .map(|(&time_ms, _)| time_ms)
             .filter(|&time_ms| time_ms > pinned_from_ms && !is_needed(time_ms))
             .collect()
@@ -156,8 +159,9 @@ pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(
     if Effect::RuleHistory.applies_at(state.cluster_version) {
         processing.rules.known_from_ms = Some(processing.get_rules_known_from_ms());
     }
+    let gaps_ms = processing.live.list_gaps().collect();
     processing.live.checkpoints = processing.live.checkpoints.split_off(&floor_ms);
-    processing.expire_late_blocks(joinable_from_ms);
+    processing.expire_late_blocks(joinable_from_ms, &gaps_ms);
     super::rule_changes::drop_unused_rules(state);
     remove_expired_streams(state);
     Ok(())

@@ -57,7 +57,7 @@ pub struct ExpiredCounts {
     /// Their sums in the hours that are not published yet.
     pub sums: StoredSums,
     /// Their batches without a block after the floor. They are deleted at once, since the floor may not advance
-    /// while late records fill the disks. Readers skip them.
+    /// while late records fill the disks. Readers skip them, and also the batches of the log's gaps, which are here too.
     pub consumed: BTreeMap<StreamId, SequenceSet>,
 }
 
@@ -133,6 +133,7 @@ impl ProcessingState {
         self.live.checkpoints.values_mut().for_each(|checkpoint| {
             *checkpoint = Arc::new(Checkpoint {
                 wall_time_ms: checkpoint.wall_time_ms,
+                gap_from_ms: checkpoint.gap_from_ms,
                 ..Checkpoint::default()
             });
         });

@@ -173,16 +173,17 @@ impl ProcessingState {
         late.flat_map(|late| late.blocks.sequences.ranges()).cloned().collect()
     }
 
-    /// Returns the time from which the log has every record of `tap` that counts.
-    pub fn get_retained_from_ms(&self, tap: TapId) -> u64 {
+    /// Returns the time from which the log has every record of `tap` that counts, up to `until_ms`.
+    pub fn get_retained_from_ms(&self, tap: TapId, until_ms: u64) -> u64 {
+        let joinable_from_ms = self.get_joinable_from_ms_at(until_ms.saturating_sub(1));
         let masks_ms = self
             .withdrawals
             .list_for_tap(tap)
             .map(|withdrawal| withdrawal.get_mask_ms());
         let ends_ms = masks_ms
-            .filter(|mask_ms| !mask_ms.is_empty())
+            .filter(|mask_ms| !mask_ms.is_empty() && mask_ms.start < joinable_from_ms)
             .map(|mask_ms| mask_ms.end);
-        ends_ms.fold(self.get_joinable_from_ms(), u64::max)
+        ends_ms.fold(joinable_from_ms, u64::max)
     }
 
     /// Returns the batches of `stream` that nothing will read again. The set only grows.

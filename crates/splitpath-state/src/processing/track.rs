@@ -56,6 +56,9 @@ pub struct Checkpoint {
     /// Its manifest is evicted, and `position` is empty, except at the floor.
     #[serde(with = "splitpath_record::since_v5")]
     pub is_evicted: bool,
+    /// The start of the [gap](super::log_gaps) that ends here. Only the floor's advance removes such a checkpoint.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub gap_from_ms: Option<u64>,
 }
 
 /// The sums of hours that are complete, and not yet published by their track.

@@ -8,7 +8,7 @@
 //! A [move](super::moves) is a withdrawal with a destination.
 
 use super::correction::{Correction, CorrectionKind};
-use crate::Rejection;
+use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, format_time};
 use splitpath_record::{Attribution, SequenceSet, StreamId, TapId};
@@ -106,6 +106,19 @@ impl BlockTrace {
 }
 
 impl WithdrawalRequest {
+    /// A withdrawal has one mask, which starts with its range.
+    pub fn check_gaps(&self, state: &ClusterState) -> Result<(), Rejection> {
+        let Range { start, end } = self.time_ms;
+        match (state.processing.live.list_gaps()).find(|gap_ms| start < gap_ms.start && gap_ms.start < end) {
+            Some(gap_ms) => Err(Rejection::Invalid(format!(
+                "the log from {0} to {1} was never uploaded; end this command at {0}, and start another one there",
+                format_time(gap_ms.start),
+                format_time(gap_ms.end)
+            ))),
+            None => Ok(()),
+        }
+    }
+
     pub fn check_fields(&self) -> Result<(), Rejection> {
         let Self {
             time_ms: Range { start, end },
@@ -166,6 +179,7 @@ impl Withdrawal {
         matches!(*correction.kind, CorrectionKind::Withdrawals)
             && self.index < correction.withdrawal_count
             && !self.pending_ms.is_empty()
+            && self.pending_ms.start >= correction.time_ms.start
     }
 
     /// Returns the withdrawn intervals that start before `floor_ms`.
@@ -205,6 +219,25 @@ impl Withdrawals {
             .filter(|entry| !entry.pending_ms.is_empty())
             .map(|entry| entry.pending_ms.start)
             .min()
+    }
+
+    /// Returns the latest start of a pending withdrawal that no earlier pending one overlaps, up to `time_ms`.
+    ///
+    /// A correction can apply those from that time on by themselves.
+    pub fn find_independent_from_ms(&self, time_ms: u64) -> Option<u64> {
+        let pending_ms = || {
+            self.entries
+                .iter()
+                .map(|entry| &entry.pending_ms)
+                .filter(|pending_ms| !pending_ms.is_empty())
+        };
+        let is_independent =
+            |&start_ms: &u64| pending_ms().all(|other_ms| other_ms.start >= start_ms || other_ms.end <= start_ms);
+        (pending_ms()
+            .map(|pending_ms| pending_ms.start)
+            .filter(|&start_ms| start_ms <= time_ms))
+        .filter(is_independent)
+        .max()
     }
 
     /// Returns the trace of a block that is not late. An entry has an effect only if it `is_applied`.

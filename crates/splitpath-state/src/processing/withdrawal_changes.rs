@@ -103,7 +103,8 @@ pub(super) fn withdraw_records(
         )));
     }
     let is_live = (state.streams.list_unsealed_streams(request.tap)).any(|(_, stream)| stream.kind == StreamKind::Live);
-    let floor_ms = state.processing.get_joinable_from_ms();
+    request.check_gaps(state)?;
+    let floor_ms = state.processing.get_joinable_from_ms_at(request.time_ms.start);
     let live_from_ms = match (is_live, Effect::ExpiredCorrections.applies_at(state.cluster_version)) {
         (false, _) => u64::MAX,
         // The mask takes the floor's whole interval out of retention. Before `counted_until_ms`, further records are

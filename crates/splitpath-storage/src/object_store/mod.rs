@@ -11,9 +11,11 @@ mod log_format;
 mod log_reader;
 mod log_upload;
 mod object_name;
+mod status;
 
 pub use audit::{LostObjects, fetch_lost_objects};
 pub(crate) use log_reader::ObjectCache;
+pub use status::ObjectStoreStatus;
 
 use crate::Storage;
 use anyhow::{Context, Result};

@@ -41,6 +41,10 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let file: NodeFile = read_config(path)?;
     let mut config =
         build_config(path, &file).with_context(|| format!("invalid configuration in {}", path.display()))?;
+    if let Some(section) = &file.object_store {
+        (section.check_retention(file.engine.retention_ms))
+            .with_context(|| format!("invalid configuration in {}", path.display()))?;
+    }
     let object_store;
     let opened_store = file.object_store.as_ref().map(|section| section.open_store(path));
     (object_store, config.object_store) = opened_store.transpose()?.unzip();

@@ -214,6 +214,9 @@ fn write_status(output: &mut impl Write, status: &ClusterStatus) -> io::Result<(
         "Log retained from: {}",
         status.retained_from.as_deref().unwrap_or("the first record")
     )?;
+    if let Some(store) = &status.replication.object_store {
+        writeln!(output, "Object store: {store}")?;
+    }
     if let Some(time) = &status.local_from {
         writeln!(output, "Log only in the object store until: {time}")?;
     }

@@ -43,6 +43,14 @@ impl Coordinator {
             sums_version: processing.sums_version,
             ..ChangedInput::default()
         };
+        // The hours of a gap take a change only as expired records or as a mask.
+        let (gaps_ms, unreadable_ms) = match correction.is_expired() {
+            true => Default::default(),
+            false => (
+                SequenceSet::from_iter(processing.live.list_gaps()),
+                state.list_unreadable_times(),
+            ),
+        };
         let mut selections = Vec::new();
         for selection in processing.list_changed_blocks(correction) {
             let (kept, loss) = self.separate_early_marks(state, selection).await;
@@ -61,11 +69,17 @@ impl Coordinator {
         while let Some((parts, selection)) = indexes.next().await {
             let statuses = BlockStatuses::new(processing, Some(correction), selection.stream, selection.sequences);
             for (part, index) in parts {
-                for (slice_ms, extent) in index {
+                for (slice_ms, extent) in index
+                    .into_iter()
+                    .filter(|(slice_ms, _)| !unreadable_ms.contains(*slice_ms))
+                {
                     let traces = statuses.trace_blocks(&part, slice_ms);
                     let is_masked = (processing.withdrawals.list_for_tap(traces[0].attribution.tap))
                         .any(|entry| entry.get_mask_ms().contains(&slice_ms));
-                    changes.add_extent(slice_ms, extent, traces, is_masked);
+                    changes.count_records(slice_ms, &extent, &traces);
+                    if !gaps_ms.contains(slice_ms) {
+                        changes.add_extent(slice_ms, extent, traces, is_masked);
+                    }
                 }
             }
         }
@@ -177,10 +191,13 @@ impl Coordinator {
 }
 
 impl ChangedInput {
-    fn add_extent(&mut self, slice_ms: u64, extent: SliceExtent, [old, mut new]: [BlockTrace; 2], is_masked: bool) {
+    fn count_records(&mut self, slice_ms: u64, extent: &SliceExtent, [old, new]: &[BlockTrace; 2]) {
         if old.get_joined_attribution() != new.get_joined_attribution() && extent.record_count > 0 {
             *self.record_counts.entry(slice_ms).or_default() += extent.record_count;
         }
+    }
+
+    fn add_extent(&mut self, slice_ms: u64, extent: SliceExtent, [old, mut new]: [BlockTrace; 2], is_masked: bool) {
         let key = (slice_ms, old.attribution.tap);
         match (old.status, new.status) {
             (BlockStatus::Skipped, BlockStatus::Joined | BlockStatus::Withdrawn) => {}

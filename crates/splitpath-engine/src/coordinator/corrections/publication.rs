@@ -298,7 +298,7 @@ impl SumsEditor<'_> {
         reader.advance_to(u64::MAX).await?;
         let mut differences = reader.differences;
         let settings = &self.state.settings.join;
-        let joinable_from_ms = processing.get_joinable_from_ms() + settings.get_lookahead_ms();
+        let joinable_from_ms = processing.get_joinable_from_ms_at(u64::MAX) + settings.get_lookahead_ms();
         let policies = services
             .load_full_policies(self.state)
             .await

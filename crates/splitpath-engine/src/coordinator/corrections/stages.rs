@@ -6,7 +6,7 @@ use crate::coordinator::late_arrival::has_stopped_arriving;
 use crate::protocol::SliceExtent;
 use splitpath_join::ENCODED_KEY_BYTES;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
-use splitpath_record::{NodeId, StreamId};
+use splitpath_record::{NodeId, SequenceSet, StreamId};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{Correction, CorrectionPhase, StagePlan, Track, find_replay_start_ms};
 use std::collections::BTreeMap;
@@ -119,6 +119,9 @@ pub(super) fn plan_stage(
         .range(start_ms + 1..)
         .next()
         .map_or(last_ms, |(&time_ms, _)| time_ms.min(last_ms));
+    if let Some(gap_ms) = live.find_next_gap(start_ms) {
+        end_ms = end_ms.min(gap_ms.start + settings.get_lookahead_ms());
+    }
     if start_ms >= end_ms {
         return None;
     }
@@ -172,9 +175,9 @@ fn list_changes(
             .map(|(&slice_ms, &count)| (slice_ms..slice_ms + SLICE_MS, count))
             .collect();
     };
-    let differences = applied.list_differences(&policies, from_ms..correction.time_ms.end);
-    differences
-        .into_iter()
+    let readable_ms = SequenceSet::from(from_ms..correction.time_ms.end).difference(&state.list_unreadable_times());
+    (readable_ms.ranges().iter())
+        .flat_map(|time_ms| applied.list_differences(&policies, time_ms.clone()))
         .map(|(time_ms, _)| (time_ms, u64::MAX))
         .collect()
 }

@@ -1,6 +1,6 @@
 //! Decides when a correction starts, and when event time leaves retention. No I/O and no clock.
 
-use super::eviction::{UploadWait, choose_local_floor};
+use super::eviction::{UploadWait, choose_gap, choose_local_floor};
 use crate::EngineConfig;
 use crate::coordinator::late_arrival::{has_sender_finished, has_stopped_arriving};
 use crate::coordinator::throttle::Throttle;
@@ -71,7 +71,7 @@ pub(super) struct Scheduler {
     dry_run_unfinished_at: Instant,
     /// The last prepared cancellation, and the time of its last renewal.
     renewal: Option<(Cancellation, Instant)>,
-    upload_wait: UploadWait,
+    pub upload_wait: UploadWait,
 }
 
 fn list_queued(state: &ClusterState, is_expired: bool) -> impl Iterator<Item = &LateBlocks> {
@@ -121,6 +121,20 @@ fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)>
         Some((withdrawn_ms, scope)) => Some((withdrawn_ms.min(from_ms.unwrap_or(u64::MAX)), scope)),
         None => Some((from_ms?, CorrectionScope::Policies)),
     }
+}
+
+/// Returns the withdrawals that delay a report, if they would otherwise wait for a correction of evicted time.
+fn select_local_withdrawals(state: &ClusterState) -> Option<CorrectionScope> {
+    let processing = &state.processing;
+    let pending = processing.withdrawals.entries.iter().map(|entry| &entry.pending_ms);
+    let awaited = pending.filter(|pending_ms| pending_ms.end > pending_ms.start.max(state.archive.published_until_ms));
+    let from_ms =
+        (processing.withdrawals).find_independent_from_ms(awaited.map(|pending_ms| pending_ms.start).min()?)?;
+    let is_evicted = |time_ms| time_ms < processing.local_floor_ms;
+    (!is_evicted(from_ms)
+        && is_evicted(processing.withdrawals.find_pending_from_ms()?)
+        && list_running(state).all(|running| is_evicted(running.time_ms.start)))
+    .then_some(CorrectionScope::WithdrawalsFrom(from_ms))
 }
 
 /// Returns a preemptible correction that keeps the floor from `floor_target_ms`, unless an operator's change does too.
@@ -200,7 +214,16 @@ impl Scheduler {
                 let forced_ms = self
                     .upload_wait
                     .find_forced_floor_ms(state, conditions, excess_until_ms);
-                find_expired_until_ms(state, conditions, retention_ms).max(forced_ms)
+                let stored_until_ms = find_expired_until_ms(state, conditions, retention_ms);
+                if !self.upload_wait.has_unsuitable_gap
+                    && let Some(gap) = choose_gap(state, forced_ms)
+                {
+                    self.last_advance = Some((conditions.now, processing.live.get_recovery_checkpoint().0));
+                    return Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap)));
+                }
+                // Work that delays a gap must not make the time before it expire.
+                let awaits_gap = !self.upload_wait.has_unsuitable_gap && state.can_add_gap();
+                stored_until_ms.max(if awaits_gap { 0 } else { forced_ms })
             }
         };
         let target_ms = target_ms.max(find_stream_excess_until_ms(state));
@@ -323,6 +346,9 @@ impl Scheduler {
         if requested == Some(CorrectionScope::Withdrawals) {
             // Like urgent late records, a withdrawal that delays a report interrupts a reclassification.
             let delays_report = find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
+            if let Some(scope) = select_local_withdrawals(state).filter(|_| delays_report) {
+                return Some(scope);
+            }
             let can_start = list_running(state).all(|running| {
                 match *running.kind {
                     CorrectionKind::Policies(_) => delays_report || state.processing.is_preemptible(running),

@@ -2,10 +2,11 @@
 
 use super::decisions::Conditions;
 use splitpath_state::ClusterState;
+use splitpath_state::processing::LogGap;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How long a disk waits for uploads. Beyond it, the floor advances as without a store, which expires all earlier time.
+/// How long a disk waits for uploads. Beyond it, the log gets a gap.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the newest checkpoint up to `target_ms` before which the store has everything, if nodes still keep some of that.
@@ -18,6 +19,12 @@ pub(super) fn choose_local_floor(state: &ClusterState, target_ms: u64) -> Option
     (!eviction.is_empty() || until_ms > state.processing.get_local_floor().0).then_some(until_ms)
 }
 
+/// Returns the gap that ends at the newest possible checkpoint up to `target_ms`.
+pub(super) fn choose_gap(state: &ClusterState, target_ms: u64) -> Option<LogGap> {
+    let checkpoints = state.processing.live.list_restart_checkpoints().rev();
+    (checkpoints.filter(|&(time_ms, _)| time_ms <= target_ms)).find_map(|(time_ms, _)| state.plan_gap(time_ms))
+}
+
 /// The wait of the disks for the store.
 #[derive(Default)]
 pub(super) struct UploadWait {
@@ -25,14 +32,17 @@ pub(super) struct UploadWait {
     awaited: Option<(Instant, u64)>,
     /// The number of uploaded batches when a wait last timed out. There is no further wait until it changes.
     failed_at_count: Option<u64>,
+    /// A gap would free too few batches, because most also have records of the time before it. The floor advances instead.
+    pub has_unsuitable_gap: bool,
 }
 
 impl UploadWait {
-    /// Returns `target_ms` if the floor must advance there, since the disks cannot wait any longer, and otherwise 0.
+    /// Returns `target_ms` if the log before it must be deleted, since the disks cannot wait any longer, and otherwise 0.
     pub fn find_forced_floor_ms(&mut self, state: &ClusterState, conditions: &Conditions, target_ms: u64) -> u64 {
         let (local_floor_ms, _) = state.processing.get_local_floor();
         self.awaited
             .take_if(|&mut (_, awaited_ms)| awaited_ms <= local_floor_ms || conditions.excess_bytes == 0);
+        self.has_unsuitable_gap &= self.awaited.is_some();
         if target_ms <= local_floor_ms {
             return 0;
         }

@@ -10,9 +10,10 @@ use super::Coordinator;
 use crate::services::{Retry, spawn_task};
 use decisions::{Conditions, Scheduler};
 use quorum_period::QuorumPeriod;
+use splitpath_record::SequenceSet;
 use splitpath_record::time::format_time;
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{ManifestCommand, ProcessingCommand, TrackChange};
+use splitpath_state::processing::{BlockSelection, LogGap, ManifestCommand, ProcessingCommand, TrackChange};
 use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +21,10 @@ use tokio_util::task::AbortOnDropHandle;
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the floor waits for the proofs to store the evidence of its batches. One that is unavailable leaves a gap.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Of the batches of one stream that a gap leaves on the nodes. It bounds the Raft state.
+const MAX_KEPT_RANGE_COUNT: usize = 4;
+/// Among fewer batches, the share that a gap leaves says nothing about the later ones.
+const MIN_COMPARED_BATCH_COUNT: u64 = 64;
 const FLOOR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Coordinator {
@@ -33,7 +38,12 @@ impl Coordinator {
             let state = states.borrow_and_update().clone();
             floor_task.take_if(|task| task.is_finished());
             let conditions = self.observe_conditions(&state, &mut quorum_period, floor_task.is_some());
-            let command = scheduler.choose_command(&state, &conditions);
+            let mut command = scheduler.choose_command(&state, &conditions);
+            if let Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap))) = &mut command {
+                let prepared = tokio::time::timeout(EVIDENCE_TIMEOUT, self.prepare_gap(&state, gap)).await;
+                scheduler.upload_wait.has_unsuitable_gap = prepared == Ok(false);
+                command.take_if(|_| prepared != Ok(true));
+            }
             if let Some(command) = command {
                 match &command {
                     ProcessingCommand::Track {
@@ -74,6 +84,36 @@ impl Coordinator {
                 return;
             }
         }
+    }
+
+    /// Removes from `gap` the batches that correctable time before it needs. Returns false if those are over half.
+    async fn prepare_gap(&self, state: &ClusterState, gap: &mut LogGap) -> bool {
+        self.save_proofs(Default::default()).await;
+        let time_ms = state.processing.live.get_floor().0..gap.time_ms.start + state.settings.join.get_lookahead_ms();
+        let unreadable_ms = state.list_unreadable_times();
+        let count_batches = |gap: &LogGap| gap.batches.values().map(SequenceSet::len).sum::<u64>();
+        let planned_count = count_batches(gap);
+        for (&stream, sequences) in &mut gap.batches {
+            let selection = BlockSelection {
+                stream,
+                sequences: sequences.clone(),
+                time_ms: time_ms.clone(),
+            };
+            let indexes = self.fetch_divided_index(state, selection, u64::MAX).await;
+            let extents = indexes.into_iter().flat_map(|(_, index)| index);
+            let needed = extents.filter(|(slice_ms, _)| !unreadable_ms.contains(*slice_ms));
+            let needed = SequenceSet::from_iter(needed.map(|(_, extent)| extent.sequences));
+            *sequences = sequences.difference(&needed.limit_range_count(MAX_KEPT_RANGE_COUNT));
+        }
+        let is_suitable = planned_count < MIN_COMPARED_BATCH_COUNT || 2 * count_batches(gap) >= planned_count;
+        let [from, to] = [gap.time_ms.start, gap.time_ms.end].map(format_time);
+        tracing::warn!(
+            from,
+            to,
+            is_suitable,
+            "a disk is full, so the log is deleted before the object store has it"
+        );
+        is_suitable
     }
 
     /// Starts a task that proposes `command`, if that makes an evicted checkpoint the floor. Its position must be read from

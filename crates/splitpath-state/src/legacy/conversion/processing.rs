@@ -235,6 +235,7 @@ impl From<CheckpointV1> for Checkpoint {
             live_flows,
             manifest: None,
             is_evicted: false,
+            gap_from_ms: None,
             patches: Vec::new(),
             open_hours,
         }

@@ -1,0 +1,137 @@
+//! Event time whose log the nodes had to delete before the object store had it. See `journal/design/log-gaps.md`.
+//!
+//! A *gap* starts with an hour and ends at a checkpoint. It counts as past retention, and the time before it stays
+//! correctable: such a correction ends with the lookahead of the last hour before the gap.
+
+use super::correction_start::list_stale_policies;
+use super::state::ProcessingState;
+use super::track::{Track, get_closed_until_ms};
+use crate::{ClusterState, Conflict};
+use serde::{Deserialize, Serialize};
+use splitpath_record::time::HOUR_MS;
+use splitpath_record::{SequenceSet, StreamId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The batches after the local floor have on-time records up to about this long before it.
+const START_MARGIN_MS: u64 = HOUR_MS / 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogGap {
+    pub time_ms: Range<u64>,
+    /// The batches that nodes delete without an upload. No time outside the gap needs them.
+    pub batches: BTreeMap<StreamId, SequenceSet>,
+}
+
+impl Track {
+    /// Returns the gaps after the floor, oldest first.
+    pub fn list_gaps(&self) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        let later = self.checkpoints.range(self.get_floor().0 + 1..);
+        later.filter_map(|(&time_ms, checkpoint)| Some(checkpoint.gap_from_ms?..time_ms))
+    }
+
+    /// Returns the first gap that ends after `time_ms`.
+    pub fn find_next_gap(&self, time_ms: u64) -> Option<Range<u64>> {
+        self.list_gaps().find(|gap_ms| gap_ms.end > time_ms)
+    }
+
+    /// Returns the time from which the log is complete.
+    pub fn get_last_gap_end_ms(&self) -> u64 {
+        self.list_gaps().next_back().map_or(0, |gap_ms| gap_ms.end)
+    }
+}
+
+impl ProcessingState {
+    /// Like `get_joinable_from_ms`, for the time between the gaps that contains `time_ms`, or follows its gap.
+    pub fn get_joinable_from_ms_at(&self, time_ms: u64) -> u64 {
+        let earlier = self.live.list_gaps().filter(|gap_ms| gap_ms.start <= time_ms);
+        earlier.fold(self.get_joinable_from_ms(), |from_ms, gap_ms| from_ms.max(gap_ms.end))
+    }
+}
+
+impl ClusterState {
+    /// Returns the input time that no correction reads: the gaps, except the lookahead of the hour before each.
+    pub fn list_unreadable_times(&self) -> SequenceSet {
+        let lookahead_ms = self.settings.join.get_lookahead_ms();
+        (self
+            .processing
+            .live
+            .list_gaps()
+            .map(|gap_ms| gap_ms.start + lookahead_ms..gap_ms.end))
+        .collect()
+    }
+
+    /// Returns the start of a gap that continues from the local floor, unless no correctable time would precede it.
+    fn find_gap_start_ms(&self) -> Option<u64> {
+        let (local_floor_ms, _) = self.processing.get_local_floor();
+        let start_ms = get_closed_until_ms(local_floor_ms.saturating_sub(START_MARGIN_MS), &self.settings.join);
+        let start_ms = (self.processing.live.find_next_gap(start_ms)).map_or(start_ms, |earlier_ms| {
+            match earlier_ms.end == local_floor_ms {
+                true => earlier_ms.start,
+                false => earlier_ms.start.min(start_ms),
+            }
+        });
+        (start_ms > self.processing.get_joinable_from_ms()).then_some(start_ms)
+    }
+
+    pub fn can_add_gap(&self) -> bool {
+        self.find_gap_start_ms().is_some()
+    }
+
+    /// Returns the gap that would free the log before the checkpoint `end_ms`, with all batches that only it and earlier
+    /// time need. Returns `None` if no correctable time would precede it, or if an operator's command needs its log.
+    pub fn plan_gap(&self, end_ms: u64) -> Option<LogGap> {
+        let processing = &self.processing;
+        let live = &processing.live;
+        let (local_floor_ms, _) = processing.get_local_floor();
+        let (_, end) =
+            (live.list_restart_checkpoints()).find(|&(time_ms, _)| time_ms == end_ms && local_floor_ms < end_ms)?;
+        let start_ms = self.find_gap_start_ms()?;
+        let reclassified = list_stale_policies(self)
+            .into_iter()
+            .filter(|(_, has_other_rules)| *has_other_rules);
+        let mut awaited_ms = (processing
+            .withdrawals
+            .entries
+            .iter()
+            .map(|entry| entry.pending_ms.clone()))
+        .chain(reclassified.map(|(time_ms, _)| time_ms));
+        let new_ms = SequenceSet::from(start_ms..end_ms).difference(&live.list_gaps().collect());
+        if awaited_ms.any(|time_ms| !new_ms.is_disjoint(&time_ms.into())) {
+            return None;
+        }
+        let batches = self.streams.streams.keys().map(|&stream| {
+            let needed = end
+                .get_needed_sequences(stream)
+                .union(&processing.get_uncounted_sequences(stream));
+            (stream, self.get_unstored_sequences(stream).difference(&needed))
+        });
+        Some(LogGap {
+            time_ms: start_ms..end_ms,
+            batches: batches.filter(|(_, sequences)| !sequences.is_empty()).collect(),
+        })
+    }
+
+    /// Applies a result of `plan_gap`, without the batches that earlier time needs. Nodes keep those until their upload.
+    pub(super) fn add_gap(&mut self, gap: LogGap) -> Result<(), Conflict> {
+        let Range { start, end } = gap.time_ms;
+        let planned = (self.plan_gap(end).filter(|planned| planned.time_ms == gap.time_ms)).ok_or(Conflict::Floor)?;
+        let readable_until_ms = start + self.settings.join.get_lookahead_ms();
+        let processing = &mut self.processing;
+        // They start again, and then end at the gap.
+        processing.drop_corrections(|correction| !correction.is_expired() && correction.time_ms.start < end);
+        processing
+            .freeze_late_blocks(&SequenceSet::from(start..end).difference(&processing.live.list_gaps().collect()));
+        for (stream, sequences) in planned.batches {
+            let deleted = sequences.intersection(gap.batches.get(&stream).unwrap_or(&SequenceSet::default()));
+            let skipped = processing.expired.consumed.entry(stream).or_default();
+            *skipped = skipped.union(&deleted);
+        }
+        let checkpoints = &mut processing.live.checkpoints;
+        checkpoints.retain(|time_ms, _| !(readable_until_ms..end).contains(time_ms));
+        Arc::make_mut(checkpoints.get_mut(&end).ok_or(Conflict::Floor)?).gap_from_ms = Some(start);
+        processing.sums_version += 1;
+        self.evict_until(end)
+    }
+}
