@@ -34,8 +34,8 @@ pub async fn serve_http(
         let router = router.clone();
         async move {
             // A client, such as a pager, may stop reading a download.
-            set_send_timeout(socket.get_ref(), REQUEST_TIMEOUT)?;
-            let client = ClientSocket::from_accepted(socket.get_ref())?;
+            set_send_timeout(&socket.socket, REQUEST_TIMEOUT)?;
+            let client = ClientSocket::from_accepted(&socket.socket)?;
             match acceptor {
                 Some(acceptor) => {
                     serve_connection(

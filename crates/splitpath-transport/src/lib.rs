@@ -1,6 +1,7 @@
 //! RPC over mutual TLS: framing, connections and deadlines.
 
 mod authority;
+mod buffered_socket;
 mod certificate;
 mod client;
 mod connection;
@@ -14,6 +15,7 @@ pub mod testing;
 mod tls;
 
 pub use authority::{Authority, DEFAULT_VALID_DAYS};
+pub use buffered_socket::BufferedSocket;
 pub use certificate::CertificateInfo;
 pub use client::TcpNetwork;
 pub use revocation::{ClusterRevocations, RevocationList};

@@ -1,5 +1,6 @@
 //! Listening sockets, and the options shared by both ends of a connection.
 
+use crate::BufferedSocket;
 use anyhow::{Context, Result};
 use socket2::{SockRef, TcpKeepalive};
 use splitpath_runtime::{Lane, RetryPolicy};
@@ -8,7 +9,6 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
@@ -46,7 +46,7 @@ pub async fn bind_listener(address: &str) -> Result<TcpListener> {
 pub async fn accept_connections<F: Future<Output = Result<()>> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
-    serve_connection: impl Fn(BufReader<TcpStream>) -> F,
+    serve_connection: impl Fn(BufferedSocket) -> F,
 ) -> Infallible {
     let permits = Arc::new(Semaphore::new(max_connection_count));
     loop {
@@ -111,7 +111,7 @@ pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
     socket.set_nodelay(true)?;
     set_send_timeout(&socket, ACKNOWLEDGEMENT_TIMEOUT)?;
     let options = SockRef::from(&socket);
@@ -121,12 +121,12 @@ pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStr
             .with_interval(KEEPALIVE_INTERVAL),
     )?;
     if !is_local(&socket)? {
-        return Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket));
+        return Ok(BufferedSocket::new(socket, READ_BUFFER_BYTES));
     }
     if let Err(error) = options.set_tcp_congestion(LOCAL_CONGESTION_CONTROL) {
         tracing::debug!(%error, "cannot set the congestion control");
     }
-    Ok(BufReader::with_capacity(LOCAL_READ_BUFFER_BYTES, socket))
+    Ok(BufferedSocket::new(socket, LOCAL_READ_BUFFER_BYTES))
 }
 
 #[cfg(test)]
@@ -139,13 +139,13 @@ mod tests {
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let socket = configure_socket(socket).unwrap();
         let (peer, _) = listener.accept().await.unwrap();
-        let interval = SockRef::from(socket.get_ref()).tcp_keepalive_interval().unwrap();
+        let interval = SockRef::from(&socket.socket).tcp_keepalive_interval().unwrap();
         let drop_packet = socket2::SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
         SockRef::from(&peer).attach_filter(&[drop_packet]).unwrap();
         tokio::time::sleep(KEEPALIVE_TIME + interval / 2).await;
         SockRef::from(&peer).detach_filter().unwrap();
         tokio::time::sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
-        assert!(socket.get_ref().take_error().unwrap().is_none());
+        assert!(socket.socket.take_error().unwrap().is_none());
     }
 
     #[tokio::test]
