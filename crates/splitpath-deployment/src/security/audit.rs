@@ -20,14 +20,15 @@ const MAX_QUEUED_ENTRY_COUNT: usize = 16_384;
 type QueuedEntry = (String, SyncSender<()>);
 
 /// A full or hung disk must not block the commands that relieve it, so an action goes ahead without its entry.
-pub fn create_audit_sink(data_directory: &Path) -> Result<AuditSink> {
+/// Each write sets `has_new_entries`.
+pub fn create_audit_sink(data_directory: &Path, has_new_entries: Arc<AtomicBool>) -> Result<AuditSink> {
     let path = data_directory.join(FILE_NAME);
     let (queue, entries) = sync_channel(MAX_QUEUED_ENTRY_COUNT);
     let is_stalled = Arc::new(AtomicBool::new(false));
     let writer_is_stalled = is_stalled.clone();
     std::thread::Builder::new()
         .name("audit".to_owned())
-        .spawn(move || write_entries(path, entries, &writer_is_stalled))?;
+        .spawn(move || write_entries(path, entries, &writer_is_stalled, &has_new_entries))?;
     Ok(Arc::new(move |peer, action| {
         tracing::info!(%peer, action, "administrative action");
         let (role, name) = peer.to_role_and_name();
@@ -41,10 +42,11 @@ pub fn create_audit_sink(data_directory: &Path) -> Result<AuditSink> {
     }))
 }
 
-fn write_entries(path: PathBuf, entries: Receiver<QueuedEntry>, is_stalled: &AtomicBool) {
+fn write_entries(path: PathBuf, entries: Receiver<QueuedEntry>, is_stalled: &AtomicBool, has_new_entries: &AtomicBool) {
     while let Ok(first) = entries.recv() {
         let (lines, senders): (String, Vec<_>) = std::iter::once(first).chain(entries.try_iter()).unzip();
         let file = append_content(&path, lines.as_bytes());
+        has_new_entries.store(true, Ordering::Release);
         senders.into_iter().for_each(|sender| _ = sender.send(()));
         if let Err(error) = file.and_then(|file| file.sync_data()) {
             tracing::error!("cannot write {}: {error}", path.display());

@@ -15,6 +15,7 @@ use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::Mutex;
 
@@ -62,12 +63,13 @@ struct AuditReplication {
     name_digest: Digest,
 }
 
-/// `name` and `directory` are this node's name and data directory.
+/// `name` and `directory` are this node's name and data directory. `has_new_entries` is that of its audit sink.
 pub fn start_audit_replication(
     environment: Environment,
     control: Control,
     name: &str,
     directory: PathBuf,
+    has_new_entries: Arc<AtomicBool>,
     router: &Router,
 ) {
     let replication = AuditReplication {
@@ -87,7 +89,7 @@ pub fn start_audit_replication(
         let read_body = move |directory: &Path| Ok(((), vec![read_copies(directory, request.header.0)?.into()]));
         service.clone().access_directory(read_body)
     });
-    tokio::spawn(replication.run_replication());
+    tokio::spawn(replication.run_replication(has_new_entries));
 }
 
 impl AuditReplication {
@@ -102,27 +104,34 @@ impl AuditReplication {
             .await?)
     }
 
-    async fn run_replication(self) {
+    async fn run_replication(self, has_new_entries: Arc<AtomicBool>) {
         self.control.wait_until_ready().await;
         let mut progress = BTreeMap::new();
+        let mut complete_holders = BTreeSet::new();
         let mut is_restored = false;
         loop {
             tokio::time::sleep(self.environment.host.align_delay(COPY_INTERVAL)).await;
             let state = self.control.get_state();
+            if has_new_entries.swap(false, Ordering::Acquire) || !is_restored {
+                complete_holders.clear();
+            }
             is_restored = is_restored || self.restore_log(&state).await.is_ok();
             for holder in choose_holders(&state, self.control.node_id()) {
+                if complete_holders.contains(&holder) {
+                    continue;
+                }
                 let known = progress.entry(holder).or_default();
-                if let Err(error) = self
-                    .copy_log(&state.membership.members[&holder].address, known, is_restored)
-                    .await
-                {
-                    tracing::debug!("cannot copy the audit log: {error:#}");
+                let address = &state.membership.members[&holder].address;
+                match self.copy_log(address, known, is_restored).await {
+                    Ok(was_complete) => complete_holders.extend(was_complete.then_some(holder)),
+                    Err(error) => tracing::debug!("cannot copy the audit log: {error:#}"),
                 }
             }
         }
     }
 
-    async fn copy_log(&self, address: &str, known: &mut CopyProgress, is_restored: bool) -> Result<()> {
+    /// Returns whether the copy at `address` already had the whole log.
+    async fn copy_log(&self, address: &str, known: &mut CopyProgress, is_restored: bool) -> Result<bool> {
         let previous = *known;
         let read = move |directory: &Path| {
             let (start, content) = read_uncopied(&directory.join(FILE_NAME), previous)?;
@@ -133,7 +142,7 @@ impl AuditReplication {
         };
         let (start, content) = self.clone().access_directory(read).await?;
         if content.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let request = ExtendAuditCopy {
             name_digest: self.name_digest,
@@ -154,7 +163,7 @@ impl AuditReplication {
                 ..start
             }
         };
-        Ok(())
+        Ok(false)
     }
 
     /// On a new disk, appends the entries that the copies have and the log has never had. Fails until all members

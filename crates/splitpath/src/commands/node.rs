@@ -26,6 +26,7 @@ use splitpath_transport::{
 };
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -81,7 +82,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let thread_count = usize::from(config.profile.core_count).min(max_thread_count);
     let host = Arc::new(OsHost::with_core_count(thread_count));
     let lane_runtimes = start_lane_threads(host.get_compute_thread_count())?;
-    let router = Router::with_audit_sink(create_audit_sink(&directory)?).with_lane_runtimes(lane_runtimes);
+    let has_new_audit_entries = Arc::new(AtomicBool::new(false));
+    let audit_sink = create_audit_sink(&directory, has_new_audit_entries.clone())?;
+    let router = Router::with_audit_sink(audit_sink).with_lane_runtimes(lane_runtimes);
     router.register_handler(async |_: Request<GetResourceUsage>| measure_usage());
     register_expiry_handler(credential.clone(), &router);
     register_revocation_handlers(credential.revocations.clone(), &router);
@@ -100,7 +103,14 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     std::thread::Builder::new()
         .name("allocator".to_owned())
         .spawn(move || crate::allocator::release_memory_near_budget(budget_bytes))?;
-    start_audit_replication(environment, node.control.clone(), &file.name, directory, &router);
+    start_audit_replication(
+        environment,
+        node.control.clone(),
+        &file.name,
+        directory,
+        has_new_audit_entries,
+        &router,
+    );
     revocations.follow_cluster(node.control.clone());
     if let Some((listener, acceptor)) = http_listener {
         tokio::spawn(client.clone().follow_members(node.control.clone()));
