@@ -21,7 +21,8 @@ pub(super) struct Previewer {
     fetched_at: Option<Instant>,
     /// The start of the next step, and when its preview is due.
     schedule: Option<(u64, Instant)>,
-    preview: Option<StepPreview>,
+    /// With the start of its step.
+    preview: Option<(u64, StepPreview)>,
 }
 
 impl Previewer {
@@ -45,6 +46,10 @@ impl Previewer {
         (start_ms == state.processing.live.ready_until_ms && is_closing_slice(state, start_ms)).then_some(due_at)
     }
 
+    pub fn get_previewed_start_ms(&self) -> Option<u64> {
+        self.preview.as_ref().map(|&(start_ms, _)| start_ms)
+    }
+
     pub fn cancel_schedule(&mut self) {
         self.schedule = None;
     }
@@ -60,7 +65,8 @@ impl Previewer {
         let started_at = Instant::now();
         let time_ms = joiner.time_ms()..joiner.time_ms() + SLICE_MS;
         let preview_step = move || (joiner.preview_step(input, &policy), joiner);
-        (self.preview, joiner) = services.run_computation(revision, preview_step).await;
+        let (preview, joiner) = services.run_computation(revision, preview_step).await;
+        self.preview = preview.map(|preview| (time_ms.start, preview));
         log_durations!(services, time_ms, elapsed = ?started_at.elapsed(), "previewed a step");
         joiner
     }
@@ -75,7 +81,7 @@ impl Previewer {
         mut joiner: Joiner,
         mut input: JoinInput,
     ) -> Result<(Option<PartialTotals>, Joiner, JoinInput)> {
-        let Some(preview) = self.preview.take() else {
+        let Some((_, preview)) = self.preview.take() else {
             return Ok((None, joiner, input));
         };
         let patches = services.storage.expand_patches(&step.patches).await?;

@@ -42,6 +42,27 @@ impl OwnerTask {
         }
     }
 
+    /// Leaves out gained partitions if one of `shards` has a preview of the step at `previewed_start_ms`. With them, its
+    /// preview and its prefetched input would be useless.
+    pub fn narrow_to_preview<'a>(
+        mut self,
+        mut shards: impl Iterator<Item = (u64, &'a PartitionSet)>,
+        previewed_start_ms: Option<u64>,
+    ) -> Self {
+        if let Some((time_ms, partitions)) = shards.find(|&(time_ms, _)| Some(time_ms) == previewed_start_ms)
+            && self.time_ms.contains(&time_ms)
+            && partitions.is_subset(&self.partitions)
+        {
+            self.partitions = partitions.clone();
+        }
+        self
+    }
+
+    /// Whether this task needs nothing from the unfinished join of the `committed` task, and is at least as urgent.
+    pub fn may_precede_join(&self, committed: &Self) -> bool {
+        self.get_output() <= committed.get_output() && self.partitions.is_disjoint(&committed.partitions)
+    }
+
     pub fn get_output(&self) -> OwnerOutput {
         OwnerOutput {
             time_ms: self.time_ms.end,
@@ -97,6 +118,45 @@ mod tests {
             [OutputKind::Totals, OutputKind::LiveFlows]
         );
         assert!(find_task(&fixture.state.processing.live, 1, Some(&live_flows)).is_none());
+    }
+
+    #[test]
+    fn previewed_partitions_are_committed_before_gained_ones_and_joined_after_them() {
+        let create_task = |kind, time_ms, partitions: Range<u16>| OwnerTask {
+            kind,
+            time_ms,
+            partitions: partitions.into(),
+        };
+        let span_ms = 0..2 * SLICE_MS;
+        let closing = create_task(OutputKind::Totals, span_ms.clone(), 0..8);
+        for (task, shard, previewed_start_ms, expected) in [
+            (&closing, 0..4, Some(SLICE_MS), 0..4),
+            (&closing, 0..4, None, 0..8),
+            (&closing, 0..4, Some(0), 0..8),
+            (&closing, 0..9, Some(SLICE_MS), 0..8),
+            (
+                &create_task(OutputKind::Totals, 0..SLICE_MS, 0..8),
+                0..4,
+                Some(SLICE_MS),
+                0..8,
+            ),
+        ] {
+            let shard = PartitionSet::from(shard);
+            let narrowed = (task.clone()).narrow_to_preview([(SLICE_MS, &shard)].into_iter(), previewed_start_ms);
+            assert_eq!(narrowed.partitions, expected.into());
+        }
+        let committed = create_task(OutputKind::Totals, span_ms.clone(), 0..4);
+        for (task, expected) in [
+            (create_task(OutputKind::Totals, span_ms.clone(), 4..8), true),
+            (create_task(OutputKind::LiveFlows, SLICE_MS..SLICE_MS, 4..8), true),
+            (create_task(OutputKind::Totals, span_ms.clone(), 0..8), false),
+            (
+                create_task(OutputKind::LiveFlows, span_ms.end..span_ms.end, 4..8),
+                false,
+            ),
+        ] {
+            assert_eq!(task.may_precede_join(&committed), expected, "{task:?}");
+        }
     }
 
     #[test]
