@@ -2,7 +2,7 @@
 
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::locator::{Locator, REQUEST_TIMEOUT};
-use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState, VoterList};
+use crate::protocol::{LeaderResult, ListVoters, Propose, ReadLinksDigest, ReadMembership, ReadState, VoterList};
 use crate::tap_proxy::ProxyNetwork;
 use crate::upgrade::check_state_version;
 use crate::{Control, ControlError};
@@ -102,12 +102,24 @@ impl ControlClient {
         Ok(state)
     }
 
+    /// Like `fetch_state`, but returns the state that was fetched last while it has the leader's link settings and
+    /// pending taps. Most other parts of the state change every few seconds.
+    pub async fn poll_links(&self) -> Result<Arc<ClusterState>, ControlError> {
+        let cached = self.get_cached_state();
+        if cached.cluster_version >= 5
+            && self.call_leader(&ReadLinksDigest).await? == ReadLinksDigest::compute_digest(&cached)
+        {
+            return Ok(cached);
+        }
+        self.fetch_state().await
+    }
+
     /// Returns the state that was fetched last.
     pub(crate) fn get_cached_state(&self) -> Arc<ClusterState> {
         self.cached_state.lock().1.clone()
     }
 
-    /// Like `fetch_state`, for the membership alone. It is transferred only if it differs from `known`.
+    /// Returns the membership, which can be outdated by the duration of a leader's lease. It is transferred only if it differs from `known`.
     pub async fn fetch_membership(&self, known: &MembershipState) -> Result<MembershipState, ControlError> {
         let changed = self.call_leader(&ReadMembership::from_known(known)).await?;
         Ok(changed

@@ -2,7 +2,7 @@
 
 use crate::leader::diagnostics::{DiagnosticsReport, ListDiagnostics};
 use crate::leader::handlers::{audit_command, authorize_command, create_redirection};
-use crate::protocol::{LeaderResult, ListVoters, Propose, ReadMembership, ReadState};
+use crate::protocol::{LeaderResult, ListVoters, Propose, ReadLinksDigest, ReadMembership, ReadState};
 use crate::service::ControlService;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{Access, Authorize, Lane, Peer, Request, Router, Rpc};
@@ -28,6 +28,7 @@ impl<R: Rpc> Rpc for Forwarded<R> {
 pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     register_handler(service, router, |_, _, _: &ReadState| true);
     register_handler(service, router, |_, _, _: &ReadMembership| true);
+    register_handler(service, router, |_, _, _: &ReadLinksDigest| true);
     register_handler(service, router, |_, _, _: &ListVoters| true);
     register_handler(service, router, |_, _, _: &ListDiagnostics| true);
     register_handler(service, router, |_, peer, report: &DiagnosticsReport| {

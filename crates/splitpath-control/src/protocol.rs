@@ -24,6 +24,7 @@ define_rpc!(ReadVersion => LeaderResult<u64>, method = 104, lane = Consensus, ac
 define_rpc!(ReadState => LeaderResult<Option<(ReadState, ClusterState)>>, method = 105, lane = Control, access = Read);
 define_rpc!(ListVoters => LeaderResult<VoterList>, method = 106, lane = Control, access = Read);
 define_rpc!(ReadMembership => LeaderResult<Option<MembershipState>>, method = 107, lane = Control, access = Read);
+define_rpc!(ReadLinksDigest => LeaderResult<Digest>, method = 1710, lane = Control, access = Read);
 define_rpc!(ForwardHeartbeats => LeaderResult<(NodeId, u64)>, method = 1702, lane = Consensus, access = Node);
 define_rpc!(GroupProposal => LeaderResult<ApplyOutcome>, method = 1705, lane = Consensus, access = Node);
 define_rpc!(ForwardProposals => LeaderResult<Vec<ApplyOutcome>>, method = 1706, lane = Consensus, access = Node);
@@ -126,7 +127,7 @@ pub struct VoterList {
     pub stalled: BTreeSet<NodeId>,
 }
 
-/// Like [`ReadState`], for the membership alone. All taps poll it, and it rarely changes.
+/// Like [`ReadState`], for the membership alone and under the leader's lease. All taps poll it, and it rarely changes.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ReadMembership {
     known_digest: Digest,
@@ -138,6 +139,20 @@ impl ReadMembership {
         Self {
             known_digest: Digest::from_content(&encoded),
         }
+    }
+}
+
+/// Returns [`Self::compute_digest`] of the leader's state, without a Raft round. All live taps poll it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadLinksDigest;
+
+impl ReadLinksDigest {
+    /// Covers the link settings and which taps are pending. It is equal for a state and its summary view.
+    pub fn compute_digest(state: &ClusterState) -> Digest {
+        let pending_taps = state.streams.taps.iter().filter(|(_, tap)| tap.is_pending());
+        let pending_taps = Vec::from_iter(pending_taps.map(|(tap_id, _)| tap_id));
+        let content = (state.cluster_version, state.links.get_version(), pending_taps);
+        Digest::from_content(&postcard::to_vec(&content).expect("serialization to memory cannot fail"))
     }
 }
 

@@ -104,7 +104,7 @@ impl<'a> StoredLinks<'a> {
     }
 
     async fn fetch_inputs(&mut self) -> Result<()> {
-        let state = self.client.fetch_state().await?;
+        let state = self.client.poll_links().await?;
         let version = state.links.get_version();
         (self.config.links_version).send_if_modified(|known| std::mem::replace(known, version) != version);
         if self.version != Some(version) {

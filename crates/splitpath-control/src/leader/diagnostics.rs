@@ -80,7 +80,7 @@ impl DiagnosticsTable {
     }
 }
 
-fn check_leadership(service: &ControlService) -> LeaderResult<()> {
+pub(super) fn check_leadership(service: &ControlService) -> LeaderResult<()> {
     let leader = *service.leader.borrow();
     if leader == Some(service.node.id) {
         Ok(())

@@ -1,8 +1,9 @@
 //! Serves proposals, reads and the nodes' long polls.
 
+use super::diagnostics::check_leadership;
 use crate::protocol::{
     Follow, FollowResponse, ForwardHeartbeats, ForwardProposals, LeaderResult, ListVoters, NotLeader, POLL_DURATION,
-    Propose, ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
+    Propose, ReadLinksDigest, ReadMembership, ReadState, ReadVersion, ReadWallClock, Update, VoterList,
 };
 use crate::raft::ApplyOutcome;
 use crate::raft::state_machine::AppliedState;
@@ -89,9 +90,13 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
             .map(|state| state.version))
     });
     service.register_handler(router, async |service, request: Request<ReadMembership>| {
-        Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
+        Ok(read_state(&service, create_lease_policy()).await.map(|state| {
             (request.header != ReadMembership::from_known(&state.membership)).then(|| state.membership.clone())
         }))
+    });
+    service.register_handler(router, async |service, _: Request<ReadLinksDigest>| {
+        let compute_digest = |()| ReadLinksDigest::compute_digest(&service.get_applied_state());
+        Ok(check_leadership(&service).map(compute_digest))
     });
     service.register_handler(router, async |service, request: Request<ReadState>| {
         Ok(read_state(&service, ReadPolicy::ReadIndex.into()).await.map(|state| {
