@@ -8,7 +8,7 @@ use splitpath_record::{
     Attribution, BlobRef, NodeId, PartitionSet, SequenceSet, SourceQuality, StreamId, TapCounters, TapId,
 };
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
-use splitpath_state::processing::{BlockSelection, BlockStatus, BlockTrace, InputCounters, Revision};
+use splitpath_state::processing::{BlobPurpose, BlockSelection, BlockStatus, BlockTrace, InputCounters, Revision};
 use splitpath_storage::Inventory;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -43,6 +43,16 @@ define_rpc!(PollNode => NodeReport, method = 300, lane = Control, access = Node)
 pub(crate) struct ListCopies(pub StreamId);
 
 define_rpc!(ListCopies => Vec<(NodeId, SequenceSet)>, method = 1701, lane = Control, access = Node);
+
+/// Tells the coordinator the totals of a preview, which will probably be parts of the commit of `purpose`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AnnounceTotals {
+    pub owner: NodeId,
+    pub purpose: BlobPurpose,
+    pub blobs: Vec<BlobRef>,
+}
+
+define_rpc!(AnnounceTotals => (), method = 1711, lane = Control, access = Node);
 
 /// Returns for how many milliseconds a holder's oldest unfinished read of its log has waited for the disk.
 #[derive(Serialize, Deserialize)]

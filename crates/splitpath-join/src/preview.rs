@@ -34,6 +34,13 @@ pub struct StepPreview {
     totals: Totals,
 }
 
+impl StepPreview {
+    /// Returns the totals. Those that are later completed from this preview are then only the difference from them.
+    pub fn take_totals(&mut self) -> Totals {
+        std::mem::take(&mut self.totals)
+    }
+}
+
 /// The totals after a step, without what that step adds for `changed_keys`.
 pub struct PartialTotals {
     policy: SlicePolicy,

@@ -7,9 +7,11 @@ use crate::Storage;
 use crate::manifests::ManifestIndexes;
 use anyhow::Result;
 use splitpath_log::{BlockExpiry, Expiry};
+use splitpath_record::time::SLICE_MS;
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{SequenceSet, StreamId};
 use splitpath_state::ClusterState;
+use splitpath_state::processing::{BlobPurpose, is_closing_slice};
 use splitpath_state::streams::StreamStatus;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,12 +22,23 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_millis(200);
 /// The longest time until a failed pass is retried, or the use of the file system by other programs is noticed.
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Owners store the previews of an hour's last step before that is planned.
+fn list_initial_purposes(state: &ClusterState) -> Vec<BlobPurpose> {
+    let live = &state.processing.live;
+    let mut purposes = state.list_open_purposes();
+    purposes.extend(is_closing_slice(state, live.planned_until_ms).then_some(BlobPurpose {
+        revision: live.revision,
+        time_ms: live.planned_until_ms + SLICE_MS,
+    }));
+    purposes
+}
+
 impl Storage {
     pub(crate) async fn run_cleanup(self) {
         self.control.wait_until_ready().await;
         let mut states = self.control.subscribe();
         // Any writer of a blob that was on disk at the start had a state that is not newer than this one.
-        let open_purposes = self.control.get_state().list_open_purposes();
+        let open_purposes = list_initial_purposes(&self.control.get_state());
         for (digest, _) in self.blob_store.list_blobs() {
             self.blob_purposes
                 .lock()

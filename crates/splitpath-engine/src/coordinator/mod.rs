@@ -7,6 +7,7 @@ mod clock_offsets;
 mod corrections;
 mod derived_marks;
 mod digest_secret;
+mod early_sum;
 mod hour_builder;
 mod interface_counters;
 mod inventories;
@@ -40,7 +41,7 @@ mod throttle;
 pub(crate) mod withdrawal;
 
 use crate::exporters::GetLinkProof;
-use crate::protocol::ListCopies;
+use crate::protocol::{AnnounceTotals, ListCopies};
 use crate::provisional::GetProvisionalTraffic;
 use crate::rules::GetDryRun;
 use crate::services::Services;
@@ -61,6 +62,7 @@ struct Coordinator {
     refusals: parking_lot::Mutex<refusals::RefusalDetector>,
     label_cache: label_cache::LabelCache,
     minute_cache: minute_cache::MinuteCache,
+    early_sum: parking_lot::Mutex<early_sum::EarlySum>,
     proofs: proof::ProofChannels,
     clock: parking_lot::Mutex<Option<splitpath_control::ClusterClock>>,
     counter_status: parking_lot::Mutex<interface_counters::CounterStatus>,
@@ -76,6 +78,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
         label_cache: Default::default(),
         minute_cache: Default::default(),
+        early_sum: Default::default(),
         proofs: Default::default(),
         clock: Default::default(),
         counter_status: Default::default(),
@@ -96,6 +99,11 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     router.register_handler(move |request: Request<GetStatus>| handle.clone().serve_status(request.header));
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<ListCopies>| std::future::ready(handle.list_copies(request.header)));
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<AnnounceTotals>| {
+        handle.accept_early_totals(request.header);
+        std::future::ready(Ok(()))
+    });
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetLinkProof>| handle.clone().serve_link_proof(request.header));
     async move {

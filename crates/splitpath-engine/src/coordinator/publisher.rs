@@ -5,7 +5,6 @@ use super::derived_marks::DerivedMarks;
 use super::hour_builder::HourInputs;
 use super::open_sums::OpenSums;
 use super::publication_plan::{CLOSING_REASON, PublicationStep, plan_publication};
-use super::reduction::sum_totals;
 use super::replayed_hours::keep_expired_records;
 use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::{Retry, Services, log_durations};
@@ -63,9 +62,13 @@ impl Coordinator {
         let track = &state.processing.live;
         let services = &*self.services;
         let started_at = Instant::now();
+        let purpose = BlobPurpose {
+            revision: track.revision,
+            time_ms: span.time_ms.end,
+        };
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
         let (totals, mut sums) = try_join(
-            sum_totals(services, blobs),
+            self.sum_commits(purpose, blobs),
             std::mem::take(open_sums).update_to(services, &track.open_hours),
         )
         .await?;
@@ -89,10 +92,6 @@ impl Coordinator {
         span.position
             .iter()
             .for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));
-        let purpose = BlobPurpose {
-            revision: track.revision,
-            time_ms: span.time_ms.end,
-        };
         // The publication is built and copied while the sums are stored. If it fails, it is built again from those.
         let closing = closing_ms.map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
         let prepare_publication = async {

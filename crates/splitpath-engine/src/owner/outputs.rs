@@ -35,12 +35,13 @@ pub(super) fn needs_compression(services: &Services, size_bytes: usize) -> bool 
     is_compressed
 }
 
-/// Stores `contents` on two nodes and commits them. Returns once the commit is accepted or rejected, or at the
+/// Stores `contents` on two nodes and commits them with the stored `parts`. Returns once the commit is accepted or rejected, or at the
 /// first error of `contents`.
 pub(super) async fn commit_output(
     services: Arc<Services>,
     revision: Revision,
     output: OwnerOutput,
+    mut parts: Vec<Part>,
     mut contents: impl Iterator<Item = Result<(PartitionSet, Bytes), JoinError>> + Send + 'static,
 ) -> Result<(), JoinError> {
     let activity = format!("committing {:?} of revision {revision}", output.kind);
@@ -49,7 +50,6 @@ pub(super) async fn commit_output(
         time_ms: output.time_ms,
     };
     let created_at = Instant::now();
-    let mut parts = Vec::new();
     let mut transfer_time = Duration::ZERO;
     let mut may_wait = output.kind == OutputKind::LiveFlows;
     loop {

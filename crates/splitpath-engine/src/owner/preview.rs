@@ -1,19 +1,27 @@
 //! Counts the last slice of an hour before its last watermark, so that the report waits only for the keys that change.
 
+use super::encode_totals;
 use crate::closing::is_closing_slice;
-use crate::services::{Services, log_durations};
+use crate::protocol::AnnounceTotals;
+use crate::services::{Services, log_durations, spawn_task};
 use anyhow::Result;
+use bytes::Bytes;
 use splitpath_join::{JoinInput, Joiner, PartialTotals, SlicePolicy, StepPreview};
-use splitpath_record::time::SLICE_MS;
+use splitpath_record::BlobRef;
+use splitpath_record::time::{SLICE_MS, format_time};
+use splitpath_report::Totals;
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{PlanStep, Revision};
+use splitpath_state::processing::{BlobPurpose, PlanStep, Revision};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 /// A preview should end this many eighths into the expected time between two steps.
 const PREVIEW_END_EIGHTHS: u32 = 7;
 /// It may take this many times as long as the last join.
 const DURATION_FACTOR: u32 = 2;
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Previewer {
@@ -22,7 +30,37 @@ pub(super) struct Previewer {
     /// The start of the next step, and when its preview is due.
     schedule: Option<(u64, Instant)>,
     /// With the start of its step.
-    preview: Option<(u64, StepPreview)>,
+    preview: Option<(u64, StepPreview, EarlyUpload)>,
+}
+
+/// Stores the totals of a preview. The commit has these blobs, and only the difference from them.
+pub(super) type EarlyUpload = AbortOnDropHandle<Vec<BlobRef>>;
+
+async fn store_early_totals(services: Arc<Services>, purpose: BlobPurpose, totals: Totals) -> Vec<BlobRef> {
+    let contents = services
+        .run_computation(purpose.revision, move || encode_totals(&totals))
+        .await;
+    let mut blobs = Vec::new();
+    for content in contents.into_iter().map(Bytes::from) {
+        let put_blob = || services.storage.put_blob(content.clone(), purpose);
+        blobs.push(
+            services
+                .retry_until_success("storing a preview".to_owned(), put_blob)
+                .await,
+        );
+    }
+    tracing::debug!(until = format_time(purpose.time_ms), "stored a preview");
+    let leader = *services.control.subscribe_leader().borrow();
+    if let Some(leader) = leader.filter(|_| services.control.get_state().cluster_version >= 5) {
+        let request = AnnounceTotals {
+            owner: services.control.node_id(),
+            purpose,
+            blobs: blobs.clone(),
+        };
+        // Without it, the coordinator only sums these blobs later.
+        tokio::spawn(async move { drop(services.call_node(leader, &request, ANNOUNCEMENT_TIMEOUT).await) });
+    }
+    blobs
 }
 
 impl Previewer {
@@ -47,7 +85,7 @@ impl Previewer {
     }
 
     pub fn get_previewed_start_ms(&self) -> Option<u64> {
-        self.preview.as_ref().map(|&(start_ms, _)| start_ms)
+        self.preview.as_ref().map(|&(start_ms, ..)| start_ms)
     }
 
     pub fn cancel_schedule(&mut self) {
@@ -56,7 +94,7 @@ impl Previewer {
 
     pub async fn preview_step(
         &mut self,
-        services: &Services,
+        services: &Arc<Services>,
         revision: Revision,
         mut joiner: Joiner,
         input: JoinInput,
@@ -66,12 +104,19 @@ impl Previewer {
         let time_ms = joiner.time_ms()..joiner.time_ms() + SLICE_MS;
         let preview_step = move || (joiner.preview_step(input, &policy), joiner);
         let (preview, joiner) = services.run_computation(revision, preview_step).await;
-        self.preview = preview.map(|preview| (time_ms.start, preview));
+        self.preview = preview.map(|mut preview| {
+            let purpose = BlobPurpose {
+                revision,
+                time_ms: time_ms.end,
+            };
+            let upload = spawn_task(store_early_totals(services.clone(), purpose, preview.take_totals()));
+            (time_ms.start, preview, upload)
+        });
         log_durations!(services, time_ms, elapsed = ?started_at.elapsed(), "previewed a step");
         joiner
     }
 
-    /// Returns the totals of the keys for which `step` agrees with its preview, if it had one.
+    /// Returns the preview of `step`, if it had one, and what to add for the removal of the keys that have changed.
     pub async fn subtract_changes(
         &mut self,
         services: &Services,
@@ -80,8 +125,8 @@ impl Previewer {
         policy: SlicePolicy,
         mut joiner: Joiner,
         mut input: JoinInput,
-    ) -> Result<(Option<PartialTotals>, Joiner, JoinInput)> {
-        let Some((_, preview)) = self.preview.take() else {
+    ) -> Result<(Option<(EarlyUpload, PartialTotals)>, Joiner, JoinInput)> {
+        let Some((_, preview, upload)) = self.preview.take() else {
             return Ok((None, joiner, input));
         };
         let patches = services.storage.expand_patches(&step.patches).await?;
@@ -100,6 +145,7 @@ impl Previewer {
                 input,
             )
         };
-        Ok(services.run_computation(revision, subtract_changes).await)
+        let (partial, joiner, input) = services.run_computation(revision, subtract_changes).await;
+        Ok((partial.map(|partial| (upload, partial)), joiner, input))
     }
 }
