@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use splitpath_join::{JoinError, Joiner};
 use splitpath_record::PartitionSet;
-use splitpath_record::time::format_time;
+use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_state::processing::{BlobPurpose, Checkpoint, OutputKind, OwnerOutput, Part, Revision, TrackChange};
 use splitpath_state::streams::COPY_COUNT;
 use std::sync::Arc;
@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep};
 /// saving.
 const PAUSE_FACTOR: u32 = 2;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// There are no pauses this close to an hour's end. The sooner a checkpoint is stored, the later the last one can start,
+/// and the less a failure at the close repeats (journal/design/failure-at-the-close.md).
+const UNPACED_LEAD_MS: u64 = 240_000;
 
 /// Returns at least one part, each within the size limit of a blob.
 pub(crate) fn encode_totals(totals: &splitpath_report::Totals) -> Vec<Vec<u8>> {
@@ -69,7 +72,7 @@ pub(super) async fn commit_output(
             break;
         };
         contents = remaining;
-        if output.kind == OutputKind::LiveFlows && !parts.is_empty() && !has_backlog(&services, revision) {
+        if output.kind == OutputKind::LiveFlows && !parts.is_empty() && may_pause(&services, revision, output.time_ms) {
             sleep((transfer_time * PAUSE_FACTOR).min(MAX_PAUSE)).await;
         }
         let started_at = Instant::now();
@@ -96,11 +99,13 @@ pub(super) async fn commit_output(
     Ok(())
 }
 
-/// Whether the plan of `revision` may be waiting for the checkpoint that is being stored.
-fn has_backlog(services: &Services, revision: Revision) -> bool {
+/// Whether neither the plan of `revision` nor the close of an hour waits for the checkpoint at `time_ms`.
+fn may_pause(services: &Services, revision: Revision, time_ms: u64) -> bool {
     let state = services.control.get_state();
     let track = state.processing.find_track(revision);
-    track.is_some_and(|track| track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count() > 1)
+    let has_backlog =
+        track.is_some_and(|track| track.checkpoints.range(track.get_recovery_checkpoint().0 + 1..).count() > 1);
+    !has_backlog && time_ms.next_multiple_of(HOUR_MS) - time_ms > UNPACED_LEAD_MS
 }
 
 /// Returns a joiner with the live flows that `partitions` have in `checkpoint`, which is at `time_ms`.
