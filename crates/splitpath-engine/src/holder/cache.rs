@@ -5,6 +5,8 @@
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
 //!
+//! The exception is a replay that a report waits for. It is reserved for the partitions that have not committed yet.
+//!
 //! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they share a new chunk
 //! with another owner. Owners that divide a stage into different steps share none, and must not wait for each other.
 //! Nor is anything reserved for those that have committed their stage of a correction, possibly before its end.
@@ -13,7 +15,7 @@ use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_record::{Attribution, BlobRef, PartitionSet, StreamId};
-use splitpath_state::processing::{BlockSelection, Correction, Revision};
+use splitpath_state::processing::{BlockSelection, Correction, Revision, Span};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,13 +43,14 @@ pub(super) struct ChunkCache<T> {
 struct CacheState<T> {
     /// In the order of their last access.
     entries: VecDeque<ChunkEntry<T>>,
-    /// The start of the furthest step requested so far, and the first sequence of each of its requested chunks.
-    cursors: BTreeMap<(Revision, StreamId), (u64, BTreeSet<u64>)>,
+    /// The start of the furthest step requested so far, and the first sequence of each of its requested chunks. Replays
+    /// have their own, which the key's flag selects.
+    cursors: BTreeMap<(Revision, StreamId, bool), (u64, BTreeSet<u64>)>,
     absent_partitions: BTreeMap<Revision, PartitionSet>,
     stage_commits: BTreeMap<Revision, StageCommits>,
 }
 
-/// What the owners have committed of a correction.
+/// What the owners have committed of a correction, or of the span that a report waits for.
 #[derive(Default, PartialEq)]
 pub(super) struct StageCommits {
     /// The end of the last complete stage.
@@ -55,9 +58,20 @@ pub(super) struct StageCommits {
     /// The end of the running stage, and the partitions that have committed it.
     running_until_ms: u64,
     partitions: PartitionSet,
+    reserves_replays: bool,
 }
 
 impl StageCommits {
+    pub fn from_closing_span(span: &Span) -> Self {
+        Self {
+            complete_until_ms: 0,
+            running_until_ms: span.time_ms.end,
+            partitions: (span.totals.parts.iter())
+                .fold(PartitionSet::default(), |all, part| all.union(&part.partitions)),
+            reserves_replays: true,
+        }
+    }
+
     pub fn new(correction: &Correction) -> Self {
         let mut commits = Self::default();
         if let Some(result) = correction.results.last() {
@@ -198,6 +212,7 @@ impl<T> ChunkCache<T> {
         if state.stage_commits == stage_commits {
             return;
         }
+        (state.cursors).retain(|(revision, _, is_replay), _| !is_replay || stage_commits.contains_key(revision));
         state.stage_commits = stage_commits;
         let mut entries = std::mem::take(&mut state.entries);
         for entry in &mut entries {
@@ -249,10 +264,12 @@ impl<T> CacheState<T> {
             }
             return Some(entry.cell.clone());
         }
-        let cursor_key = (request.revision, selection.stream);
+        let cursor_key = (request.revision, selection.stream, request.is_replay);
         let start_ms = selection.time_ms.start;
         let sequence = selection.sequences.get_bounds().start;
-        let is_new = !request.is_replay
+        let is_awaited_replay =
+            |commits: &StageCommits| commits.reserves_replays && selection.time_ms.end <= commits.running_until_ms;
+        let is_new = (!request.is_replay || self.stage_commits.get(&request.revision).is_some_and(is_awaited_replay))
             && self.cursors.get(&cursor_key).is_none_or(|(step_ms, sequences)| {
                 *step_ms < start_ms || (*step_ms == start_ms && !sequences.contains(&sequence))
             });
@@ -339,6 +356,10 @@ mod tests {
 
     /// Requests the chunk that starts at `sequence`, and returns whether it had to be loaded.
     async fn request_chunk(cache: &ChunkCache<()>, sequence: u64, partitions: Range<u16>) -> bool {
+        send_request(cache, sequence, partitions, false).await
+    }
+
+    async fn send_request(cache: &ChunkCache<()>, sequence: u64, partitions: Range<u16>, is_replay: bool) -> bool {
         let stream = StreamId { tap: 0, epoch: 0 };
         let selection = BlockSelection {
             stream,
@@ -349,7 +370,7 @@ mod tests {
             revision: 0,
             selection,
             partitions: partitions.into(),
-            is_replay: false,
+            is_replay,
             zone_holders: None,
             key_lists: Vec::new(),
             moved: None,
@@ -382,6 +403,33 @@ mod tests {
         ];
         assert_eq!(futures::future::join_all(owners).await, [20, 0]);
         assert!(cache.state.lock().entries.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replay_is_loaded_once_only_while_a_report_waits_for_it() {
+        for (reserves_replays, expected_load_counts) in [(true, [20, 0]), (false, [20, 20])] {
+            let cache = &ChunkCache::new(3 * CHUNK_BYTES);
+            let commits = StageCommits {
+                running_until_ms: 1,
+                partitions: FIRST_HALF.into(),
+                reserves_replays,
+                ..StageCommits::default()
+            };
+            cache.set_stage_commits([(0, commits)].into());
+            let count_loads = async |partitions: Range<u16>, delay| {
+                let mut load_count = 0;
+                for sequence in 0..20 {
+                    tokio::time::sleep(delay).await;
+                    load_count += usize::from(send_request(cache, sequence, partitions.clone(), true).await);
+                }
+                load_count
+            };
+            let owners = [
+                count_loads(2048..3000, Duration::ZERO),
+                count_loads(3000..4096, Duration::from_secs(1)),
+            ];
+            assert_eq!(futures::future::join_all(owners).await, expected_load_counts);
+        }
     }
 
     #[tokio::test(start_paused = true)]
