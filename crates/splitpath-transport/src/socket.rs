@@ -26,7 +26,7 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A sender on the same host is fast enough to fill this between two reads.
 const LOCAL_READ_BUFFER_BYTES: usize = 256 << 10;
 /// Every kernel allows it, and unlike BBR it sets no pacing timers (journal/design/transport.md).
-const LOCAL_CONGESTION_CONTROL: &[u8] = b"reno";
+const UNPACED_CONGESTION_CONTROL: &[u8] = b"reno";
 /// Bounds the bytes of a bulk connection that can wait in the network's queues ahead of a save. The kernel doubles it.
 const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// With a longer round trip, that buffer would carry less than 85 MB/s, so the kernel's own sizing stays.
@@ -99,11 +99,21 @@ fn get_min_round_trip(socket: &TcpStream) -> io::Result<Duration> {
     }
 }
 
+fn disable_pacing(socket: &TcpStream) {
+    if let Err(error) = SockRef::from(socket).set_tcp_congestion(UNPACED_CONGESTION_CONTROL) {
+        tracing::debug!(%error, "cannot set the congestion control");
+    }
+}
+
 /// Sets the options that depend on `lane`. The handshake must be complete, because it measures the round trip.
 pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
     let is_near = || get_min_round_trip(socket).is_ok_and(|round_trip| round_trip <= MAX_LIMITED_ROUND_TRIP);
     if lane == Lane::Bulk {
         SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(BULK_KEEPALIVE_TIME))?;
+    }
+    // BBR takes the rate of the previous batches for the path's, and so spreads a batch over a further round trip.
+    if lane == Lane::Save && (SockRef::from(socket).tcp_congestion()).is_ok_and(|name| name.starts_with(b"bbr")) {
+        disable_pacing(socket);
     }
     if lane == Lane::Bulk && !is_local(socket)? && is_near() {
         SockRef::from(socket).set_send_buffer_size(BULK_SEND_BUFFER_BYTES)?;
@@ -123,9 +133,7 @@ pub(crate) fn configure_socket(socket: TcpStream) -> io::Result<BufferedSocket> 
     if !is_local(&socket)? {
         return Ok(BufferedSocket::new(socket, READ_BUFFER_BYTES));
     }
-    if let Err(error) = options.set_tcp_congestion(LOCAL_CONGESTION_CONTROL) {
-        tracing::debug!(%error, "cannot set the congestion control");
-    }
+    disable_pacing(&socket);
     Ok(BufferedSocket::new(socket, LOCAL_READ_BUFFER_BYTES))
 }
 
