@@ -10,7 +10,7 @@ use super::sums::{HourSums, SUM_WORK_CLASS};
 use crate::services::{Retry, Services, log_durations};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use splitpath_state::ArchiveCommand;
 
 use splitpath_record::time::format_time;
@@ -96,13 +96,13 @@ impl Coordinator {
         let closing = closing_ms.map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
         let prepare_publication = async {
             let (closed_sums, hours_ms) = closing?;
-            let marks = self.save_proofs(Default::default()).await;
+            let (marks, closed_sums) = join(self.save_proofs(Default::default()), closed_sums).await;
             let mut draft = services
                 .archive
                 .begin_publication(state, CLOSING_REASON, hours_ms.end)
                 .await
                 .ok()?;
-            let hours = complete_hours(services, state, &marks, closed_sums.await.ok()?, hours_ms)
+            let hours = complete_hours(services, state, &marks, closed_sums.ok()?, hours_ms)
                 .await
                 .ok()?;
             draft.add_hours(hours).await.ok()?;
