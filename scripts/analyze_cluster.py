@@ -22,6 +22,13 @@ STEAL_INDEX = 7
 # Threads with a smaller share of a core are left out.
 MIN_CPU_SHARE = 0.0005
 PROFILE_ROW_COUNT = 150
+# The first pattern that matches a thread of a node or tap gives its activity.
+THREAD_ACTIVITIES = {
+    "receiving datagrams": r"tap/receiver",
+    "disk access": r".*(-io|spool-writer)",
+    "sending and requests": r".*/(main|save|consensus|accept|transfer-\d)",
+    "computing": r".*",
+}
 
 
 def list_events(hosts: list[Json]) -> Iterator[tuple[float, str, str, str]]:
@@ -116,6 +123,19 @@ def print_usage(hosts: list[Json], start_s: float, end_s: float) -> None:
         print(f"{host['host']:12}{host['zone']:12}", figures, *host["processor"])
 
 
+def print_shares(hosts: list[Json], start_s: float, end_s: float) -> None:
+    """Divides the time of the product's cores. Their idle time is a wait for input or for other hosts."""
+    shares: dict[str, float] = defaultdict(float)
+    for host in hosts:
+        for name, percent in compute_usage(host, start_s, end_s).items():
+            thread, _, field = name.partition(" ")
+            if thread.startswith(("node/", "tap/")) and field == "cpu %":
+                activity = next(key for key, pattern in THREAD_ACTIVITIES.items() if re.fullmatch(pattern, thread))
+                shares[activity] += percent / host["product_core_count"] / len(hosts)
+    shares["idle or other programs"] = 100 - sum(shares.values())
+    print("\nShares of the product's cores:", ", ".join(f"{name} {share:.1f}%" for name, share in shares.items()))
+
+
 def print_zone_traffic(hosts: list[Json], start_s: float, end_s: float) -> None:
     zones = {host["address"]: host["zone"] for host in hosts}
     bytes_per_second = 0.0
@@ -166,7 +186,14 @@ def main() -> None:
     parser.add_argument("files", type=Path, nargs="+", metavar="HOST.json.xz")
     options = parser.parse_args()
     hosts = [json.loads(lzma.decompress(path.read_bytes())) for path in options.files]
-    for print_section in (print_latencies, print_usage, print_zone_traffic, print_timeline, print_profile):
+    for print_section in (
+        print_latencies,
+        print_usage,
+        print_shares,
+        print_zone_traffic,
+        print_timeline,
+        print_profile,
+    ):
         print_section(hosts, hosts[0]["start_time"] + options.from_s, hosts[0]["start_time"] + options.until_s)
 
 
