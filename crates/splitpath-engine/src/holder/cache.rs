@@ -5,7 +5,7 @@
 //! of each other, so a slice of any size is hashed once. A chunk that is hashed again, for a recovering or stalled
 //! owner, never waits and is evicted in least-recently-used order.
 //!
-//! The exception is a replay that a report waits for. It is reserved for the partitions that have not committed yet.
+//! The exception is the replay of a failed owner's partitions, once all others have committed. It is reserved for them.
 //!
 //! Partitions that let a reservation time out are *absent*: nothing is reserved for them until they share a new chunk
 //! with another owner. Owners that divide a stage into different steps share none, and must not wait for each other.
@@ -15,7 +15,8 @@ use crate::protocol::FetchRecords;
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_record::{Attribution, BlobRef, PartitionSet, StreamId};
-use splitpath_state::processing::{BlockSelection, Correction, Revision, Span};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::{BlockSelection, Correction, Revision};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,7 +51,7 @@ struct CacheState<T> {
     stage_commits: BTreeMap<Revision, StageCommits>,
 }
 
-/// What the owners have committed of a correction, or of the span that a report waits for.
+/// What the owners have committed of a correction, or of a span that waits for a takeover.
 #[derive(Default, PartialEq)]
 pub(super) struct StageCommits {
     /// The end of the last complete stage.
@@ -62,14 +63,24 @@ pub(super) struct StageCommits {
 }
 
 impl StageCommits {
-    pub fn from_closing_span(span: &Span) -> Self {
-        Self {
+    /// Returns those of the oldest span, if it waits only for partitions that several owners have gained from nodes that
+    /// are down. All those owners then repeat the same steps.
+    pub fn from_takeover(state: &ClusterState) -> Option<Self> {
+        let membership = &state.membership;
+        let span = state.processing.live.spans.front().filter(|span| span.is_ended)?;
+        let pending = &span.totals.pending;
+        let has_committed = |(node, partitions): (_, &PartitionSet)| {
+            (membership.assignment.get(node)).is_some_and(|assigned| !assigned.is_subset(partitions))
+        };
+        let is_takeover = pending.len() > 1
+            && pending.iter().all(has_committed)
+            && membership.members.values().any(|member| !member.is_up());
+        is_takeover.then(|| Self {
             complete_until_ms: 0,
             running_until_ms: span.time_ms.end,
-            partitions: (span.totals.parts.iter())
-                .fold(PartitionSet::default(), |all, part| all.union(&part.partitions)),
+            partitions: (pending.values()).fold(PartitionSet::all(), |rest, partitions| rest.difference(partitions)),
             reserves_replays: true,
-        }
+        })
     }
 
     pub fn new(correction: &Correction) -> Self {
@@ -406,7 +417,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn replay_is_loaded_once_only_while_a_report_waits_for_it() {
+    async fn replay_is_loaded_once_only_during_a_takeover() {
         for (reserves_replays, expected_load_counts) in [(true, [20, 0]), (false, [20, 20])] {
             let cache = &ChunkCache::new(3 * CHUNK_BYTES);
             let commits = StageCommits {
