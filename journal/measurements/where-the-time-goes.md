@@ -104,7 +104,7 @@ per flow, and 40 in a minute without a checkpoint.
 
 ## Limits at `bae7f4a3`
 
-All reports were exact. *Generated* input has the carrier preset, with 2.9 records per flow, and its generator runs in the taps.
+All reports were exact, but for the labels of the last row. *Generated* input has the carrier preset, with 2.9 records per flow, and its generator runs in the taps.
 
 | run | result | what limits it |
 |---|---|---|
@@ -114,6 +114,7 @@ All reports were exact. *Generated* input has the carrier preset, with 2.9 recor
 | 15M generated flows/s on 48 machines of 2 cores, 500 s | **does not keep up**: 12.0M flows/s, saves up to 38 s late, report after 40 s | The median owner joins a slice in 14 to 22 s and the slowest in 30 to 52. Each exceeded its memory budget of 6 GiB during a checkpoint |
 | A flood of 15M generated flows/s, 95% one-way, on 24 of 2 cores, 200 s | keeps up; save p99 1.7 s, report after 22 s | One owner exceeded its budget, and took 20 s for a join whose median was 2.8 |
 | A backlog of 8 minutes at 6M generated flows/s, on 24 of 2 cores | 357 s, or 8.1M flows/s | All cores are busy for 170 s. Then all wait for two machines with busy taps, which also join 3 to 4 times slower than the median |
+| 6M generated flows/s at three sites, on 24 of 4 cores: no name repeats, 90% split, 64 hot keys, 5,000 rules, 1 record in 10,000 up to 5 minutes late | **does not keep up**: 4.7M flows/s, report after 113 s | Corrections of 84 and 154 s hold the log, at 64 bytes per flow, until the disks are full. The floor then passed the last late records. Totals were exact, 1 flow in 45,000 had another label, and the reports said so |
 
 In each of them **the slowest owner takes 1.5 to 7 times as long as the median**, because every owner gets an equal share of the partitions, whatever its
 taps and its processor leave it. With hot keys, their owners also spent 7 to 24 s of the first two steps on measuring heads.
