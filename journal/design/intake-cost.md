@@ -85,3 +85,13 @@ The `source` thread took 616 in 0.4.0 and 512 now, and the target needs 250. So 
 
 **`replay` of 1,000 files** with 200,000 flows in all took 177 CPU-seconds with a process for each tap, 143 in one process with 8 taps at a time, and 106 with 64. The replay's process then peaks
 below 350 MB. Most of the rest is quadratic: each Raft commit and each read of the state copies the entries of all taps, and a tap reads the state several times.
+
+The following figures are of `quick` builds from before the vector staging of records, against the release build of 0.4.0. A `quick` build is about 9% slower.
+
+| target | 0.4.0 | now | result |
+|---|---|---|---|
+| 70 bytes written per flow, in the 13th minute of a router | 245 in the third minute | 69.6: the log 49.6, the tap 20 | Met once. Tests shared the cores, which probably made some saves late. The guest writes dirty pages after 600 s, and the usual 30 s would add an estimated 14 for the staging file |
+| 0.6 GiB for tap and node, in the same run of one tap and two nodes | | the tap 169 MiB, each node up to 384 for half of the flows | Missed. The tap took 195 in 0.4.0, and 253 before its snapshots were bounded |
+| Less CPU than nfcapd, in seconds for one export of 150 s | 34.0, against 27.0 for nfcapd | 27.2, for a build without the changes of this entry | A tie, and not measured with them |
+| CSV 1.5 times as fast: CPU-seconds of `replay` for 6M flows, alternately | 11.0, 12.2, 11.3 | 11.4, 11.8, 11.8 | Missed. Parsing and pushing are a sixth, and no other function has 5%. Next: pass the parser's columns to `push_run` |
+| Sparse traffic at most twice the default mix, in ns per flow | 4,780 against 1,098 | 6,511 against 1,309 | Missed, and slower. Summing totals and counting their sparse cells take about 1,400 more |
