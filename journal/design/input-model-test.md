@@ -31,8 +31,12 @@ Before the coverage function, both levels gave the same verdicts on seeds 0 to 7
 | [with more rules](../bugs/input/model-seeds.md), and without the taps' gap marks | declared | 10,000 new | 9 | 139 |
 | with the rule for those seeds | declared | the same | 3 | 139 |
 | the same | undeclared | 2,000 new | 29 (1.5%) | 46 |
+| the same code, with later fixes | declared | 10,000 new | 0 | 111 |
+| [with the rules for resent series](running-totals-in-files.md#false-refusals-of-a-complete-series) | declared | 10,000 new | 4 | 4 |
+| with [all rules](../bugs/input/model-seeds.md#a-later-search) | declared | 10,000 new | 4 | 6 |
+| the same | undeclared | 4,000 | 47 (1.2%) | 59 |
 
-**The goal of 10,000 passing seeds is not met: 9,858 pass.** Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
+**The goal of 10,000 passing seeds is not met: 9,990 pass.** Before the rules for resent series, 9,858 did. Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
 is not exact, and 10 marks that depend on the order. Four seeds pass with `--real-nodes`.
 
 - The refusals (I3): the state of resent files skips an earlier file that is intact or has no records, and has one unknown time for all

@@ -45,7 +45,10 @@ that of 505346 beside records that the tap finds saved.
 | Only a lost batch, or only the standby, had the last messages. Their marks were withdrawn, a resend ended early, and `--until` closed it | 808074, 809452 | None. That is the operator's word, and an end that never closes would mark each complete backfill after a crash |
 | A stream had used no number before its reboot, whose clock was behind | 809917 | None. It is `RestartAtExpectedNumber`, which the model recognises only with a right clock |
 
-False marks of the same seeds:
+10,000 further seeds, after all rules below, had 4 more. All fail on the earlier code too, and none is fixed. 904317 and 906290 look like a reboot with the clock behind
+that continues the old numbers of the saved messages. 902803 has totals, a lost batch and a crashed resend. In 907585, a resent delta with a repeated start adds bytes before its withdrawn time.
+
+False marks:
 
 | cause | seeds of the first 10,000 | rule |
 |---|---|---|
