@@ -76,7 +76,11 @@ pub(crate) async fn run_tap_process(
     live_tap: Option<LiveTap>,
     observer: TapObserver,
 ) -> Result<()> {
-    let config = scenario.taps[tap_index].clone();
+    let config = TapConfig {
+        // Its clones share an `Instant`, which has no meaning in the runtime of another process.
+        poll_timer: Default::default(),
+        ..scenario.taps[tap_index].clone()
+    };
     if let Some(files) = &scenario.files[tap_index]
         && (live_tap.is_none() || world.lock().is_resending_files)
     {
