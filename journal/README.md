@@ -69,6 +69,7 @@ time. [The manual](../README.md#manual) describes today's.
 - [overload](design/overload.md): Overload slows a cluster, and never collapses it
 - [overloaded-and-distant-nodes](design/overloaded-and-distant-nodes.md): Overloaded nodes, failures at the close, and three sites
 - [prefetch](design/prefetch.md): Fetching a slice while it fills
+- [provisional-traffic](design/provisional-traffic.md): Provisional traffic and the alarms of a link
 - [query-memory](design/query-memory.md): The memory and priority of queries
 - [rendezvous](design/rendezvous.md): Where the two halves of a flow meet
 - [repeated-input](design/repeated-input.md): Repeated input: the ledger
