@@ -4,7 +4,7 @@
 
 | problem | how we knew |
 |---|---|
-| A takeover lacks the sample of halves. Starts that were first repeated across it were found one active timeout late, so the mark missed the earliest wrong interval | `starts_that_are_first_repeated_across_a_takeover_are_marked`, with an active timeout of 5 minutes |
+| A takeover lacks the sample of halves. Starts that were first repeated across it were found one active timeout late, so the mark missed the earliest wrong interval | by reading. `starts_that_are_first_repeated_across_a_takeover_are_marked` reproduces the wrong intervals, and was only run with the fix |
 | An exporter without end reasons has 74% of its records looked up while the tap learns, and 33% inserted | 130 ns per flow of a run of 110 s, 129 MiB of page faults, and snapshots of 16 to 29 MB |
 | From 900,000 entries on, a generation was evicted without a mark. At 62,500 flows/s that is about half of an active timeout | by reading |
 | The sample grew by 5 kB a second for an hour, which ended the [deferred spool](deferred-spool.md) after about 20 minutes | the snapshots' sizes |
@@ -21,12 +21,14 @@ If the sample shows that a short record's start is repeated, the omission is mar
 **An overflow keeps one entry in 64,** and is marked if a repeated start has waited longer than the evicted entries did.
 
 **The sample has a rate limit:** one new half and one concurrent flow a second for each session. Entries expire after 11 minutes, unless a session
-has long records. Four sessions then have about 45 kB, or at most 740 kB with long records.
+has long records. Four sessions then have an estimated 45 kB, or at most 740 kB with long records. A test bounds one session's whole state by 60 kB for 150 minutes.
 
 | router, 62,500 flows/s, first 110 s | look-ups | most entries |
 |---|---|---|
 | before | 74% of 13.9M records | 1.8M |
 | short records omitted | 1.2M | 470,000, because only long records could end the learning |
+
+The records without SYN were added after that count. The tap's peak memory then fell [from 252 to 179 MiB](vector-staging.md).
 
 ## Options
 
