@@ -27,8 +27,8 @@ time. [The manual](../README.md#manual) describes today's.
 - [columnar-decoder](design/columnar-decoder.md): A columnar decoder
 - [completeness-proof](design/completeness-proof.md): Completeness by proof
 - [control-state](design/control-state.md): A small control state
-- [corrections-of-single-records](design/corrections-of-single-records.md): A file that resembles one saved record is refused
 - [corrections](design/corrections.md): Corrections
+- [corrections-of-single-records](design/corrections-of-single-records.md): A file that resembles one saved record is refused
 - [coverage](design/coverage.md): Coverage, effective dates and alarms
 - [dashboard](design/dashboard.md): Dashboard
 - [data-loss](design/data-loss.md): Continuing after every copy is lost
@@ -42,11 +42,15 @@ time. [The manual](../README.md#manual) describes today's.
 - [exporter-semantics](design/exporter-semantics.md): Exporter semantics
 - [extra-delay](design/extra-delay.md): A live tap absorbs steady lateness
 - [failover](design/failover.md): Failover time, and faults that the simulator missed
+- [failure-at-the-close](design/failure-at-the-close.md): The close with 100 links, and a failure during it
 - [file-input](design/file-input.md): File input: watermarks, resumption and parsing
+- [fixed-costs](design/fixed-costs.md): The fixed costs of Raft, polls and connections
 - [generator](design/generator.md): A stateless trace generator
+- [half-tracking](design/half-tracking.md): Which halves the interim table remembers
 - [hedged-reads](design/hedged-reads.md): Hedged reads
 - [hot-keys](design/hot-keys.md): Hot keys
 - [input-model-test](design/input-model-test.md): The model test of input
+- [intake-cost](design/intake-cost.md): Receiving, polling and saving: the cost around the decoder
 - [interface-counters](design/interface-counters.md): Checking flows against interface counters
 - [join-design](design/join-design.md): The join's design: hash or sort, slice length, idle flows, checkpoints
 - [join-speed](design/join-speed.md): The node's CPU time per flow
@@ -55,12 +59,15 @@ time. [The manual](../README.md#manual) describes today's.
 - [links](design/links.md): Several links from one export
 - [live-flow-format](design/live-flow-format.md): The format of live flows, and checkpoint part 4
 - [live-taps](design/live-taps.md): Live taps
+- [log-gaps](design/log-gaps.md): Gaps in the retained log
 - [log-index](design/log-index.md): The log's index and its recovery
 - [long-history](design/long-history.md): Costs that grew with the retained history
 - [memory-budget](design/memory-budget.md): Flows beyond the memory budget
 - [message-ranges](design/message-ranges.md): Message ranges: what a tap saves as proof
 - [message-runs](design/message-runs.md): Runs of messages, and groups of rows
 - [missing-row-files](design/missing-row-files.md): Missing files of nfdump
+- [moves](design/moves.md): Moving records
+- [networks](design/networks.md): Remote AS, evidence and reverse link
 - [node-memory](design/node-memory.md): Allocator settings and page faults
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path
 - [object-storage](design/object-storage.md): Object storage
@@ -99,6 +106,8 @@ time. [The manual](../README.md#manual) describes today's.
 - [two-level-routing](design/two-level-routing.md): Two-level routing of fetches
 - [vector-decoding](design/vector-decoding.md): Vector instructions in the live tap
 - [vector-join](design/vector-join.md): Vector instructions and cache order in scatter and join
+- [vector-pages](design/vector-pages.md): Block 5 in pages that vectors pack and unpack
+- [vector-staging](design/vector-staging.md): Staging, link selection and pairing with vectors
 - [voter-recovery](design/voter-recovery.md): A voter with an old disk
 - [withdrawal](design/withdrawal.md): Withdrawing records
 - [zones](design/zones.md): Zones and placement
@@ -114,7 +123,9 @@ time. [The manual](../README.md#manual) describes today's.
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
 - [full-load](measurements/full-load.md): Proving the full load, and ten times it
 - [live-ipfix-after-runs-and-sorted-blocks](measurements/live-ipfix-after-runs-and-sorted-blocks.md): Live IPFIX after message runs, longer batches and sorted blocks
+- [networks](measurements/networks.md): The cost of the remote AS, evidence and reverse link
 - [promise-audit](measurements/promise-audit.md): Promise audit
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
 - [traffic-mixes](measurements/traffic-mixes.md): The cost of unusual traffic
+- [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at 6M flows/s
