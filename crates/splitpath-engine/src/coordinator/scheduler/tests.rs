@@ -211,18 +211,20 @@ fn add_store(fixture: &mut SchedulerFixture, hour_count: u64) {
 }
 
 #[test]
-fn floor_passes_time_that_is_not_uploaded_only_after_a_nearly_full_disk_has_waited() {
+fn time_that_is_not_uploaded_becomes_a_gap_only_after_a_nearly_full_disk_has_waited() {
     let mut fixture = SchedulerFixture::new();
     add_store(&mut fixture, 6);
     fixture.conditions.excess_bytes = 10 * STEP_BYTES;
     let mut apply_commands = |seconds, has_nearly_full_disk| {
         fixture.conditions.has_nearly_full_disk = has_nearly_full_disk;
         (0..seconds).for_each(|_| _ = fixture.apply_next_command(1));
-        (fixture.get_floor_ms(), fixture.cluster.state.processing.local_floor_ms)
+        assert_eq!(fixture.get_floor_ms(), 0);
+        let processing = &fixture.cluster.state.processing;
+        (processing.local_floor_ms, processing.live.list_gaps().next())
     };
-    assert_eq!(apply_commands(30, true), (0, get_close_ms(3)));
-    assert_eq!(apply_commands(3600, false), (0, get_close_ms(3)));
-    assert_eq!(apply_commands(1, true).0, get_close_ms(6));
+    assert_eq!(apply_commands(30, true), (get_close_ms(3), None));
+    assert_eq!(apply_commands(3600, false), (get_close_ms(3), None));
+    assert_eq!(apply_commands(1, true).1, Some(get_close_ms(3)..get_close_ms(6)));
 }
 
 #[test]
