@@ -20,8 +20,8 @@ If the sample shows that a short record's start is repeated, the omission is mar
 
 **An overflow keeps one entry in 64,** and is marked if a repeated start has waited longer than the evicted entries did.
 
-**The sample has a rate limit:** one new half and one concurrent flow a second for each session. Entries expire after 11 minutes, unless a session
-has long records. Four sessions then have an estimated 45 kB, or at most 740 kB with long records. A test bounds one session's whole state by 60 kB for 150 minutes.
+**The sample's entries expire** after 11 minutes, unless a session has long records. It keeps one half in 64, so a busy router's has an estimated 3 MB.
+That is too much for the [deferred spool](deferred-spool.md), so such a tap writes its spool.
 
 | router, 62,500 flows/s, first 110 s | look-ups | most entries |
 |---|---|---|
@@ -37,6 +37,7 @@ The records without SYN were added after that count. The tap's peak memory then 
 | a log of all open halves, with a Bloom filter of key and start | exact for any exporter, but 46 MB for one active timeout. Not built |
 | only the sample while learning, and a mark at the first repetition | a busy exporter that repeats starts would get 11 minutes of estimates at each first start. Not built |
 | snapshots without the sample | the table would still reach 128 MB, and a restart would not repeat its decisions |
+| a rate limit of one entry a second (`8d9011af`) | 45 kB of state, and 69.6 written bytes per flow. **Undone:** at 62,500 flows/s, 10,000 repeated starts were then usually missed, and gave wrong intervals without a mark |
 | a full sample that takes no more entries | it would be a burst in each generation, so a change could be found too late for its mark |
 
 ## Limit

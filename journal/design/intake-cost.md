@@ -90,7 +90,7 @@ The following figures are of `quick` builds from before the vector staging of re
 
 | target | 0.4.0 | now | result |
 |---|---|---|---|
-| 70 bytes written per flow, in the 13th minute of a router | 245 in the third minute | 69.6: the log 49.6, the tap 20 | Met once. Tests shared the cores, which probably made some saves late. The guest writes dirty pages after 600 s, and the usual 30 s would add an estimated 14 for the staging file |
+| 70 bytes written per flow, in the 13th minute of a router | 245 in the third minute | 69.6: the log 49.6, the tap 20 | **Missed.** That run had a [rate limit on the sampled halves](half-tracking.md), which was undone. Tests shared the cores, which probably made some saves late. The guest writes dirty pages after 600 s, and the usual 30 s would add an estimated 14 for the staging file |
 | 0.6 GiB for tap and node, in the same run of one tap and two nodes | | the tap 169 MiB, each node up to 384 for half of the flows | Missed. The tap took 195 in 0.4.0, and 253 before its snapshots were bounded |
 | Less CPU than nfcapd, in seconds for one export of 150 s | 34.0, against 27.0 for nfcapd | 27.2, for a build without the changes of this entry | A tie, and not measured with them |
 | CSV 1.5 times as fast: CPU-seconds of `replay` for 6M flows, alternately | 11.0, 12.2, 11.3 | 11.4, 11.8, 11.8 | Missed. Parsing and pushing are a sixth, and no other function has 5%. Next: pass the parser's columns to `push_run` |

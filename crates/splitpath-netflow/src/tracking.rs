@@ -14,18 +14,8 @@ const MIN_PARTIAL_SCORE: u16 = 1024;
 /// Port reuse after a lost FIN also looks like a repeated SYN, so a rare one only lowers the score.
 const REPEATED_SYN_PENALTY: u16 = 64;
 const MAX_SCORE: u16 = MIN_PARTIAL_SCORE + 3 * REPEATED_SYN_PENALTY;
-/// Under partial tracking, a session adds one entry of each `SampleKind` to the table in this time, on average.
-const SAMPLE_INTERVAL_MS: u64 = 1000;
-const MAX_SAMPLE_BURST_COUNT: u64 = 64;
 /// Half of the usual active timeout.
 const MAX_OMITTED_DURATION_MS: u64 = 30_000;
-
-/// Each kind has its own rate limit, so that the concurrent flows of a hot key do not use up that of the other keys.
-#[derive(Clone, Copy)]
-pub(crate) enum SampleKind {
-    NewHalf,
-    ConcurrentFlow,
-}
 
 /// The short records that were not tracked before the exporter had shown what it repeats.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -47,9 +37,6 @@ pub(crate) struct HalfTracking {
     /// The export time of the latest record that has continued a half with a new start, or 0.
     #[serde(with = "splitpath_record::since_v5")]
     pub last_new_start_ms: u64,
-    /// For each `SampleKind`, the export time from which the next entry may be added.
-    #[serde(with = "splitpath_record::since_v5")]
-    sample_due_ms: [u64; 2],
     #[serde(with = "splitpath_record::since_v5")]
     omitted: OmittedRecords,
 }
@@ -60,17 +47,6 @@ impl HalfTracking {
     pub fn add_open_duration(&mut self, duration_ms: u64) {
         self.min_open_duration_ms = Some(duration_ms.min(self.min_open_duration_ms.unwrap_or(u64::MAX)));
         self.max_open_duration_ms = self.max_open_duration_ms.max(duration_ms);
-    }
-
-    /// Returns whether the sample may get an entry of `kind` at `export_ms`, and counts it if so.
-    #[inline]
-    pub fn admit_sample(&mut self, kind: SampleKind, export_ms: u64) -> bool {
-        let due_ms = &mut self.sample_due_ms[kind as usize];
-        let earliest_ms = export_ms.saturating_sub(MAX_SAMPLE_BURST_COUNT * SAMPLE_INTERVAL_MS);
-        *due_ms = (*due_ms).clamp(earliest_ms, export_ms + SAMPLE_INTERVAL_MS);
-        let is_admitted = *due_ms <= export_ms;
-        *due_ms += SAMPLE_INTERVAL_MS * u64::from(is_admitted);
-        is_admitted
     }
 
     /// Notes that the records of `export_ms` are tracked only from the returned duration on. That is half of the longest
