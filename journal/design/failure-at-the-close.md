@@ -47,9 +47,14 @@ owners were seconds apart, and so each chunk was read and divided several times.
 - **Owners skip a holder that is down.** They had tried it first, and then asked the leader about each of its streams in turn.
 - **Checkpoints in the hour's last four minutes have no pauses.** The planner starts the last one by the duration of the one before, so it moves closer to the hour's end.
 
+With these changes the report took **36.2 s** against a target of 10, in a run of 8 minutes. Loading took 12.9 s on the median owner and 16.4 on the slowest, and two
+fetches took 11 to 13 s each. The cores were now half idle, so the links and the reservation's lockstep are the likely limit. The worst save took 703 ms, the largest
+node had 4,239 of its 6,144 MiB, and every record had two copies again within 419 s.
+
 Not built: a second owner that keeps each partition's flows. It would double the join and the memory, to save the load of a checkpoint.
 
 ## BBR
 
 A tenth of the saves between sites took two round trips. `ss` showed BBR's estimate at one batch per round trip, 190 Mbit/s, since a tap never sends more. Once BBR
 leaves its startup phase, it spreads a batch over that time. Connections for saves now use Reno where the host's default is BBR. Other algorithms do not pace, and stay.
+With batches of 250 ms, the p99 fell from 96 to 73 ms.

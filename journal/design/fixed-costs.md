@@ -19,3 +19,17 @@ Every owner has a connection to every holder, with a read buffer of 64 or 256 Ki
 
 Closing idle connections would not help a working cluster, which uses each of them every 30 s, and would bring back the handshakes of its start. The buffer now exists only while
 input is available, and a message below 4 KiB needs none.
+240 nodes with 45 days of checkpoints now peak at 5,022 MiB together.
+
+## Results
+
+Four nodes and four taps carried 250,000 flows/s on one machine of 8 cores, three times in turn, with the `quick` profile for the later builds. The last row has all changes of the round since the first.
+
+| build | Raft thread, ns per flow | its runs per second | nodes' `main` thread, ns per flow | flows per CPU-second |
+|---|---|---|---|---|
+| `bae7f4a3` | 56 to 58 | 18 to 19 | 137 to 138 | 323,000 to 324,000 |
+| with these changes and the join's pages | 48 to 51 | 16 to 17 | 132 to 143 | 345,000 to 351,000 |
+| `e78c300b` | 34 to 36 | 12 | 127 to 128 | 376,000 to 381,000 |
+
+The `main` thread's figures are from the first two repetitions. **The floor of 15 ns was missed**, and these changes saved only about 8 ns at this size.
+Two of the second row's three runs lost input on one link and marked the loss. The cause was not examined. The other seven runs were exact.

@@ -118,3 +118,89 @@ All reports were exact, but for the labels of the last row. *Generated* input ha
 
 In each of them **the slowest owner takes 1.5 to 7 times as long as the median**, because every owner gets an equal share of the partitions, whatever its
 taps and its processor leave it. With hot keys, their owners also spent 7 to 24 s of the first two steps on measuring heads.
+
+## The main job at `e78c300b`
+
+The same command, with seed 5121. **This is the `quick` profile**, which is about 10% slower than the release build above: a release build did not finish in time.
+One machine lost 12% of its time to the hypervisor, and a probe's timer was 78 ms late at p99. The report was exact, without a mark.
+
+| | `bae7f4a3` | `e78c300b` | limit | ratio | target |
+|---|---|---|---|---|---|
+| CPU per flow, seconds 200 to 780 | 1,990 ns | 1,600 ns, or 9.6 of 48 cores | 440 ns | 3.6 | |
+| Save, p50; p99, whole run | 52; 96 ms | 57; **129** ms | 45; 48 ms | 1.3; 2.7 | p99 90 ms |
+| Last watermark to report | 4.1 s | **2.6 s** | 0.8 s | 3.3 | 2 s |
+| Bytes per flow between sites; without a checkpoint | 52; 40 | 49; 34 | | | 50 |
+| Bytes written per flow | 246 | 91 | | | |
+| Largest node | 3,374 MiB | 3,241 MiB | | | |
+
+The tunnels took another 3.1 cores, and the exporters 19.5. The limit of a save was counted for batches of 250 ms, and they now cover 750 ms between sites.
+
+| phase | from | half | 90% | last | the last one, and why |
+|---|---|---|---|---|---|
+| **An ordinary step**, median of 19 | its plan | | | | |
+| fetch | | 1.6 | 1.7 | 1.7 | paced by design |
+| join | | 2.9 | 3.6 | 4.1 | in eight steps, a machine that computed 10% slower and whose node took 1.4 times the median CPU. The rest of that factor was not isolated |
+| commit | | 3.5 | 4.3 | 4.6 | mostly the same |
+| sum | | | | 5.7 | the leader, after the last commit |
+| **A checkpoint**, while the hour's end is near | its start | 26 | | 31 | one owner's duration; 47 and 52 s with pauses |
+| **The close** | the watermark's due time | | | | |
+| save the closing watermark (100 taps) | | 0.71 | 0.83 | 1.03 | a live tap advances its watermark once a second |
+| | the last watermark | | | | |
+| plan | | | | 0.15 | a Raft entry |
+| fetch | | 0.22 | 0.24 | 0.28 | one round trip |
+| complete the preview | | 0.30 | 0.36 | 0.47 | |
+| commit the difference | | 0.44 | 0.53 | 0.58 | two round trips; the totals were stored before |
+| add it to the early sum, and store that | | | | 1.06 | the leader: 5 ms to add, 0.35 s to store and 0.16 s to commit |
+| build the version, and copy 31 MB twice | | | | **2.62** | the leader's thread (0.8 s) and tunnel (1.2 s), partly beside the row above |
+
+The tail from 90% to the last commit fell from 0.7 to 0.05 s. For 2.0 of the 2.6 s, all still wait for the leader.
+
+| milliseconds, seconds 200 to 780 | typical | p99 | mean of the slowest 1% of saves |
+|---|---|---|---|
+| save of a batch | 56.6 | 121.6 | 214.5 |
+| of which in the tap's queue | 0.1 | 57.3 | 76.4 |
+| transfer and round trip | 53.6 | 95.1 | 132.9 |
+| in the node's queue | 0.4 | 5.5 | 2.0 |
+| write and sync | 1.4 | 8.8 | 3.1 |
+| from a datagram's arrival to its save, whole run | 873 | 962 | |
+
+**Saves became slower late in the round.** A build with batches of 250 ms and all changes of [failure-at-the-close](../design/failure-at-the-close.md) had a p99 of 73 ms,
+and a report after 1.6 s, in a run of 8 minutes. The larger batches and the hosts' late timers are both possible causes, and no run separated them.
+
+| period | computing | receiving datagrams | sending and requests | disk access | idle | waiting for |
+|---|---|---|---|---|---|---|
+| seconds 200 to 780 | 11.7% | 2.9% | 4.4% | 1.0% | 80.0% | input |
+| the close, until the last commit | 15.6% | 2.9% | 3.9% | 0.9% | 76.7% | round trips |
+| the close, from then on | 8.0% | 3.0% | 2.9% | 1.1% | 85.1% | the leader |
+
+| ns per flow | thread |
+|---|---|
+| 386; 231; 74; 6 | tap: `source`; `receiver`; sender; spool |
+| 324; 202 | node: `compute`; `serial-compute` |
+| 187; 45 | node: `main`; its disk reads |
+| 75; 26 | node: `save`; its disk writes |
+| 18; 28 | node: Raft; digests and sums |
+
+## Limits at `e78c300b`
+
+All reports were exact, without a mark. The flood, the backlog and the adverse mix were not repeated.
+
+| run | result | target | what limits it |
+|---|---|---|---|
+| 1.5M flows/s on 24 machines; an owner killed at the close | 3.1 s | 3.5 s | loading the gained checkpoint, up to 2.0 s |
+| the same; the leader killed | 3.9 s; worst save 587 ms | 5 s | the same, after the election |
+| 15M flows/s of live IPFIX on 48 machines, pinned to 96 cores, 10 minutes, one site | keeps up on 25 cores; report after 3.6 s; save p99 126 ms | keeps up | Some taps delayed their watermarks further, so the report came 219 s after the hour's end. This input is lighter than the generated one above |
+| The main job, and the leader's site killed | **not at the close**, see below; worst save **1,038 ms** | 10 s; 500 ms | |
+| 120 nodes and 120 taps on one core | report after **43.6 s**, and 106.7 s for `bae7f4a3` on that machine; no change of leader, no node down | 15 s | The core was still saturated by opening connections when the input began |
+| 240 nodes with 45 days of checkpoints | control state 38 kB; `status` 0.45 s; 5,022 MiB in total | 2 MiB; 1 s | |
+
+One tap delayed its watermark by another 90 s, so the site was killed 90 s before the close. The survivors had committed all partitions after 38 s, and the report followed
+the last watermark by 7.1 s. All 16 then warned that their flows exceeded the budget of 6 GiB and needed several passes, though the largest held 4,750 MiB.
+The last run with the kill at the close is that of 8 minutes, with **36.2 s**.
+
+## What stands in the way
+
+1. **The leader builds and copies a whole version.** That is 31 MB for 11 minutes of an hour, so a whole hour will take longer than these runs show.
+2. **A lost site's partitions are loaded and replayed.** 10 s needs a second owner for each partition, or much smaller and more recent checkpoints.
+3. **Equal shares of partitions** make every step wait for the busiest machine.
+4. **CPU is spread evenly.** The largest entry of the profile has 6%, and no other has 3%.
