@@ -144,7 +144,8 @@ impl Corrector {
 async fn join_job(mut job: StageJob, previous: Option<JoinedFlows>) -> Result<(StageJoin, JoinedFlows)> {
     if let Some(scan) = &job.stage.plan.shared_scan {
         let pieces = job.services.load_broadcast_blobs(&scan.steps).await?;
-        job.planned_steps = postcard::from_bytes_exact(&pieces.concat())?;
+        let decode_steps = || postcard::from_bytes_exact(&pieces.concat());
+        job.planned_steps = splitpath_record::with_schema_version(scan.schema_version.unwrap_or(4), decode_steps)?;
     }
     let mut join = StageJoin::new(Arc::new(job));
     let flows = join.join_stage(previous).await?;

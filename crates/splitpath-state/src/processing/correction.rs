@@ -68,6 +68,9 @@ pub struct SharedScan {
     pub filter: Vec<BlobRef>,
     /// The consecutive pieces of the encoded steps, from the checkpoint before the stage to its end.
     pub steps: Vec<BlobRef>,
+    /// The cluster version whose fields `steps` has. `None` stands for 4.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub schema_version: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 use splitpath_join::{KeyFilter, decode_keys};
-use splitpath_record::NodeId;
 use splitpath_record::time::format_time;
+use splitpath_record::{NodeId, with_schema_version};
 use splitpath_runtime::get_limits;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{BlobPurpose, BlockSelection, Correction, SharedScan, StagePlan, StreamRead};
@@ -69,7 +69,7 @@ impl Coordinator {
             elapsed = ?started_at.elapsed(),
             "planned a scan"
         );
-        let steps = Bytes::from(postcard::to_vec(&steps)?);
+        let steps = Bytes::from(with_schema_version(state.cluster_version, || postcard::to_vec(&steps))?);
         let pieces = steps
             .chunks(get_limits().target_page_bytes)
             .map(|piece| steps.slice_ref(piece));
@@ -85,7 +85,11 @@ impl Coordinator {
             )
         };
         let (filter, steps) = futures::try_join!(store_blobs(filter_pages), store_blobs(pieces.collect()))?;
-        Ok(SharedScan { filter, steps })
+        Ok(SharedScan {
+            filter,
+            steps,
+            schema_version: Some(state.cluster_version).filter(|&version| version > 4),
+        })
     }
 
     /// Returns a filter of the differing keys, the changes of `plan`, and as many later changes as keep it small.
