@@ -113,13 +113,18 @@ impl Collector {
                     .filter(|newest| last.precedes(*newest))?;
                 Some((newest.sequence.wrapping_sub(last.sequence), *key))
             };
-            let candidates = (self.sessions.iter_candidates(Exporter::Local, message))
-                .filter(|(_, entry)| entry.identity.may_have_address(local_address));
-            let (_, key) = candidates.filter_map(measure_distance).min()?;
-            let SessionEntry { session, identity, .. } = &self.sessions.entries[&key];
+            let iter_candidates = || {
+                (self.sessions.iter_candidates(Exporter::Local, message))
+                    .filter(|(_, entry)| entry.identity.may_have_address(local_address))
+            };
+            let (_, key) = iter_candidates().filter_map(measure_distance).min()?;
+            // The session of `key` can itself have begun with `message`, in an overlap with an earlier one.
+            let is_mid_session = iter_candidates().any(|(_, SessionEntry { session, identity, .. })| {
+                identity.first_export_ms < message.time.unix_ms && session.profile.has_repeated_starts
+            });
             Some((
-                session.clone(),
-                identity.first_export_ms < message.time.unix_ms,
+                self.sessions.entries[&key].session.clone(),
+                is_mid_session,
                 self.sessions.processes[&key.process_id].clone(),
             ))
         });

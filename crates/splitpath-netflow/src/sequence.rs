@@ -306,7 +306,7 @@ impl SequenceTracker {
 
     /// Returns whether the number of an IPFIX message includes its own records.
     pub fn counts_own_records(&self) -> bool {
-        self.get_standard_score() < 0
+        self.version == IPFIX_VERSION && self.get_standard_score() < 0
     }
 
     /// Whether the step after `previous` can be evidence of `own-records`. After a message without flows, a lost or
@@ -351,16 +351,24 @@ impl SequenceTracker {
         }
     }
 
+    /// Whether `next` repeats the newest number, but has an earlier export time or follows a message that is out of
+    /// sequence. It can then belong to the numbering on the other side of a reboot, so its step of 0 is no evidence of
+    /// continuity, or of what the exporter counts.
+    #[inline]
+    fn may_continue_other_numbering(&self, next: MessageSummary) -> bool {
+        self.get_newest().is_some_and(|newest| {
+            newest.sequence == next.sequence
+                && (self.out_of_sequence_count > 0 || next.time.unix_ms < newest.time.unix_ms)
+        })
+    }
+
     /// Returns the end of the range of the newest message, if no message is missing between that and `next`. It differs
     /// from the start of the numbers of `next` while the numbering is still being learned.
-    ///
-    /// After a message from before the newest one, a repeated number can continue that instead: a reboot has set the
-    /// clock back.
     #[inline]
     pub fn find_common_number(&self, next: MessageSummary) -> Option<u32> {
         let newest = self
             .get_newest()
-            .filter(|&newest| self.out_of_sequence_count == 0 || next.sequence != newest.sequence)
+            .filter(|_| !self.may_continue_other_numbering(next))
             .filter(|&newest| self.is_proven_step(newest, next))?;
         Some(self.raised_end.unwrap_or_else(|| self.compute_numbers(newest).end))
     }
@@ -513,6 +521,7 @@ impl SequenceTracker {
             }
             return;
         }
+        let is_ambiguous_step = self.may_continue_other_numbering(message);
         self.out_of_sequence_count = 0;
         let index = self
             .spans
@@ -542,7 +551,9 @@ impl SequenceTracker {
                 self.spans[index].message_count += span.message_count;
             }
         }
-        self.update_score(previous, message);
+        if !is_ambiguous_step {
+            self.update_score(previous, message);
+        }
         if !previous.time.may_share_boot(message.time)
             && previous.sequence != message.sequence
             && self.is_proven_step(previous, message)

@@ -234,9 +234,14 @@ impl LinkProof {
         let has_common_message = (self.list_saved_overlaps(part, history))
             .any(|saved| saved.stream != part.stream && shares_digest(saved, range));
         let is_original = |saved: &Run| (has_saved_records || has_common_message) && saved.stream != part.stream;
-        let saved = (self.list_saved_overlaps(part, history).map(Run::from))
-            .filter(|saved| saved.number_count.max(part.number_count) < MAX_COMPARABLE_COUNT)
-            .filter(|saved| !is_continuation || is_of_later_run(saved) || is_original(saved));
+        // With an address, an equal digest identifies a saved message even if `part` continues another run by chance.
+        let is_repeated = |saved: &MessageRange| part.stream.exporter.is_some() && shares_digest(saved, range);
+        let saved = self.list_saved_overlaps(part, history).filter_map(|saved_range| {
+            let saved = Run::from(saved_range);
+            (saved.number_count.max(part.number_count) < MAX_COMPARABLE_COUNT
+                && (!is_continuation || is_of_later_run(&saved) || is_original(&saved) || is_repeated(saved_range)))
+            .then_some(saved)
+        });
         let saved = Vec::from_iter(saved);
         (!saved.is_empty()).then(|| saved.iter().fold(vec![part.clone()], subtract_from_all))
     }

@@ -220,11 +220,9 @@ impl Run {
 
     /// Whether `other` lies within the time of this run, and can add nothing to its numbers.
     pub fn encloses(&self, other: &Self) -> bool {
-        let has_number = match self
-            .early_silences
-            .iter()
-            .find(|silence| silence.time_ms.contains(&other.first_ms))
-        {
+        let is_overlapped =
+            |silence: &&Silence| silence.time_ms.start <= other.last_ms && other.first_ms < silence.time_ms.end;
+        let has_number = match self.early_silences.iter().find(is_overlapped) {
             Some(silence) => silence.number == other.first_number,
             None => u64::from(other.first_number.wrapping_sub(self.first_number)) <= self.number_count,
         };
@@ -288,6 +286,18 @@ pub(crate) fn insert_run(runs: &mut Vec<Run>, mut run: Run) {
             enclosing.ending = run.ending;
         }
         return enclosing.merge_content(run);
+    }
+    // Messages that advance no number can repeat the last ones of a run. Only the later ones are new.
+    if run.number_count == 0
+        && run.record_time_ms.is_none()
+        && let Some(overlapped) = runs.iter().find(|other| {
+            other.stream == run.stream
+                && other.has_next_number(&run)
+                && other.first_ms <= run.first_ms
+                && (run.first_ms..run.last_ms).contains(&other.last_ms)
+        })
+    {
+        run.first_ms = overlapped.last_ms;
     }
     if !runs.iter().any(|other| other.is_continued_by(&run)) {
         let later = runs.iter_mut().find_map(|other| other.split_chance_join(&run));

@@ -16,12 +16,13 @@ const UNDECLARED: InputModel = InputModel {
 };
 const SEEDS: Range<u64> = 0..400;
 /// Each of these declared seeds has had a wrong interval, a false mark or a refusal. See journal/bugs/input/model-seeds.md.
-const REGRESSION_SEEDS: [u64; 63] = [
+const REGRESSION_SEEDS: [u64; 74] = [
     100115, 100236, 100261, 100777, 101933, 102317, 102522, 102630, 103646, 103779, 103936, 104110, 104458, 104516,
     105466, 105625, 106227, 106724, 106727, 109806, 110200, 110660, 112029, 112051, 112375, 112775, 200633, 200659,
     205000, 209266, 301116, 302065, 305691, 309250, 309460, 313541, 405074, 500355, 505346, 506130, 507821, 507828,
     507967, 507993, 508032, 508798, 603690, 700006, 700075, 700128, 700178, 700245, 700330, 700458, 700545, 701100,
-    701242, 701404, 702793, 703842, 706423, 706928, 802666,
+    701242, 701404, 702793, 703842, 706423, 706928, 802248, 802666, 806857, 809917, 902361, 902803, 905642, 905946,
+    906290, 907585, 909623, 909850,
 ];
 /// Each line has the selection, a seed and one of its failures. These are the known issues I1 and I7.
 const KNOWN_FAILURES: &str = include_str!("input_model_failures.tsv");

@@ -116,7 +116,7 @@ fn withdrawal_removes_marks_of_undecodable_files() {
 
 #[test]
 fn reordered_first_datagrams_leave_no_gap() {
-    for seed in [5065, 5244] {
+    for seed in [5065, 5244, 30364] {
         check_seeds(seed..seed + 1);
     }
 }

@@ -3,7 +3,9 @@
 use super::LinkOptions;
 use crate::ExportedRun;
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{CoverageEvidence, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times};
+use splitpath_record::{
+    CoverageEvidence, ExportStream, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times,
+};
 use std::ops::Range;
 
 #[derive(Debug, Default)]
@@ -14,6 +16,14 @@ pub struct LinkEvidence {
     record_time_ms: Option<Range<u64>>,
     /// The assumptions that apply to those records.
     undated_assumptions: Vec<StatedAssumption>,
+}
+
+/// Whether `stream` can have records of the link that `options` select.
+fn may_concern_link(options: &LinkOptions, stream: ExportStream) -> bool {
+    // A mapping can also name the address that the records state, which is then that of no sender.
+    options.mappings().is_empty()
+        || options.has_interface(stream.exporter)
+        || (stream.exporter).is_none_or(|address| !options.names_exporter(address.into()))
 }
 
 impl LinkEvidence {
@@ -42,15 +52,11 @@ impl LinkEvidence {
 
     /// See [`RecordOutput::state_assumption`](crate::RecordOutput::state_assumption).
     pub fn state_assumption(&mut self, options: &LinkOptions, stated: StatedAssumption) {
-        // A mapping can also name the address that the records state, which is then that of no sender.
-        let may_concern_link = options.mappings().is_empty()
-            || options.has_interface(stated.stream.exporter)
-            || (stated.stream.exporter).is_none_or(|address| !options.names_exporter(address.into()));
         if stated.record_time_ms.is_empty() {
             if !self.undated_assumptions.contains(&stated) {
                 self.undated_assumptions.push(stated);
             }
-        } else if may_concern_link {
+        } else if may_concern_link(options, stated.stream) {
             self.finished.assumptions.push(stated);
         }
     }
@@ -66,6 +72,9 @@ impl LinkEvidence {
             })
         });
         self.finished.assumptions.extend(dated);
+        // A withdrawal of this time removes the marks of the uncounted bytes, so it must expect their message again.
+        let uncounted_ms = (range.record_time_ms.clone()).filter(|_| may_concern_link(options, range.stream));
+        let record_time_ms = cover_times(record_time_ms, uncounted_ms);
         if !is_complete && record_time_ms.is_none() {
             return;
         }

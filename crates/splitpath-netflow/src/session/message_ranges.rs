@@ -170,6 +170,7 @@ impl Session {
         let range = MessageRange {
             clock_step_silence_ms: origin.clock_step_silence_ms,
             has_saved_records: std::mem::take(&mut destination.interim_table.has_repeated_total),
+            record_time_ms: destination.interim_table.uncounted_ms.take(),
             digests: [first_digest, message.digest],
             max_age_ms: self.metadata.get_longest_timeout_ms(context.process).unwrap_or(0),
             continuation_ms: self.profile.estimate_continuation_ms(),

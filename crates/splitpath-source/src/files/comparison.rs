@@ -328,10 +328,11 @@ pub(super) async fn plan_file(
     let saved_length = intact_prefixes
         .filter_map(|prefix| Some(prefix.entry.summary.content?[1].length))
         .max();
+    // Beside running totals, only the saved pieces identify a record of the prefix that now has another start.
+    let needs_prefix_pieces = times.has_running_totals && (plan.resent_until_ms.is_some() || check.has_repeated_starts);
     // The last unit of a prefix can have further records.
-    let has_resent_totals = times.has_running_totals && plan.resent_until_ms.is_some();
     let offset = saved_length
-        .filter(|_| !has_resent_totals)
+        .filter(|_| !needs_prefix_pieces)
         .unwrap_or(0)
         .saturating_sub(1);
     let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);
@@ -340,7 +341,9 @@ pub(super) async fn plan_file(
     // If the last pieces of a saved record are withdrawn, the log does not show its end.
     let withdrawn_ms = ledger.get_all_withdrawn_ms();
     let has_withdrawn_time = !times.time_ms.is_disjoint(&withdrawn_ms);
-    let time_filter = if has_unseen_totals {
+    // A live tap that lacked the predecessor of a delta has saved it with an earlier start, anywhere in its interval.
+    let may_have_earlier_starts = has_live_input && !check.live_epochs.is_empty();
+    let time_filter = if has_unseen_totals || may_have_earlier_starts {
         TimeFilter::from_intervals(&times.time_ms)
     } else if has_withdrawn_time || may_have_saved_end(round, &entries, &times.other_ends_ms) {
         times.build_time_filter(offset)
