@@ -271,14 +271,15 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    /// Returns the export time of the link's last message. A run from the future may be that of a wrong clock.
+    /// Returns the export time of the link's last message, saved or not. A run from the future may be that of a wrong clock.
     pub fn find_link_last_ms(&self) -> u64 {
         let runs = self
             .matching
             .runs
             .iter()
             .filter(|run| run.first_ms <= self.conditions.watermark_ms);
-        runs.map(|run| run.last_ms).max().unwrap_or(0)
+        let missed_ms = Some(self.proof.last_missed_ms).filter(|&time_ms| time_ms <= self.conditions.watermark_ms);
+        runs.map(|run| run.last_ms).chain(missed_ms).max().unwrap_or(0)
     }
 
     fn mark_open_ends(&mut self) {

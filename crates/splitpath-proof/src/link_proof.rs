@@ -32,6 +32,8 @@ pub struct LinkProof {
     pub(crate) ranges_from_ms: Option<u64>,
     /// From [`Closure::LostBatch`].
     has_lost_batch: bool,
+    /// The greatest time from [`Closure::MissedMessage`]. A withdrawal keeps it, although it removes the standby's marks.
+    pub(crate) last_missed_ms: u64,
 }
 
 /// The place of a batch among the other changes of its link.
@@ -292,6 +294,7 @@ impl LinkProof {
                 self.unnumbered_ms = self.unnumbered_ms.difference(&align_to_intervals(start_ms..end_ms));
             }
             Closure::Silence => replace_endings(Ending::Open, Ending::Live),
+            Closure::MissedMessage { export_ms } => self.last_missed_ms = self.last_missed_ms.max(export_ms),
             Closure::LostBatch => {
                 self.has_lost_batch = true;
                 replace_endings(Ending::Open, Ending::Unknown);

@@ -73,6 +73,8 @@ pub enum Closure {
     Silence,
     /// Stands for a batch that was lost before its evidence was read. It can have had the next messages of any stream.
     LostBatch,
+    /// Only a standby has received a message of about this export time, so the link's last message is no earlier.
+    MissedMessage { export_ms: u64 },
 }
 
 /// The ranges, assumptions and closures of some input of one link.

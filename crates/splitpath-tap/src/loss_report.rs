@@ -54,9 +54,7 @@ impl Source for LossSource {
     }
 
     fn read_records(&mut self, builder: &mut BatchBuilder, _max_record_count: usize) -> Result<SourceProgress> {
-        for loss in self.losses.drain(..) {
-            builder.add_quality(loss.time_ms, loss.quality);
-        }
+        builder.add_standby_losses(std::mem::take(&mut self.losses));
         Ok(SourceProgress {
             position: self.position.clone(),
             is_finished: true,

@@ -61,7 +61,7 @@ impl SavedState {
         self.forwarded_input.extend(source.take_missed_input());
         if !losses.is_empty() {
             let mut builder = BatchBuilder::new(self.watermark_ms);
-            (losses.into_iter()).for_each(|loss| builder.add_quality(loss.time_ms, loss.quality));
+            builder.add_standby_losses(losses);
             self.log
                 .push(LogEntry::Batch(builder.finish(&SourceProgress::default()).into()));
         }
