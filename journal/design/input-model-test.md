@@ -35,8 +35,11 @@ Before the coverage function, both levels gave the same verdicts on seeds 0 to 7
 | [with the rules for resent series](running-totals-in-files.md#false-refusals-of-a-complete-series) | declared | 10,000 new | 4 | 4 |
 | with [all rules](../bugs/input/model-seeds.md#a-later-search) | declared | 10,000 new | 4 | 6 |
 | the same | undeclared | 4,000 | 47 (1.2%) | 59 |
+| with the rules for those seeds | declared | the same 10,000 | 1 | 2 |
+| the same | declared | 4,000 new | 1 | 3 |
+| the same | undeclared | the same 4,000 | 43 (1.1%) | 58 |
 
-**The goal of 10,000 passing seeds is not met: 9,990 pass.** Before the rules for resent series, 9,858 did. Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
+**The goal of 10,000 passing seeds is not met: 3,996 of 4,000 new ones pass.** Before the rules for resent series, 9,858 of 10,000 did. Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
 is not exact, and 10 marks that depend on the order. Four seeds pass with `--real-nodes`.
 
 - The refusals (I3): the state of resent files skips an earlier file that is intact or has no records, and has one unknown time for all

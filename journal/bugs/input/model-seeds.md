@@ -42,11 +42,27 @@ that of 505346 beside records that the tap finds saved.
 | cause | seeds | rule |
 |---|---|---|
 | NetFlow v9 rebooted exactly at the wrap of its numbers. A step of 1 was never a reboot, since templates can have an uptime of their own | 802666 | It is one at the number 0, and the tap marks it |
-| Only a lost batch, or only the standby, had the last messages. Their marks were withdrawn, a resend ended early, and `--until` closed it | 808074, 809452 | None. That is the operator's word, and an end that never closes would mark each complete backfill after a crash |
-| A stream had used no number before its reboot, whose clock was behind | 809917 | None. It is `RestartAtExpectedNumber`, which the model recognises only with a right clock |
+| Only the standby had the last messages. Its marks were withdrawn, a resend ended early, and `--until` closed it | 809452 | The standby saves the time of its last missed message, which counts as the link's last one. A withdrawal keeps it |
+| A stream had used no number before its reboot, whose clock was behind. The run after the reboot absorbed the earlier one, whose first message was outside its early silence | 809917 | A run without numbers must have the number of any early silence that it overlaps |
 
-10,000 further seeds, after all rules below, had 4 more. All fail on the earlier code too, and none is fixed. 904317 and 906290 look like a reboot with the clock behind
-that continues the old numbers of the saved messages. 902803 has totals, a lost batch and a crashed resend. In 907585, a resent delta with a repeated start adds bytes before its withdrawn time.
+10,000 further seeds, after the rules for false marks below, had 4 more.
+
+| cause | seeds | rule |
+|---|---|---|
+| After the loss of a spool, a total only set the base of the next one. It was cold, but its range had no record time. A withdrawal removed the mark and did not expect the message, and the resend ended before it | 902803 | A range covers the time of its uncounted totals |
+| After a reboot with the clock behind, a message with one options record repeated the last old number. That step of 0 showed that options are not counted, so its range became empty and joined the old run | 906290 | A repeated number after a message out of sequence, or with an earlier export time, is no evidence of the numbering |
+| A live tap saved a delta from its flow's start, and rightly had no mark, since both times were in one interval. A file had it with its true start. The comparison read only the slices of the file's records, missed the saved one, and saved it again | 907585 | Beside live input, a file with repeated starts is compared with its whole intervals, as one with running totals is |
+
+Two of those seeds remain, and are in `tests/input_model_failures.tsv`. The model's checks are unchanged.
+
+- **808074: no rule can find its kind.** A lost batch had a router's messages up to 11:44, and its records up to 11:20. The operator withdrew 11:05 to 11:20,
+  resent up to 11:09, and gave `--until`. The model checks up to 10 minutes and one maximum age before the last *delivered* message, which only the lost batch had.
+  Had the router ended at 11:19, the cluster would have the same state, and `--until` would close the stream rightly. Refusing to close a link before
+  the last interval of its lost records would pass this seed, but not the same one with a resend up to 11:16.
+- **904317: a rule could, but is not built.** The active tap lacked a router from 10:31 to 11:16. The router rebooted meanwhile, and its first saved message has exactly
+  the expected number, 88. For the saved messages that is `RestartAtExpectedNumber`. The model does not count it as that, because the standby received
+  other numbers from 10:47 on. It marks their time, and then discards them. To mark 10:35 too, it would have to save their stream and number, as a range without numbers.
+  That would give a standby with its own numbering a false `overlap`, so it first needs to know whether both taps have one numbering.
 
 False marks:
 
@@ -56,6 +72,25 @@ False marks:
 | A repeated last delta was cold although it was saved, or another link's | 21 | It states its assumption without times, so that applies only to new records of the link in its message |
 | An overlapping file or piped run began a session that did not know of the repeated starts | among those, and 3 | It takes that from the session that has had its first message |
 | The first run of a stream joined the run after a restart, whose number was its next one, before the file between them arrived | 6 | A range that continues the numbers inside an early silence splits the run there |
+
+| cause | seeds | rule |
+|---|---|---|
+| A crashed command ended within messages without numbers. The resent range of those began minutes before that end, and so began a second run | 905946 | Only its later messages are new |
+| A file's first message repeated the last number of a later file, from after a restart, and was taken for its successor | 909850 | That of 906290 |
+| Repeated messages from after a restart continued the old numbers by chance, and were not subtracted | 806857, 902361 | With an address, an equal digest identifies a saved message |
+| The second file that began with one overlapping message did not inherit the repeated starts | 905642 | Any earlier session of that router shows them |
+| Beside running totals, the saved prefix of a file was not read, so a delta with another start was not found | 802248, 909623 | It is read if the exporter repeats starts |
+
+Three remain. In 909157, the run after a restart lacks its first messages, which have no numbers, in one order of the files. Its mark is then one interval longer.
+In 807417, a file that follows a crashed command learns of the repeated starts too late, and a saved delta is cold. 808249 is a piped run that repeats
+its predecessor and gets a tap's mark. None was traced further.
+
+Two seeds began to fail, because they lost a false mark. Declared seed 906876 had a chance join in both orders, and now has it in one. In undeclared seed 2613,
+a false `silence` had covered the bytes of another stream, which fails before its first record.
+
+Seeds 1,100,000 to 1,103,999 were run after these rules. Four fail, as they do without them: 1100523 depends on the order, and 1100631 and 1102924 are
+piped runs with a tap's mark. **1102043 has a wrong interval, and is not fixed.** A file has a reboot with the clock 400 days behind. The lagging runs are marked at their stated time,
+but the runs before and after them form one, so the reboot's true time has no mark.
 
 ## Undeclared seeds
 
@@ -91,7 +126,9 @@ Its routers are undeclared, and their datagrams are reordered. In no case is a s
 | 223 (`export_delay`) | check | The tap assumes an export delay of 720 s for an undeclared router. `EXPECTED_CAUSES` lacks that assumption |
 | 5037, 5159 (version 2) | check, probably | In 5037, the simulated watermark passes a router's last message between bursts, and the next burst lifts the `silence` mark. `check_promises` accepts only versions that add marks. The marks of the two versions were not compared. 5159 passes since the schedule changed |
 
-These seeds pass. The rule for `own-records` above removed their gaps, but seed 30364 still has one, which was not traced. The first attempt gave a late message inside such a step an empty range; that fixed nothing
+These seeds pass. The rule for `own-records` above removed their gaps. In seed 30364, that numbering was inferred for NetFlow v9, so the first message
+with records got a second range. That joined the run before a step of the clock, which then no longer ended at the step's number. Only IPFIX now has that numbering.
+The first attempt gave a late message inside such a step an empty range; that fixed nothing
 for certain, and two other seeds then had gaps. The checks now expect `export_delay`, a version that only lifts marks beside live input, and the counters of filled gaps in an interval with an expected mark.
 
 ## The premise about clocks
