@@ -453,6 +453,17 @@ def send_load(cluster, hour):
     cluster.wait_until(lambda: hour in cluster.get_hourly_bytes(), "the report", timeout=120)
 
 
+def wait_for_checkpoint_uploads(cluster, store):
+    """`status` shows only the uploads of the log. Those of the checkpoints have ended once 10 s add no blob."""
+    first_seen_at = {}
+
+    def is_idle():
+        blob_count = len(store.list_objects("*/blobs/*"))
+        return blob_count and time.monotonic() - first_seen_at.setdefault(blob_count, time.monotonic()) >= 10
+
+    cluster.wait_until(is_idle, "the uploads of the checkpoints", timeout=90)
+
+
 def get_store_status(cluster):
     return cluster.query_json("status")["replication"]["object_store"]
 
@@ -468,6 +479,7 @@ def test_time_that_the_store_has_stays_correctable_after_an_outage_fills_the_dis
     cluster.send_file("long.csv", encode_csv([long_flow]), "--until", hours[0])
     publish_hours(cluster, hours[:5], [hours[0], hours[1]])
     cluster.wait_until(lambda: get_store_status(cluster)["uploaded_until_ms"] >= hours[5] * 1000, "the uploads")
+    wait_for_checkpoint_uploads(cluster, store)
     store.start_outage()
     send_halves(cluster, [hours[0]], "b")
     cluster.wait_until(lambda: build_rows(hours[:1]).items() <= list_rows(cluster).items(), "the first correction")
