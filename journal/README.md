@@ -123,6 +123,8 @@ time. [The manual](../README.md#manual) describes today's.
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
 - [full-load](measurements/full-load.md): Proving the full load, and ten times it
 - [live-ipfix-after-runs-and-sorted-blocks](measurements/live-ipfix-after-runs-and-sorted-blocks.md): Live IPFIX after message runs, longer batches and sorted blocks
+- [live-ipfix-five-minutes](measurements/live-ipfix-five-minutes.md): Live IPFIX in runs of 300 s, with the socket guard
+- [live-ipfix-until-0.3.0](measurements/live-ipfix-until-0.3.0.md): Live IPFIX of 0.1.0 to 0.3.0, and nfcapd
 - [networks](measurements/networks.md): The cost of the remote AS, evidence and reverse link
 - [promise-audit](measurements/promise-audit.md): Promise audit
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
