@@ -25,6 +25,7 @@ test("a network leads to its links, and a pair of links to its directions", asyn
   await openPage("traffic?group_by=remote-as");
   assert.deepEqual(await readColumn("Totals", "Remote network"), ["AS64500 <b>Large</b>", "AS64501 Small"]);
   await clickLink("AS64500 <b>Large</b>");
+  assert.deepEqual(await readColumn("Totals", "Link"), ["transit", "peer"]);
   assert.deepEqual(await readColumn("Totals", "Bytes"), ["3,000,000,000", "100"]);
   await openPage("traffic?group_by=reverse-link");
   const pairs = ["transit, other half on peer", "transit, not split", "peer, other half on transit"];

@@ -224,7 +224,7 @@ fn time_that_is_not_uploaded_becomes_a_gap_only_after_a_nearly_full_disk_has_wai
     };
     assert_eq!(apply_commands(30, true), (get_close_ms(3), None));
     assert_eq!(apply_commands(3600, false), (get_close_ms(3), None));
-    assert_eq!(apply_commands(1, true).1, Some(get_close_ms(3)..get_close_ms(6)));
+    assert_eq!(apply_commands(1, true).1, Some(2 * HOUR_MS..get_close_ms(6)));
 }
 
 #[test]
