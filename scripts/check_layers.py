@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the crates' dependencies against the table under "Crates" in docs/architecture.md."""
+"""Checks the crates' dependencies against the table under "Crates" in docs/internals/architecture.md."""
 
 import re
 import sys
@@ -11,7 +11,7 @@ ROOT = Path(__file__).parent.parent
 
 
 def list_violations() -> Iterator[str]:
-    section = (ROOT / "docs/architecture.md").read_text().partition("## Crates")[2].partition("\n## ")[0]
+    section = (ROOT / "docs/internals/architecture.md").read_text().partition("## Crates")[2].partition("\n## ")[0]
     rows = [line.split("|")[1:3] for line in section.splitlines() if line.startswith("| `-")]
     row_indexes = {"splitpath": -1}
     pure_crates = set()
@@ -32,4 +32,6 @@ def list_violations() -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(f"docs/architecture.md, Crates: {violation}" for violation in list_violations()) or None)
+    sys.exit(
+        "\n".join(f"docs/internals/architecture.md, Crates: {violation}" for violation in list_violations()) or None
+    )

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scenarios of docs/corrections.md on local processes, checks their reports, and prints figures.
+"""Runs the scenarios of docs/operating/corrections.md on local processes, checks their reports, and prints figures.
 
 Options that this script does not know describe the trace, as for `splitpath generate`. Each node's resource use is
 sampled into DIRECTORY/samples.jsonl.

@@ -1,4 +1,4 @@
-# Alert rules for splitpath. docs/monitoring.md says what to do about each.
+# Alert rules for splitpath. docs/operating/monitoring.md says what to do about each.
 # Cluster metrics come from the current leader, so the rules drop the instance label.
 groups:
   - name: splitpath

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-MANUAL_PATH = Path(__file__).parents[2] / "docs" / "nfdump.md"
+MANUAL_PATH = Path(__file__).parents[2] / "docs/operating/nfdump.md"
 
 
 @pytest.mark.skipif(not shutil.which("nfdump"), reason="nfdump is not installed")

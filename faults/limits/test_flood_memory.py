@@ -1,4 +1,4 @@
-"""A flood of connections that never end keeps each node within its memory budget (docs/limits.md)."""
+"""A flood of connections that never end keeps each node within its memory budget (docs/reference/limits.md)."""
 
 import gzip
 import shutil

@@ -1,4 +1,5 @@
-"""Input that is saved in time is only in the spool's staging file, which must survive a crash (docs/exporters.md)."""
+"""Input that is saved in time is only in the spool's staging file, which must survive a crash
+(docs/operating/exporters.md)."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""`links apply` changes what running taps count, without a restart or a lost datagram (docs/links.md)."""
+"""`links apply` changes what running taps count, without a restart or a lost datagram (docs/operating/links.md)."""
 
 import re
 import signal

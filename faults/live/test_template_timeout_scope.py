@@ -1,4 +1,5 @@
-"""A delta without a predecessor covers the active timeout of its own template (LIVE-22, docs/exporters.md)."""
+"""A delta without a predecessor covers the active timeout of its own template (LIVE-22,
+docs/operating/exporters.md)."""
 
 import pytest
 

@@ -140,7 +140,7 @@ def wait_for_backup(cluster: Cluster) -> None:
 
 
 def restore_from_store(cluster: Cluster, *options: str) -> None:
-    """Follows docs/object-storage.md, after all nodes were destroyed."""
+    """Follows docs/operating/object-storage.md, after all nodes were destroyed."""
     cluster.run_confirmed("restore", "--config", "cluster/node-1.toml", *options)
     for index in range(1, cluster.node_count + 1):
         cluster.start_node(index)

@@ -1,4 +1,4 @@
-"""The dashboard's exports hold what the page shows, at the same versions (docs/dashboard.md)."""
+"""The dashboard's exports hold what the page shows, at the same versions (docs/operating/dashboard.md)."""
 
 import json
 

@@ -1,4 +1,5 @@
-"""`force-quorum` continues only from voters, and reuses no number, also during an upgrade (docs/membership.md)."""
+"""`force-quorum` continues only from voters, and reuses no number, also during an upgrade
+(docs/operating/membership.md)."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""A cluster keeps or regains its leader when nodes are moved by the procedure of docs/membership.md."""
+"""A cluster keeps or regains its leader when nodes are moved by the procedure of docs/operating/membership.md."""
 
 import re
 import time

@@ -1,4 +1,4 @@
-"""Revocations survive a restore (docs/security.md), also those that 0.3.0 committed."""
+"""Revocations survive a restore (docs/operating/security.md), also those that 0.3.0 committed."""
 
 import os
 

@@ -30,7 +30,9 @@ def prepare_service(unit, root):
 
 
 def apply_documented_ownership(directory):
-    command = re.search(r"^chown .*/etc/splitpath.*", (REPOSITORY / "docs/operations.md").read_text(), re.MULTILINE)[0]
+    command = re.search(
+        r"^chown .*/etc/splitpath.*", (REPOSITORY / "docs/operating/operations.md").read_text(), re.MULTILINE
+    )[0]
     command = command.replace("/etc/splitpath", ".")
     command = re.sub(r"splitpath(-node)?", lambda name: str(USER_IDS[name[0]]), command)
     subprocess.run(["sh", "-c", command], cwd=directory, check=True)

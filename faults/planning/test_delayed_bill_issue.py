@@ -1,4 +1,5 @@
-"""A command takes effect "never after it has succeeded" (docs/guarantees.md), also if it had nothing to store."""
+"""A command takes effect "never after it has succeeded" (docs/reference/guarantees.md), also if it had nothing to
+store."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""`dispute` reads the peer's samples, or refuses the file (docs/planning.md, "Disputes")."""
+"""`dispute` reads the peer's samples, or refuses the file (docs/operating/planning.md, "Disputes")."""
 
 import json
 

@@ -1,4 +1,5 @@
-"""A recovery proceeds only with the operator's input, and each refusal names the next step (docs/operations.md)."""
+"""A recovery proceeds only with the operator's input, and each refusal names the next step
+(docs/operating/operations.md)."""
 
 import signal
 import time

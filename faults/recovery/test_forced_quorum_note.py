@@ -1,4 +1,5 @@
-"""A forced quorum is recorded once, and not as a restore. Numbers continue from the Unix time (docs/membership.md)."""
+"""A forced quorum is recorded once, and not as a restore. Numbers continue from the Unix time
+(docs/operating/membership.md)."""
 
 import time
 

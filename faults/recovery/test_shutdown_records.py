@@ -1,4 +1,4 @@
-"""Other voters confirm the disk of a voter after SIGTERM (docs/membership.md), but never an old copy."""
+"""Other voters confirm the disk of a voter after SIGTERM (docs/operating/membership.md), but never an old copy."""
 
 import os
 import shutil

@@ -1,4 +1,5 @@
-"""Two other nodes have a copy of each audit entry, from which a new disk restores the log (docs/security.md)."""
+"""Two other nodes have a copy of each audit entry, from which a new disk restores the log
+(docs/operating/security.md)."""
 
 import json
 import shutil

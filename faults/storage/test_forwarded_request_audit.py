@@ -1,4 +1,5 @@
-"""The audit log has an administrator's commands, whichever route they take to the leader (docs/security.md)."""
+"""The audit log has an administrator's commands, whichever route they take to the leader
+(docs/operating/security.md)."""
 
 import pytest
 

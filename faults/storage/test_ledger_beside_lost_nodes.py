@@ -1,4 +1,4 @@
-"""T5: a tap continues while two nodes are down that hold none of its batches (docs/guarantees.md)."""
+"""T5: a tap continues while two nodes are down that hold none of its batches (docs/reference/guarantees.md)."""
 
 import signal
 

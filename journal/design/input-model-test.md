@@ -8,7 +8,7 @@ coverage function claims that a measured interval is exact for any delivery, so 
 
 ## Design
 
-Simulated routers meter packets and encode IPFIX and NetFlow v9. The truth is the sum of the packets. [docs/testing.md](../../docs/testing.md#input-model)
+Simulated routers meter packets and encode IPFIX and NetFlow v9. The truth is the sum of the packets. [docs/internals/testing.md](../../docs/internals/testing.md#input-model)
 lists the faults and the checks.
 
 | level | time per seed | 10,000 seeds | result |

@@ -28,7 +28,7 @@ the refusal of a file that has at least half of a sent file, lacks the rest, and
 | **pages in blobs, listed in Raft; all digests of small and recent files, samples of the rest** | at most 48 pages of 2 MiB |
 
 Finding one repeated record in a file of any size needs space for each record, so large and old files are sampled, and
-`docs/input.md` states what that misses. The design proposed the smallest digests per interval. Because the new file is
+`docs/reference/input.md` states what that misses. The design proposed the smallest digests per interval. Because the new file is
 checked in full, the sample need not be consistent between files, and one digest per run of consecutive records is
 cheaper (no heap) and finds every contiguous overlap of two runs. A fixed stride would see only one direction of a file
 in which requests and replies alternate.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`full-load.md` left the save latency unexplained, and most of the report delay with late records. `docs/performance.md` has the results of the
+`full-load.md` left the save latency unexplained, and most of the report delay with late records. `docs/reference/performance.md` has the results of the
 runs below, which were all exact. They used `scripts/measure_cluster.py`: taps log the steps of each save, and a separate process on each host times a
 timer, a 64 KiB `fdatasync` and a TCP round trip that only the kernels handle.
 

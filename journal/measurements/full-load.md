@@ -3,7 +3,7 @@
 ## Problem
 
 Short local runs looked fine. The targets are for an hour on 24 small machines with a failure, and for ten times that load.
-`docs/performance.md` has the final figures. This entry has the runs before them, and what each one found. All that
+`docs/reference/performance.md` has the final figures. This entry has the runs before them, and what each one found. All that
 finished were exact.
 
 ## 1.5M flows/s on 24 machines of 2 cores
@@ -101,7 +101,7 @@ Next, in this order:
 ## 0.3.0 at `a2a6178`
 
 `overload.md` has the cause of the elections above. The save p99 of 897 ms came from `bench`, which gave its last late records one send
-time. `docs/performance.md` has the new results. All runs shared one network of 643 virtual machines, which delays the first packet
+time. `docs/reference/performance.md` has the new results. All runs shared one network of 643 virtual machines, which delays the first packet
 between two that have been silent for half a minute. The times are seconds at the hour's close, for the median and the slowest owner.
 
 | machines | flows/s | fetch | completing the preview | commit | summed after | published after |

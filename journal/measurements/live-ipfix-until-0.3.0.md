@@ -4,7 +4,7 @@ Release builds on 32 otherwise idle vCPUs of an AMD EPYC (Zen 3), with 0.3.0 at 
 
 Two senders export 125,000 flows/s over UDP for five minutes, across an hour's close. 0.3.0 and 0.1.0 run alternately on the same
 traffic, and 0.2.0 and nfcapd receive each export beside them. Each release has 2 taps and 2 nodes, and Debian's nfcapd 1.7.1 only writes
-the records to files. The three [exporter styles](../../docs/generator.md#exporter-styles) run side by side. The senders' CPU is not counted.
+the records to files. The three [exporter styles](../../docs/reference/generator.md#exporter-styles) run side by side. The senders' CPU is not counted.
 
 ```sh
 python3 scripts/measure_live.py --nodes 2 --collector splitpath --collector OTHER_RELEASE --collector nfcapd -- \

@@ -305,7 +305,7 @@ live flows than the runs in real time.
 | Counters are exact at any size | Probe bytes make each hour exceed 2^64. In run 2, `traffic` summed to the reports' total | held |
 | The same `tap` command resumes after a crash, also on another machine, and repeats nothing | 60 to 120 commands killed per run. In runs 1, 3 and 4, the file tap of the destroyed machine repeated all its commands | held |
 | A second process under a tap's name stops the first; a watched directory, a spool and an old copy of it repeat nothing | Local: a campus trace through these inputs, with kills and eight competing processes, against its known report | held |
-| Arrival order, node count and faults never change a flow. Corrections and `rules reclassify` give what a first pass would | Local, 130 seeds, 21 of them on `e353cb0`: dense random records at every timeout and boundary, out of order, with kills and old or empty disks, against an independent single-process implementation of [rules.md](../../docs/rules.md) | held |
+| Arrival order, node count and faults never change a flow. Corrections and `rules reclassify` give what a first pass would | Local, 130 seeds, 21 of them on `e353cb0`: dense random records at every timeout and boundary, out of order, with kills and old or empty disks, against an independent single-process implementation of [rules.md](../../docs/reference/rules.md) | held |
 | Past retention, late bytes are still counted | The same with a retention of 1 to 300 ms. Totals and tap counters only | held |
 | A file that was sent is not sent again | Copies, extended copies and compressed copies | **violated**, see 1 to 3 |
 | A version states its reason; `status` shows how long a watermark has stood | Read from the runs | **wrong**, see 5 and 6 |

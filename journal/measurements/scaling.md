@@ -3,7 +3,7 @@
 ## Problem
 
 With 240 nodes and taps, CPU per flow should stay within 1.5 times that with 24, and the report should follow within
-10 s. The first run on one machine cost 4.7 times as much. `docs/performance.md` has the current figures.
+10 s. The first run on one machine cost 4.7 times as much. `docs/reference/performance.md` has the current figures.
 
 ## Measurements
 

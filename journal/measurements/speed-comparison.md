@@ -1,6 +1,6 @@
 # Speed against earlier releases, Flink and nfcapd
 
-[docs/performance.md](../../docs/performance.md) has the methods. This entry has every run, in order.
+[docs/reference/performance.md](../../docs/reference/performance.md) has the methods. This entry has every run, in order.
 
 ## 0.3.0 (`f6d663c`) against 0.2.0 (`437620a`) and 0.1.0 (`a523f5e`)
 

@@ -1,4 +1,4 @@
-//! Liveness, readiness and Prometheus metrics. `docs/monitoring.md` lists them.
+//! Liveness, readiness and Prometheus metrics. `docs/operating/monitoring.md` lists them.
 
 use crate::HttpState;
 use crate::error::ApiError;

@@ -1,4 +1,4 @@
-//! The segment log, slice index and blob files of one node. `docs/storage.md` specifies the formats.
+//! The segment log, slice index and blob files of one node. `docs/internals/storage.md` specifies the formats.
 //!
 //! All streams share one log, and so share each `fdatasync`. Memory holds the index of the active segment and a
 //! summary of each sealed segment; the indexes of sealed segments stay on disk.

@@ -1,4 +1,4 @@
-//! Names and encrypts what a cluster keeps in an object store. `docs/object-storage.md` specifies the layout.
+//! Names and encrypts what a cluster keeps in an object store. `docs/operating/object-storage.md` specifies the layout.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 

@@ -1,4 +1,5 @@
-//! Lets one type have the binary encodings of several cluster versions. See "Changing a format" in docs/storage.md.
+//! Lets one type have the binary encodings of several cluster versions. See "Changing a format" in
+//! docs/internals/storage.md.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;

@@ -1,4 +1,4 @@
-//! A fixed set of seeds for the model test of input. `docs/testing.md` describes longer runs.
+//! A fixed set of seeds for the model test of input. `docs/internals/testing.md` describes longer runs.
 
 use splitpath_proof::Rule;
 use splitpath_simulator::{InputModel, InputSelection, SimulationOutcome};

@@ -1,4 +1,4 @@
-//! A fixed set of seeds. `docs/testing.md` describes longer runs.
+//! A fixed set of seeds. `docs/internals/testing.md` describes longer runs.
 
 use splitpath_simulator::{FIRST_MOVE_SEED, FIRST_STORE_SEED, run_seed};
 use std::collections::BTreeSet;

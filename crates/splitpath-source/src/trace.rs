@@ -1,4 +1,5 @@
-//! The binary trace: validated, normalised records in their original order. docs/input.md specifies the format.
+//! The binary trace: validated, normalised records in their original order. docs/reference/input.md specifies the
+//! format.
 
 use crate::scan_output::ScanOutput;
 use crate::sink::RecordSink;

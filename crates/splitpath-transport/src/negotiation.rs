@@ -38,6 +38,6 @@ pub fn create_mismatch_error() -> anyhow::Error {
     let versions = Vec::from_iter(SUPPORTED_CLUSTER_VERSIONS);
     anyhow::anyhow!(
         "the node runs an incompatible release, which supports none of this program's cluster versions {versions:?}; \
-         see docs/upgrade.md"
+         see docs/operating/upgrade.md"
     )
 }

@@ -2,7 +2,7 @@
 
 **Found by.** The model tester of operations.
 
-**Symptom.** Statements and bills had mode 0644, and the directory of `convert` 0755. docs/security.md promises 0600 and 0700.
+**Symptom.** Statements and bills had mode 0644, and the directory of `convert` 0755. docs/operating/security.md promises 0600 and 0700.
 
 **Cause.** Both were created with the default mode.
 

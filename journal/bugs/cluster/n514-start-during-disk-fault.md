@@ -5,6 +5,6 @@
 - **Cause.** It had exited, and the script has no supervisor. In six runs, with failing writes or reads under `storage/` or the
   whole directory, the node exited at once with the path and the error. The injected ENOSPC also fails `fsync` of a directory and
   the opening of an existing file, unlike a full file system that overwrites in place.
-- **Fix.** None. docs/guarantees.md lists that exit for copy-on-write file systems, and requires a supervisor.
+- **Fix.** None. docs/reference/guarantees.md lists that exit for copy-on-write file systems, and requires a supervisor.
 - **Cost.** None.
 - **Test.** `test_nodes_start_on_full_disks` uses file systems that are really full.

@@ -1,4 +1,5 @@
-//! Fails when a stored or wire encoding changes without a new version. See "Changing a format" in docs/storage.md.
+//! Fails when a stored or wire encoding changes without a new version. See "Changing a format" in
+//! docs/internals/storage.md.
 
 mod definitions;
 mod encodings;

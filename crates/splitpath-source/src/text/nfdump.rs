@@ -52,8 +52,8 @@ const PROTOCOL_NUMBERS: &[(&str, &str)] = &[
 /// Any valid time. `RowTimes` has the real ones.
 const PLACEHOLDER_TIME: &[u8] = b"1000000000";
 const LOSSY_HEADER_WARNING: &str = "the CSV header lacks outBytes or event, so replies are missing or a firewall's teardowns \
-    count twice if the exporter sends those; use nfdump -o json or the CSV format in docs/nfdump.md, or else declare \
-    is_one_way with `splitpath exporters set`";
+    count twice if the exporter sends those; use nfdump -o json or the CSV format in docs/operating/nfdump.md, \
+    or else declare is_one_way with `splitpath exporters set`";
 /// Values of `event_id`.
 const CREATED_EVENT: u64 = 1;
 const DELETED_EVENT: u64 = 2;

@@ -337,7 +337,7 @@ fn all_bills_are_issued_at_once_and_an_adjustment_exports_its_own_lines() {
     assert_eq!(outcome["warnings"].as_array().unwrap().len(), 2);
 }
 
-/// The example of docs/planning.md.
+/// The example of docs/operating/planning.md.
 #[test]
 fn documented_bill_has_a_commit_two_tiers_and_a_changed_billing_day() {
     let cluster = PlanningCluster::start();

@@ -10,7 +10,7 @@ use splitpath_record::time::{HOUR_MS, align_down, format_time};
 use std::fs;
 use std::process::Command;
 
-const MANUAL: &str = include_str!("../../../../docs/exporters.md");
+const MANUAL: &str = include_str!("../../../../docs/operating/exporters.md");
 const MANUAL_ADDRESS: &str = "127.0.0.1:4739";
 
 /// Returns the text of the probes' recipe between `prefix` and the next `suffix`.
