@@ -45,7 +45,7 @@ def get_close_time(hour: int) -> int:
 
 
 def split_records(records: Iterable[TapRecord]) -> set[TapRecord]:
-    """Returns the pieces of `records`, cut at the interval boundaries (contract 2)."""
+    """Returns the pieces of `records`, cut at the interval boundaries."""
     return {entry._replace(record=piece) for entry in records for piece in oracle.split_at_intervals(entry.record)}
 
 
@@ -76,7 +76,7 @@ class ClusterModel:
                 )
 
     def save_records(self, records: Iterable[TapRecord]) -> None:
-        """Pieces that are already saved count once (contract 9). Different records must have distinct pieces."""
+        """Pieces that are already saved count once. Different records must have distinct pieces."""
         pieces = split_records(records)
         with self.lock:
             for tap, _, record in pieces - self.saved_pieces:

@@ -161,7 +161,7 @@ def reclassify_random_periods(driver: DifferentialDriver, random: Random, period
 
 
 def test_corrections_match_oracle(cluster: Cluster, seed: int, has_faults: bool) -> None:
-    """Contract 3, 5 and 9: after late files, withdrawals, resends and rule changes, results equal the oracle's."""
+    """After late files, withdrawals, resends and rule changes, results equal the oracle's."""
     check_random_corrections(cluster, Random(f"corrections {seed} {has_faults}"), has_faults, {})
 
 
@@ -258,7 +258,7 @@ def count_packets_by_tap(schedule: Schedule, hour: int) -> Counter[str]:
 
 
 def test_first_version_has_records_saved_before_hour_close(cluster: Cluster, seed: int, has_faults: bool) -> None:
-    """Contract 5: a late record is counted and joined in version 1 if it is saved before its hour closes.
+    """A late record is counted and joined in version 1 if it is saved before its hour closes.
 
     At the close of the first hour, input stops until version 1 is published, so its rows must equal the oracle's.
     At the close of the second, late records keep arriving, so only the packet counts of version 1 are determined.

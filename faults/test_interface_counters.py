@@ -1,4 +1,4 @@
-"""Flows are checked against the routers' interface counters (contract section 12)."""
+"""Flows are checked against the routers' interface counters."""
 
 import re
 import shutil

@@ -1,4 +1,4 @@
-"""`records move` gives the results of a cluster that got the records on the other link (contract section 15)."""
+"""`records move` gives the results of a cluster that got the records on the other link."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Provisional traffic and the alarms of a link (contract section 13)."""
+"""Provisional traffic and the alarms of a link."""
 
 import json
 import re
@@ -50,7 +50,7 @@ def fetch_text(address, path):
 
 
 def divide_bytes(start, end, byte_count):
-    """Returns the bytes by the start of their minute, by the rule of contract section 2."""
+    """Returns the bytes by the start of their minute, rounded like the cut at interval boundaries."""
     minutes = range(start - start % 60, max(end, start + 1), 60)
     counted = [0, *(byte_count * (minute - start) // (end - start) for minute in minutes[1:]), byte_count]
     return {minute: counted[index + 1] - counted[index] for index, minute in enumerate(minutes)}

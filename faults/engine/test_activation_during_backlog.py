@@ -1,4 +1,4 @@
-"""An hour that is published without the watermark of an added or restored tap has a note (CORE-5, CORR-8)."""
+"""An hour that is published without the watermark of an added or restored tap has a note."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""`corrections cancel` does not take a healthy, idle tap for one that is stopped (CORR-7)."""
+"""`corrections cancel` does not take a healthy, idle tap for one that is stopped."""
 
 import time
 

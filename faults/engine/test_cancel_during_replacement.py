@@ -1,4 +1,4 @@
-"""No record counts twice if a live tap receives it again while `corrections cancel` runs (CORR-7, FAULT-1).
+"""No record counts twice if a live tap receives it again while `corrections cancel` runs.
 
 The withdrawn records are those of a file, so their live copies must count once even if they follow the cancellation.
 """

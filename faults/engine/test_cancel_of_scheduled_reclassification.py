@@ -1,4 +1,4 @@
-"""`corrections cancel` undoes every reclassification that is not published yet, as it says (CORR-7)."""
+"""`corrections cancel` undoes every reclassification that is not published yet, as it says."""
 
 import pytest
 

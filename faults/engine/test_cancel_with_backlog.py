@@ -1,4 +1,4 @@
-"""`corrections cancel` waits for a live tap's backlog, and holds the correction meanwhile (CORR-7)."""
+"""`corrections cancel` waits for a live tap's backlog, and holds the correction meanwhile."""
 
 import subprocess
 import time

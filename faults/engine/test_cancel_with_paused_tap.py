@@ -1,4 +1,4 @@
-"""The pause of a live tap for `corrections cancel` stops no saving, and no record counts twice (CORR-7, FAULT-4)."""
+"""The pause of a live tap for `corrections cancel` stops no saving, and no record counts twice."""
 
 import signal
 import subprocess

@@ -1,4 +1,4 @@
-"""No record counts twice after `corrections cancel`, also if a live tap has not saved its replacement yet (CORR-7)."""
+"""No record counts twice after `corrections cancel`, also if a live tap has not saved its replacement yet."""
 
 import time
 

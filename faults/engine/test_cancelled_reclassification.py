@@ -1,4 +1,4 @@
-"""`corrections cancel` undoes the reclassifications that it names, and no other rule change (CORR-7)."""
+"""`corrections cancel` undoes the reclassifications that it names, and no other rule change."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""`taps restore` ends a retirement, also before the end that was scheduled for it (CORR-8)."""
+"""`taps restore` ends a retirement, also before the end that was scheduled for it."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An hour that keeps a label from withdrawn records of the previous hour has a note (CORR-2, CORR-11)."""
+"""An hour that keeps a label from withdrawn records of the previous hour has a note."""
 
 import pytest
 

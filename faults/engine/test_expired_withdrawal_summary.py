@@ -1,4 +1,4 @@
-"""Past retention, a withdrawal states the bytes that it removes, pending late records included (CORR-9)."""
+"""Past retention, a withdrawal states the bytes that it removes, pending late records included."""
 
 import pytest
 

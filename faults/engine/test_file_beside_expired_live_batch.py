@@ -1,4 +1,4 @@
-"""N740: past retention, a file's copy of records that a live tap is saving counts once, or is marked (FILE-18)."""
+"""N740: past retention, a file's copy of records that a live tap is saving counts once, or is marked."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A change of leader does not restart the classification lag (CORR-15). Belongs in engine/."""
+"""A change of leader does not restart the classification lag. Belongs in engine/."""
 
 import subprocess
 import time

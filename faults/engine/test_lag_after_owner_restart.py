@@ -1,4 +1,4 @@
-"""The restart of an owner during a backlog does not double the delay of the report (CORR-15, FAULT-16)."""
+"""The restart of an owner during a backlog does not double the delay of the report."""
 
 import time
 

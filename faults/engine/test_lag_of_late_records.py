@@ -1,4 +1,4 @@
-"""Shedding also bounds the delay of a report that waits for late records (CORR-15, CORE-7)."""
+"""Shedding also bounds the delay of a report that waits for late records."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A correction of many hours is published, whatever the size of their headers (LIM-1, CORR-1, CORR-2)."""
+"""A correction of many hours is published, whatever the size of their headers."""
 
 import pytest
 

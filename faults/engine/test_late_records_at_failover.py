@@ -1,4 +1,4 @@
-"""A failover starts no correction of late records that keep arriving (CORR-5)."""
+"""A failover starts no correction of late records that keep arriving."""
 
 import os
 import signal

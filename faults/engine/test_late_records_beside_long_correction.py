@@ -1,4 +1,4 @@
-"""Late records are counted at once, before classification work that nothing waits for (CORR-4, CORR-15)."""
+"""Late records are counted at once, before classification work that nothing waits for."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""A scheduled retirement stays in force after an earlier retirement and restoration of its tap (CORR-8)."""
+"""A scheduled retirement stays in force after an earlier retirement and restoration of its tap."""
 
 import pytest
 

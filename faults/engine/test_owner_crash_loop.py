@@ -1,4 +1,4 @@
-"""The partitions of a node that fails repeatedly move to the others (FAULT-2, FAULT-3)."""
+"""The partitions of a node that fails repeatedly move to the others."""
 
 import time
 

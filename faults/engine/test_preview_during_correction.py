@@ -1,4 +1,4 @@
-"""The preview of a withdrawal shows the saved bytes, also while a correction past retention is published (CORR-9)."""
+"""The preview of a withdrawal shows the saved bytes, also while a correction past retention is published."""
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor

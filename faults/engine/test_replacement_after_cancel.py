@@ -1,4 +1,4 @@
-"""Live records count once if their replacement arrives after the cancellation of their withdrawal (CORR-7)."""
+"""Live records count once if their replacement arrives after the cancellation of their withdrawal."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""After a withdrawal that includes the retention floor, the file of that time is accepted (CORR-10, FILE-18)."""
+"""After a withdrawal that includes the retention floor, the file of that time is accepted."""
 
 from datetime import datetime
 

@@ -1,4 +1,4 @@
-"""Before `finish-upgrade`, a file also replaces a withdrawn hour with the retention floor (CORR-10, FILE-18)."""
+"""Before `finish-upgrade`, a file also replaces a withdrawn hour with the retention floor."""
 
 import pytest
 

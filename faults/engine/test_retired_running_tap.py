@@ -1,4 +1,4 @@
-"""Records that a retired tap still receives are counted (CORR-8)."""
+"""Records that a retired tap still receives are counted."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The restoration of shed labels does not stop saving (CORR-15, FAULT-4)."""
+"""The restoration of shed labels does not stop saving."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A cluster that an input has stopped under 0.3.0 continues after the upgrade, with nothing lost (LIM-1, CORR-17)."""
+"""A cluster that an input has stopped under 0.3.0 continues after the upgrade, with nothing lost."""
 
 import os
 import time
@@ -67,7 +67,7 @@ def test_saving_continues_after_future_records(cluster: Cluster) -> None:
             send_interval(cluster, file_count, NINE_FUTURE_STARTS.get(file_count))
     full_log_bytes = get_log_bytes(cluster)
     upgrade_nodes(cluster, current_binary)
-    # The owners store a checkpoint after 45 to 90 s (CORR-18).
+    # The owners store a checkpoint after 45 to 90 s.
     cluster.wait_until(lambda: get_log_bytes(cluster) < full_log_bytes / 2, "the deletion of the log", timeout=120)
     for index in range(file_count, file_count + 50):
         send_interval(cluster, index, None)

@@ -1,4 +1,4 @@
-"""Withdrawals whose time has left retention do not count towards the limit of 1,000 (LIM-8, CORR-9)."""
+"""Withdrawals whose time has left retention do not count towards the limit of 1,000."""
 
 import threading
 

@@ -1,4 +1,4 @@
-"""`records withdraw` states the bytes that it takes back, also in the interval of the retention floor (CORR-9)."""
+"""`records withdraw` states the bytes that it takes back, also in the interval of the retention floor."""
 
 import time
 

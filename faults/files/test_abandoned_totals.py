@@ -1,4 +1,4 @@
-"""K61: running totals never count twice after a file whose command was killed and not repeated (FILE-19)."""
+"""K61: running totals never count twice after a file whose command was killed and not repeated."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A link that is added to a tap of IPFIX files gets the sampling rate that the tap knows (LIVE-25, COV-1)."""
+"""A link that is added to a tap of IPFIX files gets the sampling rate that the tap knows."""
 
 import pytest
 

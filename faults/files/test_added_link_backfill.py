@@ -1,4 +1,4 @@
-"""An added link scales each earlier file with the sampling rate of that file's time (LIVE-25, COV-1)."""
+"""An added link scales each earlier file with the sampling rate of that file's time."""
 
 from collections import Counter
 

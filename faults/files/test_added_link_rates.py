@@ -1,4 +1,4 @@
-"""An added link scales each file with the sampling rate of that file's time, also after a backfill (LIVE-25, COV-1)."""
+"""An added link scales each file with the sampling rate of that file's time, also after a backfill."""
 
 from collections import Counter
 

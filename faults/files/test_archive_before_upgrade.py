@@ -1,4 +1,4 @@
-"""An archive that the operator made in sent/ under 0.3.0 delivers nothing after the upgrade (LIVE-13, CORR-10)."""
+"""An archive that the operator made in sent/ under 0.3.0 delivers nothing after the upgrade."""
 
 import gzip
 import os

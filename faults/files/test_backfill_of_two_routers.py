@@ -1,4 +1,4 @@
-"""Files that repeat the live input of two routers with two meters count once, or are refused (FILE-11, COV-3)."""
+"""Files that repeat the live input of two routers with two meters count once, or are refused."""
 
 import pytest
 

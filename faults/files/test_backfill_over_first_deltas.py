@@ -1,4 +1,4 @@
-"""N737: a backfill does not repeat the deltas that a live tap has saved without their predecessors (FILE-11)."""
+"""N737: a backfill does not repeat the deltas that a live tap has saved without their predecessors."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Compressing the files in sent/ delivers nothing (LIVE-13, CORR-10)."""
+"""Compressing the files in sent/ delivers nothing."""
 
 import os
 import subprocess

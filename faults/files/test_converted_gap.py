@@ -1,4 +1,4 @@
-"""`convert` fails for a series with a missing file, or its traces have the bytes of the files (FILE-27, LIVE-25)."""
+"""`convert` fails for a series with a missing file, or its traces have the bytes of the files."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""`convert` accepts the consecutive files of one exporter (FILE-27)."""
+"""`convert` accepts the consecutive files of one exporter."""
 
 import pytest
 

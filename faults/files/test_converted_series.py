@@ -1,4 +1,4 @@
-"""The traces of a series of IPFIX files give the result of those files, or `convert` fails (FILE-27, LIVE-25)."""
+"""The traces of a series of IPFIX files give the result of those files, or `convert` fails."""
 
 import pytest
 

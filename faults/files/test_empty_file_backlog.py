@@ -1,4 +1,4 @@
-"""An nfdump file of length 0 marks its interval, and an empty marker file does not (COV-10)."""
+"""An nfdump file of length 0 marks its interval, and an empty marker file does not."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A watched nfdump file of length 0 leaves a mark, whatever the names of its series are (COV-9)."""
+"""A watched nfdump file of length 0 leaves a mark, whatever the names of its series are."""
 
 import pytest
 

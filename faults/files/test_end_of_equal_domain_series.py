@@ -1,4 +1,4 @@
-"""The end of one of two series with equal domain ids is marked, also if files overlap (COV-10, COV-11)."""
+"""The end of one of two series with equal domain ids is marked, also if files overlap."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The IPFIX files of two routers with one domain id are two series of sequence numbers (COV-6, COV-10, COV-11)."""
+"""The IPFIX files of two routers with one domain id are two series of sequence numbers."""
 
 import pytest
 

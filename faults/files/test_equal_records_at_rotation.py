@@ -1,4 +1,4 @@
-"""Sequence numbers decide whether equal records at a file rotation are distinct (FILE-11, FILE-14, FILE-20)."""
+"""Sequence numbers decide whether equal records at a file rotation are distinct."""
 
 import time
 

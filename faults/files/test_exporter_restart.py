@@ -1,4 +1,4 @@
-"""An exporter's restart between two IPFIX files marks the time of its silence (COV-7)."""
+"""An exporter's restart between two IPFIX files marks the time of its silence."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A file is compared with earlier live input, also before a restarted live tap has saved a batch (FILE-11, FILE-16)."""
+"""A file is compared with earlier live input, also before a restarted live tap has saved a batch."""
 
 import time
 

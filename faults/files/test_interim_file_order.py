@@ -1,4 +1,4 @@
-"""Files with interim records count once and in their own intervals, however they are cut and ordered (FILE-11)."""
+"""Files with interim records count once and in their own intervals, however they are cut and ordered."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""Late, resent and converted interim records in large files, with other mappings, and in milliseconds (FILE-19)."""
+"""Late, resent and converted interim records in large files, with other mappings, and in milliseconds."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The equal rows of one file all count, also if a live tap interrupts its command (FILE-14, FILE-15, FILE-20)."""
+"""The equal rows of one file all count, also if a live tap interrupts its command."""
 
 import pytest
 

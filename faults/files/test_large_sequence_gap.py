@@ -1,4 +1,4 @@
-"""Missing IPFIX files mark the intervals at both ends of their gap, however many records they had (COV-10)."""
+"""Missing IPFIX files mark the intervals at both ends of their gap, however many records they had."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N782: a late IPFIX file with repeated starts is exact or marked if a later flow has reused the key (COV-7)."""
+"""N782: a late IPFIX file with repeated starts is exact or marked if a later flow has reused the key."""
 
 import pytest
 

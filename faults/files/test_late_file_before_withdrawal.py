@@ -1,4 +1,4 @@
-"""A missing file lifts its mark when its series is sent again after a withdrawal of other intervals (COV-6, COV-9)."""
+"""A missing file lifts its mark when its series is sent again after a withdrawal of other intervals."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A late file of ordinary deltas lifts its mark, also if two concurrent flows have one key and start (COV-6)."""
+"""A late file of ordinary deltas lifts its mark, also if two concurrent flows have one key and start."""
 
 import pytest
 

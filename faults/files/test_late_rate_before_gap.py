@@ -1,4 +1,4 @@
-"""A late IPFIX file's sampling rate scales or marks the later files, also across a missing one (LIVE-25)."""
+"""A late IPFIX file's sampling rate scales or marks the later files, also across a missing one."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""IPFIX files in any order leave no mark on intervals whose records are all counted (COV-10)."""
+"""IPFIX files in any order leave no mark on intervals whose records are all counted."""
 
 import pytest
 

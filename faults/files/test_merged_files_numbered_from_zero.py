@@ -1,4 +1,4 @@
-"""A concatenation of sent IPFIX files that are each numbered from 0 adds no mark (FILE-14, COV-6)."""
+"""A concatenation of sent IPFIX files that are each numbered from 0 adds no mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An interval that lacks a rotated file of nfdump is not measured (COV-6, COV-7, LIVE-18)."""
+"""An interval that lacks a rotated file of nfdump is not measured."""
 
 from collections.abc import Iterable
 from datetime import UTC, datetime

@@ -1,4 +1,4 @@
-"""An IPFIX file without its templates marks all intervals that its records can have (COV-10)."""
+"""An IPFIX file without its templates marks all intervals that its records can have."""
 
 import pytest
 

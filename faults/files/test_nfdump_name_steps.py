@@ -1,4 +1,4 @@
-"""Irregular steps in the names of a complete series of nfdump files leave no mark (COV-1, COV-7)."""
+"""Irregular steps in the names of a complete series of nfdump files leave no mark."""
 
 from datetime import datetime, timedelta
 

@@ -1,4 +1,4 @@
-"""An overlapping file with times in seconds is accepted if a periodic flow has a record at second 0 (FILE-14)."""
+"""An overlapping file with times in seconds is accepted if a periodic flow has a record at second 0."""
 
 import pytest
 

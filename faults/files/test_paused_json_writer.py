@@ -1,4 +1,4 @@
-"""A JSON file whose writer pauses leaves no mark once it is complete (LIVE-13, COV-9)."""
+"""A JSON file whose writer pauses leaves no mark once it is complete."""
 
 import time
 

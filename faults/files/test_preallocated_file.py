@@ -1,4 +1,4 @@
-"""A watched file whose writer sets its length first leaves no mark once it is complete (LIVE-13, COV-9)."""
+"""A watched file whose writer sets its length first leaves no mark once it is complete."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Late and resent files get the rates that another domain has announced (LIVE-25, COV-10, FILE-11)."""
+"""Late and resent files get the rates that another domain has announced."""
 
 from collections import Counter
 

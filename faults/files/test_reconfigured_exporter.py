@@ -1,4 +1,4 @@
-"""A file is decoded with the template and the meter of its own time, refused or marked (CORR-10, COV-3, COV-10)."""
+"""A file is decoded with the template and the meter of its own time, refused or marked."""
 
 import pytest
 

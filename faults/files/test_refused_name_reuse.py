@@ -1,4 +1,4 @@
-"""The mark of a refused file is lifted when that file is deleted (COV-10)."""
+"""The mark of a refused file is lifted when that file is deleted."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The files of two routers with repeated starts restore a withdrawn interval if all are sent again (FILE-14)."""
+"""The files of two routers with repeated starts restore a withdrawn interval if all are sent again."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Running totals of two meters add no mark if a file delivers them again (FILE-14, COV-6)."""
+"""Running totals of two meters add no mark if a file delivers them again."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Alternating files of two routers restore a withdrawn interval, also without distinct domain ids (FILE-14)."""
+"""Alternating files of two routers restore a withdrawn interval, also without distinct domain ids."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Two concurrent running totals of one 5-tuple are restored if all files are sent again (FILE-14, LIVE-21)."""
+"""Two concurrent running totals of one 5-tuple are restored if all files are sent again."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A withdrawn IPFIX file is scaled when it is sent again after the earlier file with its rate (LIVE-25, FILE-11)."""
+"""A withdrawn IPFIX file is scaled when it is sent again after the earlier file with its rate."""
 
 import pytest
 

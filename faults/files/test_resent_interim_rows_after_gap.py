@@ -1,4 +1,4 @@
-"""N699: after a withdrawal, interim rows that are all sent in order count in their own intervals (CORR-11)."""
+"""N699: after a withdrawal, interim rows that are all sent in order count in their own intervals."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A series with repeated starts and a missing file is exact or marked after it is sent again (FILE-14, COV-7)."""
+"""A series with repeated starts and a missing file is exact or marked after it is sent again."""
 
 import pytest
 

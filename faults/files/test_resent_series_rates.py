@@ -1,4 +1,4 @@
-"""N697: after a withdrawal, IPFIX files that are all sent in order get their own sampling rates (CORR-11, CORE-2)."""
+"""N697: after a withdrawal, IPFIX files that are all sent in order get their own sampling rates."""
 
 import pytest
 

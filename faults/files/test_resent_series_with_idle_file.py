@@ -1,4 +1,4 @@
-"""A complete IPFIX series that is sent again has no gap at a file without flow records (COV-6, COV-14)."""
+"""A complete IPFIX series that is sent again has no gap at a file without flow records."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N698: after a withdrawal of everything, a complete series with running totals is accepted (CORR-10, OPS-17)."""
+"""N698: after a withdrawal of everything, a complete series with running totals is accepted."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Files that are sent again get the boot time that an earlier file of their series has announced (FILE-14, LIVE-19)."""
+"""Files that are sent again get the boot time that an earlier file of their series has announced."""
 
 import pytest
 

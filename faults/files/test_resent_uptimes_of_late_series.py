@@ -1,4 +1,4 @@
-"""Files that were dated by their export count once in a merged copy, after their boot time has arrived (FILE-11)."""
+"""Files that were dated by their export count once in a merged copy, after their boot time has arrived."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A file that begins at sequence number 0 marks no interval whose messages have all arrived (COV-6, COV-7)."""
+"""A file that begins at sequence number 0 marks no interval whose messages have all arrived."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The silence before an exporter's restart is marked, also if the first message after it is lost (COV-7)."""
+"""The silence before an exporter's restart is marked, also if the first message after it is lost."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The last file can be sent again with `--retired-exporter`, whatever its records depend on (COV-11, FILE-11)."""
+"""The last file can be sent again with `--retired-exporter`, whatever its records depend on."""
 
 import pytest
 

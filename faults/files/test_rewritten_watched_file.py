@@ -1,4 +1,4 @@
-"""The rows that a writer puts into its open file are sent, although that file was moved to sent/ (LIVE-13)."""
+"""The rows that a writer puts into its open file are sent, although that file was moved to sent/."""
 
 import pytest
 

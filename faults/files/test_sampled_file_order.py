@@ -1,4 +1,4 @@
-"""An IPFIX file without options is scaled by the rate of its own time, refused or marked (LIVE-25, FILE-19, COV-10)."""
+"""An IPFIX file without options is scaled by the rate of its own time, refused or marked."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Complete series of two routers with one domain id have no mark when their sequence numbers cross (COV-6)."""
+"""Complete series of two routers with one domain id have no mark when their sequence numbers cross."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The file series of two routers with one domain id are marked exactly if a file is missing (COV-6, COV-10)."""
+"""The file series of two routers with one domain id are marked exactly if a file is missing."""
 
 import pytest
 

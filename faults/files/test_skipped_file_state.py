@@ -1,4 +1,4 @@
-"""A command that continues after a refused file counts the next files correctly (FILE-11, FILE-18, LIVE-21)."""
+"""A command that continues after a refused file counts the next files correctly."""
 
 import pytest
 

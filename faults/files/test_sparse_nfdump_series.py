@@ -1,4 +1,4 @@
-"""A complete series of nfdump's files has no mark, even if an exporter has few rows per file (COV-6, LIVE-18)."""
+"""A complete series of nfdump's files has no mark, even if an exporter has few rows per file."""
 
 from datetime import UTC, datetime
 

@@ -1,4 +1,4 @@
-"""After a wrong option is corrected, later input does not use the exporter state of the wrong one (CORR-10)."""
+"""After a wrong option is corrected, later input does not use the exporter state of the wrong one."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Running totals are counted exactly while the disks have room for their state (CORE-2, COV-9)."""
+"""Running totals are counted exactly while the disks have room for their state."""
 
 import re
 import struct

@@ -1,4 +1,4 @@
-"""A missing file of nfdump is marked, whatever the rows beside another missing file are (COV-7)."""
+"""A missing file of nfdump is marked, whatever the rows beside another missing file are."""
 
 import pytest
 

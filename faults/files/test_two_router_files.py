@@ -1,4 +1,4 @@
-"""The IPFIX files of two routers of one link keep their own sampling rates (LIVE-24, FILE-13, CORE-8)."""
+"""The IPFIX files of two routers of one link keep their own sampling rates."""
 
 import pytest
 

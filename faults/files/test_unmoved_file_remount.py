@@ -1,4 +1,4 @@
-"""A start before the watched file system is mounted undoes no withdrawal (CORR-9)."""
+"""A start before the watched file system is mounted undoes no withdrawal."""
 
 import subprocess
 

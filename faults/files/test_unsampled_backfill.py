@@ -1,4 +1,4 @@
-"""A file from before its exporter began to sample gets no later sampling rate (LIVE-25, FILE-11)."""
+"""A file from before its exporter began to sample gets no later sampling rate."""
 
 import pytest
 

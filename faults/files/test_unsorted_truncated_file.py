@@ -1,4 +1,4 @@
-"""Rows may be in any order, so the lost end of a watched file can precede its readable rows (FILE-1, COV-7, COV-10)."""
+"""Rows may be in any order, so the lost end of a watched file can precede its readable rows."""
 
 import pytest
 

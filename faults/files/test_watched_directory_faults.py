@@ -1,4 +1,4 @@
-"""A fault of the watched file system lifts no mark and undoes no withdrawal (COV-10, CORR-9)."""
+"""A fault of the watched file system lifts no mark and undoes no withdrawal."""
 
 import ctypes
 import subprocess

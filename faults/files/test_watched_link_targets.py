@@ -1,4 +1,4 @@
-"""N780, N781: a symbolic link with a final name to a complete file is sent, or its time is marked (LIVE-13)."""
+"""N780, N781: a symbolic link with a final name to a complete file is sent, or its time is marked."""
 
 import pytest
 

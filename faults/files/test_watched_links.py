@@ -1,4 +1,4 @@
-"""A watched file reaches sent/ only after each of its links has saved it, or its intervals are marked (COV-7)."""
+"""A watched file reaches sent/ only after each of its links has saved it, or its intervals are marked."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An interval that lacks records of a watched file is not complete (COV-7, COV-10, LIVE-13).
+"""An interval that lacks records of a watched file is not complete.
 
 Two routers share a link, and each writes one file per hour. The tap has the default --max-delay, because it marks that
 much time before an unreadable file's modification.

@@ -1,4 +1,4 @@
-"""A file in a subdirectory of a watched directory is counted, or its time is marked (LIVE-13, COV-10)."""
+"""A file in a subdirectory of a watched directory is counted, or its time is marked."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Symbolic links in a watched directory cause no false mark, no unmarked loss and no resending (LIVE-13, LIVE-14)."""
+"""Symbolic links in a watched directory cause no false mark, no unmarked loss and no resending."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""A watching tap reads symbolic links to files, and reports the files of subdirectories (LIVE-13, COV-10)."""
+"""A watching tap reads symbolic links to files, and reports the files of subdirectories."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""N696: after a withdrawal, a complete series of IPFIX files leaves no mark, however many were missing (COV-7)."""
+"""N696: after a withdrawal, a complete series of IPFIX files leaves no mark, however many were missing."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Two short records with one start make no estimates of an exporter's exact long records (LIVE-22)."""
+"""Two short records with one start make no estimates of an exporter's exact long records."""
 
 import pytest
 

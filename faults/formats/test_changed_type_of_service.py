@@ -1,4 +1,4 @@
-"""Interim deltas of nfdump continue their flow although its type of service changes (LIVE-18)."""
+"""Interim deltas of nfdump continue their flow although its type of service changes."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Complete nfdump files of deltas that are sent in order leave no mark (COV-6)."""
+"""Complete nfdump files of deltas that are sent in order leave no mark."""
 
 import pytest
 

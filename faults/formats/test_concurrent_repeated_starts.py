@@ -1,4 +1,4 @@
-"""Concurrent flows of one 5-tuple keep their own predecessors if the exporter repeats starts (LIVE-22)."""
+"""Concurrent flows of one 5-tuple keep their own predecessors if the exporter repeats starts."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Running totals whose times nfdump has shifted by up to 1 s count once, without a mark (LIVE-18, COV-6)."""
+"""Running totals whose times nfdump has shifted by up to 1 s count once, without a mark."""
 
 from datetime import UTC, datetime
 

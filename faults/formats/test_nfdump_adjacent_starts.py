@@ -1,4 +1,4 @@
-"""Two overlapping flows of one key that start in adjacent seconds keep their times and bytes (LIVE-18, CORE-11)."""
+"""Two overlapping flows of one key that start in adjacent seconds keep their times and bytes."""
 
 import pytest
 

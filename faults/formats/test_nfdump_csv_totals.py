@@ -1,4 +1,4 @@
-"""A running total of NetFlow v9 counts once through nfdump's CSV, whose times are whole seconds (LIVE-18, LIVE-21)."""
+"""A running total of NetFlow v9 counts once through nfdump's CSV, whose times are whole seconds."""
 
 import pytest
 

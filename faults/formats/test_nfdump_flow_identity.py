@@ -1,4 +1,4 @@
-"""nfdump's rows keep copies and running totals apart as the direct route does (LIVE-18, LIVE-21, COV-3).
+"""nfdump's rows keep copies and running totals apart as the direct route does.
 
 The rows have the fields that nfcapd and nfdump 1.7.1 gave for the messages of `control`.
 """

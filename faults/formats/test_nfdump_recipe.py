@@ -1,4 +1,4 @@
-"""The manual's command delivers no output for a damaged file of nfcapd, so that the tap marks it as missing (COV-7)."""
+"""The manual's command delivers no output for a damaged file of nfcapd, so that the tap marks it as missing."""
 
 import re
 import shutil

@@ -1,4 +1,4 @@
-"""A silent observation domain marks its link through nfdump too (COV-11, LIVE-18)."""
+"""A silent observation domain marks its link through nfdump too."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Records have the same times through nfdump as directly (LIVE-18). The rows are those that nfdump 1.7.1 printed."""
+"""Records have the same times through nfdump as directly. The rows are those that nfdump 1.7.1 printed."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Unscaled rows of nfdump mark only their own link, and do so in any order of the files (COV-6, LIVE-25)."""
+"""Unscaled rows of nfdump mark only their own link, and do so in any order of the files."""
 
 import pytest
 

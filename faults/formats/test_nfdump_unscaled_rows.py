@@ -1,4 +1,4 @@
-"""Rows that nfcapd has left unscaled after its restart are marked, and those of unsampled meters are not (LIVE-25)."""
+"""Rows that nfcapd has left unscaled after its restart are marked, and those of unsampled meters are not."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Through nfdump, an untagged side does not get the other side's VLAN without a mark (LIVE-18, COV-1)."""
+"""Through nfdump, an untagged side does not get the other side's VLAN without a mark."""
 
 import pytest
 

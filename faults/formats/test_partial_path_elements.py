@@ -1,4 +1,4 @@
-"""Optional elements remove no forwarded bytes from a link without a mark (LIVE-23, COV-1)."""
+"""Optional elements remove no forwarded bytes from a link without a mark."""
 
 import pytest
 

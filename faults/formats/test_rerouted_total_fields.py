@@ -1,4 +1,4 @@
-"""A rerouted running total is marked also if other fields change with its ingress interface (LIVE-21)."""
+"""A rerouted running total is marked also if other fields change with its ingress interface."""
 
 import pytest
 

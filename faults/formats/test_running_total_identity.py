@@ -1,4 +1,4 @@
-"""A running total counts as its increase over the same flow's previous record (LIVE-21)."""
+"""A running total counts as its increase over the same flow's previous record."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""Distinct connections of one two-way meter all count, also if the first two resemble each other (COV-3)."""
+"""Distinct connections of one two-way meter all count, also if the first two resemble each other."""
 
 import pytest
 

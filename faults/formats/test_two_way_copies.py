@@ -1,4 +1,4 @@
-"""The reply half of a two-way record is no copy of other connections' requests (COV-1, COV-3, LIVE-18)."""
+"""The reply half of a two-way record is no copy of other connections' requests."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""From 64 members on, a tap still compares its input with saved batches on any node (FILE-11, FILE-20, MEMB-13)."""
+"""From 64 members on, a tap still compares its input with saved batches on any node."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The cluster's clock is the median of five nodes, so two wrong clocks do not move it (FILE-25, FAULT-14)."""
+"""The cluster's clock is the median of five nodes, so two wrong clocks do not move it."""
 
 import time
 

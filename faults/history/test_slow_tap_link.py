@@ -1,4 +1,4 @@
-"""A slow network between a tap and its nodes costs only time (FAULT-1, FAULT-6)."""
+"""A slow network between a tap and its nodes costs only time."""
 
 import json
 import subprocess

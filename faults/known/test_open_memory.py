@@ -1,4 +1,4 @@
-"""K37: the input of one key and slice is not divided, so it can exceed the memory budget (LIM-1)."""
+"""K37: the input of one key and slice is not divided, so it can exceed the memory budget."""
 
 import gzip
 

@@ -1,4 +1,4 @@
-"""N94: a node with a small disk budget stays near it while the other nodes have space (STOR-8, STOR-9)."""
+"""N94: a node with a small disk budget stays near it while the other nodes have space."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""The audit log has one entry for each administrative action (SEC-10)."""
+"""The audit log has one entry for each administrative action."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,4 @@
-"""What a tap's credential reads (SEC-4), and the status and body of HTTP errors (HTTP-4)."""
+"""What a tap's credential reads, and the status and body of HTTP errors."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""The cache of revocations never keeps a tap or command from working (docs/operating/security.md, SEC-6)."""
+"""The cache of revocations never keeps a tap or command from working (docs/operating/security.md)."""
 
 import pytest
 

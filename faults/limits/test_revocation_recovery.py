@@ -1,4 +1,4 @@
-"""Revocations return to a cluster state that has lost them (SEC-6)."""
+"""Revocations return to a cluster state that has lost them."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N695: a node refuses a memory budget with which it cannot work, or raises an alarm (FAULT-1, OPS-6)."""
+"""N695: a node refuses a memory budget with which it cannot work, or raises an alarm."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A link whose mapping names no exporter stays complete if the standby has another source address (STBY-4, COV-6)."""
+"""A link whose mapping names no exporter stays complete if the standby has another source address."""
 
 import pytest
 

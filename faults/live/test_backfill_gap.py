@@ -1,4 +1,4 @@
-"""Messages that are missing between a backfilled file and the later input leave a mark (COV-7, LIVE-26)."""
+"""Messages that are missing between a backfilled file and the later input leave a mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A complete backfill leaves no gap if the exporter's sequence numbers include a message's own records (COV-6)."""
+"""A complete backfill leaves no gap if the exporter's sequence numbers include a message's own records."""
 
 import pytest
 

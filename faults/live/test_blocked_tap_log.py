@@ -1,4 +1,4 @@
-"""A live tap keeps saving while its log is not read (FAULT-1, LIVE-3)."""
+"""A live tap keeps saving while its log is not read."""
 
 import fcntl
 import os

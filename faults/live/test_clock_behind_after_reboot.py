@@ -1,4 +1,4 @@
-"""A rebooted router whose clock is set late leaves no measured interval that lacks traffic (COV-7)."""
+"""A rebooted router whose clock is set late leaves no measured interval that lacks traffic."""
 
 import pytest
 

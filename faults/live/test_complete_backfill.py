@@ -1,4 +1,4 @@
-"""A backfill that reaches the first live message leaves no mark (COV-6, COV-7)."""
+"""A backfill that reaches the first live message leaves no mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Piped runs that lack no row leave no mark (COV-6, COV-9)."""
+"""Piped runs that lack no row leave no mark."""
 
 import json
 import time

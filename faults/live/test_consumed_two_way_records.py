@@ -1,4 +1,4 @@
-"""The router's replies leave by the link, although it consumes the requests (COV-1, COV-2, LIVE-23)."""
+"""The router's replies leave by the link, although it consumes the requests."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Ingress and egress copies count once, or are marked, if the two meters describe the path differently (COV-3)."""
+"""Ingress and egress copies count once, or are marked, if the two meters describe the path differently."""
 
 import pytest
 

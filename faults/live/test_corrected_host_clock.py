@@ -1,4 +1,4 @@
-"""A takeover loses nothing if the clocks of both hosts agree, whatever they showed earlier (STBY-2, LIVE-10)."""
+"""A takeover loses nothing if the clocks of both hosts agree, whatever they showed earlier."""
 
 import signal
 
@@ -42,7 +42,7 @@ def check_takeover(cluster, active, standby):
     cluster.wait_until(lambda: cluster.get_tap_status()["standby_count"] == 1, "a standby")
     sender, messages = cluster.open_sender(), encode_messages(Exporter(), fields=[PADDING_FIELD])
     send_datagrams(sender, messages[:80], active, standby, rate=DATAGRAMS_PER_SECOND)
-    # The active tap is 4 s behind at its failure, which STBY-4 allows.
+    # The active tap is 4 s behind at its failure, which a takeover tolerates.
     send_datagrams(sender, messages[80:120], standby, rate=DATAGRAMS_PER_SECOND)
     active.stop_process(signal.SIGKILL)
     send_datagrams(sender, messages[120:], standby, rate=DATAGRAMS_PER_SECOND)
@@ -73,7 +73,7 @@ def test_takeover_is_exact_after_active_clock_is_corrected(cluster, clock_offset
 
 @pytest.mark.parametrize("clock_offset", [0, 8 * HOUR], ids=["control", "active-was-ahead"])
 def test_exporter_of_standby_alone_is_marked_after_clock_is_corrected(cluster, clock_offset):
-    """One of the link's two routers reaches only the standby (STBY-7)."""
+    """One of the link's two routers reaches only the standby."""
     active = start_with_corrected_clock(cluster, clock_offset)
     standby = start_standby(cluster, 1, 0)
     cluster.wait_until(lambda: cluster.get_tap_status()["standby_count"] == 1, "a standby")

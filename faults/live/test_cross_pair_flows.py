@@ -1,4 +1,4 @@
-"""Copies in reverse halves count once, and distinct packets of one flow key cause no mark (COV-3, COV-6)."""
+"""Copies in reverse halves count once, and distinct packets of one flow key cause no mark."""
 
 import pytest
 

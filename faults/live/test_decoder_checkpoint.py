@@ -1,4 +1,4 @@
-"""Application names and running totals continue through repeated takeovers and restarts (STBY-2, STBY-5)."""
+"""Application names and running totals continue through repeated takeovers and restarts."""
 
 import shutil
 import signal

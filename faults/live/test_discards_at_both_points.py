@@ -1,4 +1,4 @@
-"""Distinct packets that a router discards on ingress and on egress all count, or leave a mark (COV-3, COV-6)."""
+"""Distinct packets that a router discards on ingress and on egress all count, or leave a mark."""
 
 import pytest
 

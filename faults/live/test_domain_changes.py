@@ -1,4 +1,4 @@
-"""A change of an export's address or domain id leaves no measured interval with wrong bytes (COV-6, COV-7, COV-13)."""
+"""A change of an export's address or domain id leaves no measured interval with wrong bytes."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Two domains that have always named one interface index differently cause no mark (COV-9, COV-13)."""
+"""Two domains that have always named one interface index differently cause no mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A tap sends the input of a spool whose file `identity` has lost its content (LIVE-8)."""
+"""A tap sends the input of a spool whose file `identity` has lost its content."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A sampling rate that the exporter no longer announces is not applied without a mark (LIVE-24, LIVE-25)."""
+"""A sampling rate that the exporter no longer announces is not applied without a mark."""
 
 import struct
 from collections import Counter

@@ -1,4 +1,4 @@
-"""Two meters that both see all bytes count them once, without a mark (COV-3, COV-6)."""
+"""Two meters that both see all bytes count them once, without a mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Two short records with one start do not move the ordinary deltas after a change of input (FILE-20, LIVE-21)."""
+"""Two short records with one start do not move the ordinary deltas after a change of input."""
 
 import time
 

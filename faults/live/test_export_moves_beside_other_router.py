@@ -1,4 +1,4 @@
-"""The mark of a reconfigured export does not depend on other routers with its domain id (COV-6, COV-7)."""
+"""The mark of a reconfigured export does not depend on other routers with its domain id."""
 
 import pytest
 

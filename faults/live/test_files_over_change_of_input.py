@@ -1,4 +1,4 @@
-"""Files that repeat both sides of a change between files and a socket count once (FILE-11, FILE-14)."""
+"""Files that repeat both sides of a change between files and a socket count once."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A file that has all messages of a live tap's downtime lifts the mark of that gap (COV-9)."""
+"""A file that has all messages of a live tap's downtime lifts the mark of that gap."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A firewall's teardown adds only what its updates lack, whichever run has counted those (LIVE-20, FILE-20, STBY-6)."""
+"""A firewall's teardown adds only what its updates lack, whichever run has counted those."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""One lost datagram does not mark the teardowns of connections that have all of their updates (COV-6)."""
+"""One lost datagram does not mark the teardowns of connections that have all of their updates."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Interim deltas that repeat their flow's start keep their times across runs of a tap (LIVE-22, FILE-20)."""
+"""Interim deltas that repeat their flow's start keep their times across runs of a tap."""
 
 import pytest
 

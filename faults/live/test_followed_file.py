@@ -1,4 +1,4 @@
-"""A restart of `tail -F FILE | splitpath tap --stdin` loses no row without a mark (LIVE-5, COV-7)."""
+"""A restart of `tail -F FILE | splitpath tap --stdin` loses no row without a mark."""
 
 import json
 import signal

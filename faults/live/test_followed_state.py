@@ -1,4 +1,4 @@
-"""State that a tap follows, inherits or copies changes no result of healthy input (STBY-2, STBY-4, STBY-5, COV-3)."""
+"""State that a tap follows, inherits or copies changes no result of healthy input."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""A standby's copies fill the active tap's sequence gaps, and count once (contract section 10)."""
+"""A standby's copies fill the active tap's sequence gaps, and count once."""
 
 import signal
 import time

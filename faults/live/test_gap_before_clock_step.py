@@ -1,4 +1,4 @@
-"""A sequence gap marks the records that were lost before a step of the exporter's clock (COV-7)."""
+"""A sequence gap marks the records that were lost before a step of the exporter's clock."""
 
 import pytest
 

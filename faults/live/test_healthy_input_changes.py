@@ -1,4 +1,4 @@
-"""A change of the kind of input is no silence of a router that keeps exporting (COV-6, COV-11)."""
+"""A change of the kind of input is no silence of a router that keeps exporting."""
 
 import pytest
 

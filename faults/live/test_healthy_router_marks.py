@@ -1,4 +1,4 @@
-"""A router whose export lacks nothing of a link leaves that link complete (COV-2, COV-3, COV-6)."""
+"""A router whose export lacks nothing of a link leaves that link complete."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A 32-bit running total that wraps and still grows is not reported as exact (LIVE-21)."""
+"""A 32-bit running total that wraps and still grows is not reported as exact."""
 
 import pytest
 

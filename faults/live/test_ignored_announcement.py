@@ -1,4 +1,4 @@
-"""`--field ignore=34` ends a sampling rate that the tap has already learned (LIVE-23, LIVE-25, COV-5)."""
+"""`--field ignore=34` ends a sampling rate that the tap has already learned."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""`--field ignore=34` ends a learned rate, also if the options template has a new id (LIVE-23, LIVE-25)."""
+"""`--field ignore=34` ends a learned rate, also if the options template has a new id."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""A silent domain or a renamed interface keeps marking a link on every kind of input (COV-11, COV-13, LIVE-1)."""
+"""A silent domain or a renamed interface keeps marking a link on every kind of input."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An exporter's options continue when a link changes between IPFIX files and a socket (LIVE-24, COV-7, COV-9)."""
+"""An exporter's options continue when a link changes between IPFIX files and a socket."""
 
 from collections import Counter
 

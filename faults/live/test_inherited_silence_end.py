@@ -1,4 +1,4 @@
-"""A silence that has ended marks no interval of the link's next kind of input (COV-6, COV-11)."""
+"""A silence that has ended marks no interval of the link's next kind of input."""
 
 import pytest
 

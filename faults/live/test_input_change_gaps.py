@@ -1,4 +1,4 @@
-"""Input that is missing between two runs of a tap marks all of its intervals (COV-7, COV-10, LIVE-26)."""
+"""Input that is missing between two runs of a tap marks all of its intervals."""
 
 import pytest
 

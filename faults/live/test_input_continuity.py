@@ -1,4 +1,4 @@
-"""Input that spans two files, sessions or runs counts exactly, or is marked (FILE-9, FILE-14, LIVE-25, COV-7)."""
+"""Input that spans two files, sessions or runs counts exactly, or is marked."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""The first interim record after a gap leaves no measured interval with too few bytes (COV-7, LIVE-21)."""
+"""The first interim record after a gap leaves no measured interval with too few bytes."""
 
 import pytest
 

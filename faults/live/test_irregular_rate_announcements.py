@@ -1,4 +1,4 @@
-"""A sampling rate that is repeated by a packet count, not by a timer, does not outlast its use (COV-6, LIVE-18)."""
+"""A sampling rate that is repeated by a packet count, not by a timer, does not outlast its use."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Complete files of an ingress and an egress meter count once, and without a mark, in any order (COV-3, COV-9)."""
+"""Complete files of an ingress and an egress meter count once, and without a mark, in any order."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A standby that starts late repeats nothing that the failed tap has spooled (STBY-2)."""
+"""A standby that starts late repeats nothing that the failed tap has spooled."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""An interval without a mark has exact bytes, and one that lacks nothing has no mark (COV-3, COV-6, COV-9, LIVE-21)."""
+"""An interval without a mark has exact bytes, and one that lacks nothing has no mark."""
 
 import signal
 from collections import Counter

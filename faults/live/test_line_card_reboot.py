@@ -1,4 +1,4 @@
-"""A line card gets its router's sampling rate after a reboot, or its intervals are partial (LIVE-24, LIVE-25)."""
+"""A line card gets its router's sampling rate after a reboot, or its intervals are partial."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The bytes of lost firewall updates do not appear in a later, measured interval (COV-7, LIVE-20)."""
+"""The bytes of lost firewall updates do not appear in a later, measured interval."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A router that `--interface` names stays on its link, or is marked, if it gets another address (STBY-4, COV-11)."""
+"""A router that `--interface` names stays on its link, or is marked, if it gets another address."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Opposite two-way meters behind NAT count once, also if only their short flows have equal records (COV-3)."""
+"""Opposite two-way meters behind NAT count once, also if only their short flows have equal records."""
 
 import pytest
 

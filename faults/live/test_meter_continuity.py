@@ -1,4 +1,4 @@
-"""The state of the copy filter survives a takeover and a change of the source address (COV-3, STBY-5, STBY-6)."""
+"""The state of the copy filter survives a takeover and a change of the source address."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""IPFIX on a connection that begins within a message is lost input, and shows in `status` (COV-7, MON-6)."""
+"""IPFIX on a connection that begins within a message is lost input, and shows in `status`."""
 
 from contextlib import suppress
 

@@ -1,4 +1,4 @@
-"""Two-way records of two meters with opposite orientation count once, or leave a mark (COV-3)."""
+"""Two-way records of two meters with opposite orientation count once, or leave a mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Input that is no flow export is no loss, even from an allowed host (COV-6)."""
+"""Input that is no flow export is no loss, even from an allowed host."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Bytes are never reported as exact if their sampling rate was announced only later (LIVE-25)."""
+"""Bytes are never reported as exact if their sampling rate was announced only later."""
 
 import pytest
 

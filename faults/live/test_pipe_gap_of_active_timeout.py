@@ -1,4 +1,4 @@
-"""Rows that are missing after a failed piped run leave a mark, also if a long record spans the gap (COV-9)."""
+"""Rows that are missing after a failed piped run leave a mark, also if a long record spans the gap."""
 
 import pytest
 

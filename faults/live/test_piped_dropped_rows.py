@@ -1,4 +1,4 @@
-"""Packets that the router has dropped are never outbound, on any route (COV-2, LIVE-18)."""
+"""Packets that the router has dropped are never outbound, on any route."""
 
 import pytest
 

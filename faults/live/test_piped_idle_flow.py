@@ -1,4 +1,4 @@
-"""A piped run continues the flows of the previous run, whichever row comes first (LIVE-21, LIVE-22)."""
+"""A piped run continues the flows of the previous run, whichever row comes first."""
 
 import pytest
 

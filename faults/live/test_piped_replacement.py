@@ -1,4 +1,4 @@
-"""Piped running totals that replace withdrawn ones count, or their intervals are marked (CORR-10, LIVE-21)."""
+"""Piped running totals that replace withdrawn ones count, or their intervals are marked."""
 
 import pytest
 

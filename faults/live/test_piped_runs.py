@@ -1,4 +1,4 @@
-"""Successive runs of a --stdin tap count each byte once, and in its interval (LIVE-2, LIVE-3, LIVE-21, CORR-10)."""
+"""Successive runs of a --stdin tap count each byte once, and in its interval."""
 
 import contextlib
 import subprocess

@@ -1,4 +1,4 @@
-"""Piping withdrawn nfdump rows in again restores their bytes, or the tap refuses them (CORR-10, FILE-20)."""
+"""Piping withdrawn nfdump rows in again restores their bytes, or the tap refuses them."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,4 +1,4 @@
-"""Records that were counted at a presumed rate are marked once another rate is announced (LIVE-25, COV-7).
+"""Records that were counted at a presumed rate are marked once another rate is announced.
 
 All sampled bytes are estimates, so only a partial mark tells these intervals from those with the right rate.
 """

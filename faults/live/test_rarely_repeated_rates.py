@@ -1,4 +1,4 @@
-"""A sampling rate that is unchanged applies until its next announcement (LIVE-24, LIVE-25, COV-9)."""
+"""A sampling rate that is unchanged applies until its next announcement."""
 
 import os
 

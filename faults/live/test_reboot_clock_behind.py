@@ -1,4 +1,4 @@
-"""A router that reboots with its clock behind is no second process that has fallen silent (COV-6, COV-11)."""
+"""A router that reboots with its clock behind is no second process that has fallen silent."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An interval without a mark has exact bytes after idle time, a change of meter or a withdrawal (COV-3, CORR-10)."""
+"""An interval without a mark has exact bytes after idle time, a change of meter or a withdrawal."""
 
 import signal
 

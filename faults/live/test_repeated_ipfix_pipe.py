@@ -1,4 +1,4 @@
-"""The previous run's IPFIX counts once if it is piped in again (FILE-20)."""
+"""The previous run's IPFIX counts once if it is piped in again."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""Interim deltas with repeated starts keep their intervals between files and live input (FILE-20, LIVE-21)."""
+"""Interim deltas with repeated starts keep their intervals between files and live input."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Interim deltas with repeated starts keep their intervals on a standby that has missed messages (STBY-2, STBY-5)."""
+"""Interim deltas with repeated starts keep their intervals on a standby that has missed messages."""
 
 import time
 

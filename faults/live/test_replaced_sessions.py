@@ -1,4 +1,4 @@
-"""Sessions that their exporter has left do not keep new ones out (LIVE-16, LIVE-26)."""
+"""Sessions that their exporter has left do not keep new ones out."""
 
 import socket
 

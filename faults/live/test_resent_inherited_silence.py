@@ -1,4 +1,4 @@
-"""A file that is withdrawn and sent again keeps the marks of a silence that began on live input (COV-11, COV-14)."""
+"""A file that is withdrawn and sent again keeps the marks of a silence that began on live input."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Maintenance of a router leaves no measured interval that lacks traffic (COV-6, COV-7, COV-13)."""
+"""Maintenance of a router leaves no measured interval that lacks traffic."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A change of the sampling rate scales the later records, or their intervals are partial (LIVE-24, COV-7)."""
+"""A change of the sampling rate scales the later records, or their intervals are partial."""
 
 import time
 

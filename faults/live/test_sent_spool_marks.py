@@ -1,4 +1,4 @@
-"""The mark for a spool's unsaved input is lifted once that input is saved (COV-9)."""
+"""The mark for a spool's unsaved input is lifted once that input is saved."""
 
 import signal
 import time

@@ -1,5 +1,5 @@
 """A router's two destinations are two transport sessions, each with its own sequence numbers and template ids
-(RFC 7011 sections 3.1 and 3.4.1). A takeover then affects only the intervals around it (STBY-6)."""
+(RFC 7011 sections 3.1 and 3.4.1). A takeover then affects only the intervals around it."""
 
 import time
 

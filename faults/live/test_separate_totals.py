@@ -1,4 +1,4 @@
-"""The running totals of distinct routers, flows and links are not subtracted from each other (LIVE-21, FILE-27)."""
+"""The running totals of distinct routers, flows and links are not subtracted from each other."""
 
 import pytest
 

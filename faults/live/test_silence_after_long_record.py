@@ -1,4 +1,4 @@
-"""One long record does not extend the marks of a line card's failure over exact hours (COV-6, COV-13)."""
+"""One long record does not extend the marks of a line card's failure over exact hours."""
 
 import pytest
 

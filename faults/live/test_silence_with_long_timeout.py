@@ -1,4 +1,4 @@
-"""The marks of a silent domain reach as far back as its unexported flows (COV-7)."""
+"""The marks of a silent domain reach as far back as its unexported flows."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The marks of a silent domain cover its unexported flows, also with an active timeout over an hour (COV-7)."""
+"""The marks of a silent domain cover its unexported flows, also with an active timeout over an hour."""
 
 import pytest
 

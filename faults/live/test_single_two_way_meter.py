@@ -1,4 +1,4 @@
-"""Distinct connections that one two-way meter reports once cause no mark (COV-3, COV-6)."""
+"""Distinct connections that one two-way meter reports once cause no mark."""
 
 import random
 

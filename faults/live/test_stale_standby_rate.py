@@ -1,4 +1,4 @@
-"""A standby that has missed an announcement continues with the saved, newer one (STBY-4, STBY-5, STBY-6)."""
+"""A standby that has missed an announcement continues with the saved, newer one."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""An exporter that reaches only the standby makes its intervals partial (STBY-4, STBY-7)."""
+"""An exporter that reaches only the standby makes its intervals partial."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A takeover keeps a template or sampling rate that is newer than the saved one (STBY-4, STBY-5, STBY-6)."""
+"""A takeover keeps a template or sampling rate that is newer than the saved one."""
 
 import time
 from collections import Counter

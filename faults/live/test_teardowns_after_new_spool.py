@@ -1,4 +1,4 @@
-"""After a move to a new spool, the teardown of a connection that has begun since then counts in full (LIVE-20)."""
+"""After a move to a new spool, the teardown of a connection that has begun since then counts in full."""
 
 import time
 

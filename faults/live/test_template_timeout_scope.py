@@ -1,5 +1,4 @@
-"""A delta without a predecessor covers the active timeout of its own template (LIVE-22,
-docs/operating/exporters.md)."""
+"""A delta without a predecessor covers the active timeout of its own template (docs/operating/exporters.md)."""
 
 import pytest
 

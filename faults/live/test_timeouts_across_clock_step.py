@@ -1,4 +1,4 @@
-"""A step of the tap's clock to the right time neither suspends nor shortens its timeouts (LIVE-9, LIVE-10, COV-7)."""
+"""A step of the tap's clock to the right time neither suspends nor shortens its timeouts."""
 
 import pytest
 

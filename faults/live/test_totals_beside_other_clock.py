@@ -1,4 +1,4 @@
-"""After a move to a new spool, the totals of flows that have begun since then count in full (LIVE-21)."""
+"""After a move to a new spool, the totals of flows that have begun since then count in full."""
 
 import pytest
 

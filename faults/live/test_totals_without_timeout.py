@@ -1,4 +1,4 @@
-"""Two flows of one key keep their own running totals if the exporter announces no active timeout (LIVE-21)."""
+"""Two flows of one key keep their own running totals if the exporter announces no active timeout."""
 
 import pytest
 

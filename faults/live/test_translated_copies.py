@@ -1,4 +1,4 @@
-"""Ingress and egress copies count once per link, also if the router translates their address family (COV-3)."""
+"""Ingress and egress copies count once per link, also if the router translates their address family."""
 
 import pytest
 

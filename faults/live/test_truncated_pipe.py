@@ -1,4 +1,4 @@
-"""The rows that a truncated piped run lacks mark all of their intervals (COV-7)."""
+"""The rows that a truncated piped run lacks mark all of their intervals."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Discarded packets that both meters report count once, also if their records differ (COV-3, COV-6)."""
+"""Discarded packets that both meters report count once, also if their records differ."""
 
 import os
 from pathlib import Path

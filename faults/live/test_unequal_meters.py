@@ -1,4 +1,4 @@
-"""Records of the uncounted meter that are no copies count, or leave a mark (COV-2, COV-3)."""
+"""Records of the uncounted meter that are no copies count, or leave a mark."""
 
 import pytest
 

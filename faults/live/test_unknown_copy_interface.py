@@ -1,4 +1,4 @@
-"""Ingress and egress copies count once although one meter does not know the other interface (COV-3)."""
+"""Ingress and egress copies count once although one meter does not know the other interface."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Copies that count twice because one meter states interface 0 leave a mark (COV-3, COV-6)."""
+"""Copies that count twice because one meter states interface 0 leave a mark."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The retraction of a withdrawn mark cancels no other mark, even if it was read before the withdrawal (COV-7)."""
+"""The retraction of a withdrawn mark cancels no other mark, even if it was read before the withdrawal."""
 
 import signal
 import subprocess

@@ -1,4 +1,4 @@
-"""A run with another kind of input sends the unsaved input of its spool, or marks its time (LIVE-1, LIVE-4, COV-8)."""
+"""A run with another kind of input sends the unsaved input of its spool, or marks its time."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A lost datagram marks only times that its records can have (COV-6, COV-7)."""
+"""A lost datagram marks only times that its records can have."""
 
 import time
 

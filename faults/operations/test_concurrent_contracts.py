@@ -1,4 +1,4 @@
-"""N39: concurrent changes of different contracts succeed before `finish-upgrade`, as in 0.3.0 (BILL-1, OPS-11)."""
+"""N39: concurrent changes of different contracts succeed before `finish-upgrade`, as in 0.3.0."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor

@@ -1,4 +1,4 @@
-"""A drained node keeps its vote if the cluster would otherwise survive fewer failures (MEMB-5, FAULT-16)."""
+"""A drained node keeps its vote if the cluster would otherwise survive fewer failures."""
 
 import time
 

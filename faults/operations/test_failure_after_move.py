@@ -1,4 +1,4 @@
-"""N690: once a moved node is ready, a cluster of three survives the loss of another node (FAULT-2, MEMB-3)."""
+"""N690: once a moved node is ready, a cluster of three survives the loss of another node."""
 
 import re
 import signal

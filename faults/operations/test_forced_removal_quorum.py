@@ -1,4 +1,4 @@
-"""N21: `nodes remove --force` does not stop a running voter that the quorum needs (FAULT-2, MEMB-3, MEMB-14)."""
+"""N21: `nodes remove --force` does not stop a running voter that the quorum needs."""
 
 import signal
 import time

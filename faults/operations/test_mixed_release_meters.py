@@ -1,5 +1,4 @@
-"""N34, N35: during a rolling upgrade, packets that a router meters at ingress and egress count once (COV-3, OPS-11,
-OPS-12)."""
+"""N34, N35: during a rolling upgrade, packets that a router meters at ingress and egress count once."""
 
 import os
 import shutil

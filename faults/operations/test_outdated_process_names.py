@@ -1,4 +1,4 @@
-"""N694: `nodes finish-upgrade` names the processes that run the previous release, and no others (OPS-13)."""
+"""N694: `nodes finish-upgrade` names the processes that run the previous release, and no others."""
 
 import os
 import re

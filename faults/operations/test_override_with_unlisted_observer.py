@@ -1,4 +1,4 @@
-"""N725: `force-quorum` refuses a replaced voter although the client's configuration lacks the observer (CORE-6)."""
+"""N725: `force-quorum` refuses a replaced voter although the client's configuration lacks the observer."""
 
 import json
 import time

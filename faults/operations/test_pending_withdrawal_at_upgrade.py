@@ -1,4 +1,4 @@
-"""N373: `finish-upgrade` lets a withdrawal finish that 0.3.0 began on results of 0.1.0 (CORR-9, FAULT-1)."""
+"""N373: `finish-upgrade` lets a withdrawal finish that 0.3.0 began on results of 0.1.0."""
 
 import pytest
 

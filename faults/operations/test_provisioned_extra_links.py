@@ -1,4 +1,4 @@
-"""N22: a later `provision` keeps the links that a tap's credentials cover (OPS-8, SEC-4)."""
+"""N22: a later `provision` keeps the links that a tap's credentials cover."""
 
 import pytest
 

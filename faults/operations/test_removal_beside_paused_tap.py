@@ -1,4 +1,4 @@
-"""A tap that was paused during a node's removal keeps saving on two of its nodes (FAULT-2, FAULT-4, FAULT-16)."""
+"""A tap that was paused during a node's removal keeps saving on two of its nodes."""
 
 import signal
 

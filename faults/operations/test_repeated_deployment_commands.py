@@ -1,4 +1,4 @@
-"""N28, N29: `cluster up` and `provision` keep the operator's changes when they run again (OPS-4, OPS-8)."""
+"""N28, N29: `cluster up` and `provision` keep the operator's changes when they run again."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Disks that are replaced in turn, each after `status` shows two copies, cause no note of a loss (FAULT-10, COV-9)."""
+"""Disks that are replaced in turn, each after `status` shows two copies, cause no note of a loss."""
 
 import signal
 

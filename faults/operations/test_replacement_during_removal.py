@@ -1,4 +1,4 @@
-"""N692: `nodes remove` exits with status 0 only if the node that it names is no member any more (MEMB-4)."""
+"""N692: `nodes remove` exits with status 0 only if the node that it names is no member any more."""
 
 import signal
 import time

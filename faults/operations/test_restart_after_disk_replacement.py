@@ -1,4 +1,4 @@
-"""A node with a new disk is ready only once the next node of three can be restarted (FAULT-16, MEMB-12)."""
+"""A node with a new disk is ready only once the next node of three can be restarted."""
 
 import time
 import urllib.request

@@ -1,4 +1,4 @@
-"""N20: a backup can be restored on hosts that have their former names and new addresses (OPS-16, MEMB-2)."""
+"""N20: a backup can be restored on hosts that have their former names and new addresses."""
 
 import re
 

@@ -1,4 +1,4 @@
-"""Nodes without a Raft log keep their saved batches when another node was restored from an older backup (CORE-2)."""
+"""Nodes without a Raft log keep their saved batches when another node was restored from an older backup."""
 
 import shutil
 import time

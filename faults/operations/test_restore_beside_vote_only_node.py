@@ -1,4 +1,4 @@
-"""N26: a backup is usable after all storage nodes are lost, while the vote-only node has survived (OPS-16, MEMB-7)."""
+"""N26: a backup is usable after all storage nodes are lost, while the vote-only node has survived."""
 
 import pytest
 

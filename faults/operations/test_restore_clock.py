@@ -1,4 +1,4 @@
-"""N691: one node's wrong clock changes neither the numbers nor the marks of a restore (FAULT-14, CORE-9, OPS-17)."""
+"""N691: one node's wrong clock changes neither the numbers nor the marks of a restore."""
 
 import time
 

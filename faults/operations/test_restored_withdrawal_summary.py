@@ -1,4 +1,4 @@
-"""`records withdraw` states the bytes that it removes from the hours of a restored backup (CORR-9)."""
+"""`records withdraw` states the bytes that it removes from the hours of a restored backup."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N27: a running node ignores a credential file whose certificate it knows to be revoked (SEC-7)."""
+"""N27: a running node ignores a credential file whose certificate it knows to be revoked."""
 
 import time
 

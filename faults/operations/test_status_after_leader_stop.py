@@ -1,4 +1,4 @@
-"""`status` answers while two of three nodes run (FAULT-1, FAULT-2)."""
+"""`status` answers while two of three nodes run."""
 
 import time
 

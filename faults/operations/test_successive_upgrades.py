@@ -49,7 +49,7 @@ def test_partial_mark_outlasts_upgrade(cluster, is_direct):
 
 
 def test_withdrawal_lifts_marks_of_first_release(cluster, is_direct):
-    """COV-14. The published hour has one rejected row. It is withdrawn within retention, and sent again."""
+    """The published hour has one rejected row. It is withdrawn within retention, and sent again."""
     start_release(cluster, RELEASE_0_1)
     records = [*build_records(range(60), 1000), build_record(START + 600, "invalid")]
     cluster.run_tap("--stdin", "--until", START + 1800, stdin=encode_csv(records).decode())

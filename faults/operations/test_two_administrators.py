@@ -1,4 +1,4 @@
-"""A restore keeps the revocations of an administrator who has a separate configuration directory (SEC-6)."""
+"""A restore keeps the revocations of an administrator who has a separate configuration directory."""
 
 import pytest
 

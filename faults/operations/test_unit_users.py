@@ -1,4 +1,4 @@
-"""G14: with the units' users and the manual's ownership, a tap saves, but cannot read its host's node files (SEC-4)."""
+"""G14: with the units' users and the manual's ownership, a tap saves, but cannot read its host's node files."""
 
 import os
 import re

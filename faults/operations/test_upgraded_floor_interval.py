@@ -1,4 +1,4 @@
-"""After an upgrade from 0.1.0 through 0.3.0, corrections of the interval of the retention floor are exact (CORE-8)."""
+"""After an upgrade from 0.1.0 through 0.3.0, corrections of the interval of the retention floor are exact."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""An upgrade keeps the rules (CORR-12) and the partial marks (COV-7) of the time before the retention floor."""
+"""An upgrade keeps the rules and the partial marks of the time before the retention floor."""
 
 import os
 import time
@@ -104,7 +104,7 @@ def test_replay_keeps_partial_marks(cluster, has_floor):
     "variable_name", ["SPLITPATH_0_3_BINARY", "SPLITPATH_0_1_BINARY"], ids=["control", "from-0.1.0"]
 )
 def test_withdrawal_removes_marks_published_before_upgrade(cluster, variable_name):
-    """COV-14. The published hour has one rejected row. It is withdrawn within retention, and sent again."""
+    """The published hour has one rejected row. It is withdrawn within retention, and sent again."""
     start_release(cluster, variable_name, "a")
     records = [*build_records(range(60), 1000), build_record(START + 600, "invalid")]
     cluster.run_tap("--stdin", "--until", format_time(START + 1800), stdin=encode_csv(records).decode())

@@ -1,4 +1,4 @@
-"""N38: a file that 0.3.0 has moved to sent/ is completed if it grows around the upgrade (LIVE-13, OPS-11, OPS-12)."""
+"""N38: a file that 0.3.0 has moved to sent/ is completed if it grows around the upgrade."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""HTTP requests to a vote-only node do not copy the archive to it (MEMB-7)."""
+"""HTTP requests to a vote-only node do not copy the archive to it."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Withdrawals within the documented limits leave the feed and the reports readable (BILL-20, REP-1, LIM-8)."""
+"""Withdrawals within the documented limits leave the feed and the reports readable."""
 
 import pytest
 

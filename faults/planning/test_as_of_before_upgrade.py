@@ -1,4 +1,4 @@
-"""N95: the printed options reproduce a statement, also while the nodes still run 0.4.0 (REP-15)."""
+"""N95: the printed options reproduce a statement, also while the nodes still run 0.4.0."""
 
 import json
 import os

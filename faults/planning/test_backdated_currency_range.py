@@ -1,4 +1,4 @@
-"""N374: no time is in two valid bills of one link (BILL-10)."""
+"""N374: no time is in two valid bills of one link."""
 
 from decimal import Decimal
 

@@ -1,4 +1,4 @@
-"""N93: `compare` counts a link that is inactive for almost all of one period (BILL-17)."""
+"""N93: `compare` counts a link that is inactive for almost all of one period."""
 
 import pytest
 

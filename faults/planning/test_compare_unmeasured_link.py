@@ -1,4 +1,4 @@
-"""N33: `compare` ranks no fall or rise for a link without a measured interval in one period (BILL-17)."""
+"""N33: `compare` ranks no fall or rise for a link without a measured interval in one period."""
 
 import json
 

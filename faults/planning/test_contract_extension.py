@@ -1,4 +1,4 @@
-"""N24: a command that moves a contract's end to a later date does so, or is refused (BILL-1, CHANGELOG.md)."""
+"""N24: a command that moves a contract's end to a later date does so, or is refused (CHANGELOG.md)."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A renewal on the page "Contracts" changes only the terms that were edited, as the page says (BILL-1, HTTP-8)."""
+"""A renewal on the page "Contracts" changes only the terms that were edited, as the page says."""
 
 import itertools
 import json

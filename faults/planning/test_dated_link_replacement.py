@@ -1,4 +1,4 @@
-"""`PUT /links` applies its body to the period that `from` and `to` name (HTTP-1)."""
+"""`PUT /links` applies its body to the period that `from` and `to` name."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""A peer's file that describes our traffic gives our rate, or is refused (BILL-11, BILL-13)."""
+"""A peer's file that describes our traffic gives our rate, or is refused."""
 
 import json
 from random import Random

@@ -1,4 +1,4 @@
-"""N90 to N92: irregular polls in a peer's file with our exact traffic cause no difference (BILL-13, BILL-14)."""
+"""N90 to N92: irregular polls in a peer's file with our exact traffic cause no difference."""
 
 from collections import Counter
 from itertools import accumulate

@@ -1,4 +1,4 @@
-"""N37: a peer's file whose numbers contain the field delimiter is read correctly, or refused (BILL-13)."""
+"""N37: a peer's file whose numbers contain the field delimiter is read correctly, or refused."""
 
 import json
 

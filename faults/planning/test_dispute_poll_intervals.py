@@ -1,4 +1,4 @@
-"""N31, N32: a peer's file with our exact traffic has no differing interval, or is refused (BILL-13, BILL-14)."""
+"""N31, N32: a peer's file with our exact traffic has no differing interval, or is refused."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""N693: under the rule `sum`, a dispute's own rate is the bill's, or a note says why it is not (BILL-11)."""
+"""N693: under the rule `sum`, a dispute's own rate is the bill's, or a note says why it is not."""
 
 from datetime import UTC, datetime
 

@@ -1,4 +1,4 @@
-"""N36: a dispute's own rate equals the bill's, or a note says why it does not (BILL-11, REP-10)."""
+"""N36: a dispute's own rate equals the bill's, or a note says why it does not."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N30: `bills issue --all` issues the same total as `bills show` and `bills issue LINK` (BILL-3, BILL-8, BILL-9)."""
+"""N30: `bills issue --all` issues the same total as `bills show` and `bills issue LINK`."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Framing bytes are never omitted without a refusal (BILL-2)."""
+"""Framing bytes are never omitted without a refusal."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Only their owner can read the files that a command creates (SEC-2)."""
+"""Only their owner can read the files that a command creates."""
 
 import os
 import stat

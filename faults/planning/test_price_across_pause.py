@@ -1,4 +1,4 @@
-"""`contracts set` changes the terms that it names until `--to`, and keeps the contract's start and end (BILL-1)."""
+"""`contracts set` changes the terms that it names until `--to`, and keeps the contract's start and end."""
 
 import pytest
 

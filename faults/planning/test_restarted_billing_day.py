@@ -1,4 +1,4 @@
-"""After a time without a contract, the new one starts with its own billing day (docs/operating/planning.md, BILL-3)."""
+"""After a time without a contract, the new one starts with its own billing day (docs/operating/planning.md)."""
 
 import pytest
 

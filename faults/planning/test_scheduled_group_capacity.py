@@ -1,4 +1,4 @@
-"""N23: a group's upgrade date counts the changes of its members that are entered for the future (BILL-16)."""
+"""N23: a group's upgrade date counts the changes of its members that are entered for the future."""
 
 import pytest
 

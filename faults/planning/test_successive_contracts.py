@@ -1,4 +1,4 @@
-"""A later contract with another billing day does not change the prices of either contract's time (BILL-3)."""
+"""A later contract with another billing day does not change the prices of either contract's time."""
 
 import re
 from decimal import Decimal

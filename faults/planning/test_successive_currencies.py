@@ -1,4 +1,4 @@
-"""An accepted contract in another currency leaves every time billable (BILL-1, BILL-3, BILL-6)."""
+"""An accepted contract in another currency leaves every time billable."""
 
 import pytest
 

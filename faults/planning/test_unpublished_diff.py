@@ -1,4 +1,4 @@
-"""A request for an unpublished hour gives 404 (HTTP-4)."""
+"""A request for an unpublished hour gives 404."""
 
 import pytest
 

@@ -1,5 +1,4 @@
-"""N25: after an upgrade, an issued bill plus its pending adjustment equals the period's current total
-(BILL-5, BILL-9)."""
+"""N25: after an upgrade, an issued bill plus its pending adjustment equals the period's current total."""
 
 import os
 from decimal import Decimal

@@ -1,4 +1,4 @@
-"""N720: a restore on a node with a slow clock marks a tap that its backup lacks (FAULT-14, OPS-17).
+"""N720: a restore on a node with a slow clock marks a tap that its backup lacks.
 
 Requires libfaketime.
 """

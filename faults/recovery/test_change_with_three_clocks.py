@@ -1,4 +1,4 @@
-"""N742: a change without `--from` is refused if no majority of the clocks agrees (FAULT-14). Requires libfaketime."""
+"""N742: a change without `--from` is refused if no majority of the clocks agrees. Requires libfaketime."""
 
 import re
 import time

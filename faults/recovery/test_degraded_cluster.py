@@ -1,4 +1,4 @@
-"""Backups, forced quorums, upgrades and live input while several nodes are down (OPS-16, MEMB-7, FAULT-17)."""
+"""Backups, forced quorums, upgrades and live input while several nodes are down."""
 
 import signal
 import tarfile

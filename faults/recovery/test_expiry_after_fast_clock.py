@@ -1,4 +1,4 @@
-"""N722: the log expires after one node's clock was fast while another node restarted (FAULT-14, CORR-17).
+"""N722: the log expires after one node's clock was fast while another node restarted.
 
 Requires libfaketime.
 """

@@ -1,4 +1,4 @@
-"""IPFIX files that 0.3.0 and the current release send in turn (OPS-17, COV-7)."""
+"""IPFIX files that 0.3.0 and the current release send in turn."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""N721: one fast clock does not mark the hours after a restore, if a live tap returns early (FAULT-14, OPS-17).
+"""N721: one fast clock does not mark the hours after a restore, if a live tap returns early.
 
 Requires libfaketime.
 """

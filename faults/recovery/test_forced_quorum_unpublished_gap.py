@@ -1,4 +1,4 @@
-"""N726: a forced quorum marks the lost file of an unpublished hour behind its tap's watermark (COV-7)."""
+"""N726: a forced quorum marks the lost file of an unpublished hour behind its tap's watermark."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""N370: watched files count once if `force-quorum` loses their ledger commits, but not their batches (FILE-11)."""
+"""N370: watched files count once if `force-quorum` loses their ledger commits, but not their batches."""
 
 import pytest
 

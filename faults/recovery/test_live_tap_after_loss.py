@@ -1,4 +1,4 @@
-"""A live tap with its spool gets marks for the records that the cluster has lost, and no others (COV-7, COV-9)."""
+"""A live tap with its spool gets marks for the records that the cluster has lost, and no others."""
 
 import shutil
 import signal

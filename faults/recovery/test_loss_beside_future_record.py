@@ -1,4 +1,4 @@
-"""One record with a future date does not extend the marks of a loss to later, healthy hours (FAULT-21, OPS-17)."""
+"""One record with a future date does not extend the marks of a loss to later, healthy hours."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Reports continue on the majority side of a partition (FAULT-5), whatever a tap at the other site does."""
+"""Reports continue on the majority side of a partition, whatever a tap at the other site does."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""One node's slow clock must not shorten the marks of a restore, or repeat a version number (FAULT-14, CORE-9).
+"""One node's slow clock must not shorten the marks of a restore, or repeat a version number.
 
 Requires libfaketime.
 """

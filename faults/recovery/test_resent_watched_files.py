@@ -1,4 +1,4 @@
-"""The files that a watching tap sends again after a restore leave no wrong total without a mark (OPS-16, CORE-2)."""
+"""The files that a watching tap sends again after a restore leave no wrong total without a mark."""
 
 import shutil
 

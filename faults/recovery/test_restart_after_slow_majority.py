@@ -1,4 +1,4 @@
-"""N723: two slow clocks do not remove the marks of a restore on a node with the right time (FAULT-14, CORE-9).
+"""N723: two slow clocks do not remove the marks of a restore on a node with the right time.
 
 Requires libfaketime.
 """

@@ -1,4 +1,4 @@
-"""Two fast clocks do not extend the marks of a restore on a node with the right time (FAULT-14, OPS-17).
+"""Two fast clocks do not extend the marks of a restore on a node with the right time.
 
 Requires libfaketime.
 """

@@ -1,4 +1,4 @@
-"""A restore marks the lost backlog of a live tap that was behind the published hours in the backup (OPS-17, COV-7)."""
+"""A restore marks the lost backlog of a live tap that was behind the published hours in the backup."""
 
 import pytest
 

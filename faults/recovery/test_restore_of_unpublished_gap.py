@@ -1,4 +1,4 @@
-"""A restore marks every hour that was unpublished in its backup, also behind a tap's watermark (OPS-17)."""
+"""A restore marks every hour that was unpublished in its backup, also behind a tap's watermark."""
 
 import pytest
 

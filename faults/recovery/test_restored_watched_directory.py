@@ -1,4 +1,4 @@
-"""K4: a watching tap sends again the files that a restore has lost, and only those (OPS-16, CORE-2)."""
+"""K4: a watching tap sends again the files that a restore has lost, and only those."""
 
 import pytest
 

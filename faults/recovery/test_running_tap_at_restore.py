@@ -1,4 +1,4 @@
-"""A tap that runs through a restore names that cause of its exit, and its next run loses nothing (OPS-16)."""
+"""A tap that runs through a restore names that cause of its exit, and its next run loses nothing."""
 
 import pytest
 

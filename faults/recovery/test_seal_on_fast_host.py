@@ -1,4 +1,4 @@
-"""N727: a seal on the one host with a fast clock does not mark the hours after a restore (FAULT-14, OPS-17).
+"""N727: a seal on the one host with a fast clock does not mark the hours after a restore.
 
 Requires libfaketime.
 """

@@ -1,4 +1,4 @@
-"""One slow clock deletes no retained batch while another node restarts (FAULT-14, CORR-17). Requires libfaketime."""
+"""One slow clock deletes no retained batch while another node restarts. Requires libfaketime."""
 
 import re
 import time

@@ -1,4 +1,4 @@
-"""A withdrawal in the restored backup stays in effect beside a watching tap (CORR-10, OPS-16)."""
+"""A withdrawal in the restored backup stays in effect beside a watching tap."""
 
 import pytest
 

@@ -42,7 +42,7 @@ def restart_first_node(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("has_old_disk", [False, True], ids=["control", "old-disk"])
 def test_entry_is_copied_after_return_with_old_disk(cluster, has_old_disk):
-    """node-1 returns with a snapshot of its disk (FAULT-10), executes a change, and then loses that disk."""
+    """node-1 returns with a snapshot of its disk, executes a change, and then loses that disk."""
     cluster.start_nodes()
     token = create_admin_token(cluster)
     directory = cluster.data_directory / "node-1"

@@ -1,4 +1,4 @@
-"""N741: `backup` works like other commands if the leader accepts no new connections (FAULT-2, OPS-15)."""
+"""N741: `backup` works like other commands if the leader accepts no new connections."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""A change of a contract does not wait for one node's hung disk (FAULT-6, FAULT-7)."""
+"""A change of a contract does not wait for one node's hung disk."""
 
 import json
 import urllib.request

@@ -1,4 +1,4 @@
-"""Reports continue in a partition although the reader of a blob reaches neither of its holders (FAULT-5)."""
+"""Reports continue in a partition although the reader of a blob reaches neither of its holders."""
 
 import time
 

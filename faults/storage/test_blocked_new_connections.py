@@ -1,4 +1,4 @@
-"""Commands work if the leader keeps its connections, but accepts no new ones (FAULT-2, FAULT-5)."""
+"""Commands work if the leader keeps its connections, but accepts no new ones."""
 
 import pytest
 

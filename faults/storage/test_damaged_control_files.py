@@ -1,4 +1,4 @@
-"""Damage to one node's control files stops at most that node, and changes no result (FAULT-9)."""
+"""Damage to one node's control files stops at most that node, and changes no result."""
 
 import signal
 import time

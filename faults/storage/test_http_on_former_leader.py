@@ -1,4 +1,4 @@
-"""A ready node answers over HTTP after a disk fault has ended its leadership (FAULT-6, FAULT-7)."""
+"""A ready node answers over HTTP after a disk fault has ended its leadership."""
 
 import json
 import time

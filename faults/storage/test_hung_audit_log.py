@@ -1,4 +1,4 @@
-"""An administrative command on a node with a hung disk delays neither reports nor the command (FAULT-6, FAULT-7)."""
+"""An administrative command on a node with a hung disk delays neither reports nor the command."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Every node stores all reports (STOR-1), and a failing disk raises an alarm (MON-8)."""
+"""Every node stores all reports, and a failing disk raises an alarm."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Records ahead of their tap's watermark do not fill the disks for good (LIM-1, FAULT-17, CORR-18, CORR-20)."""
+"""Records ahead of their tap's watermark do not fill the disks for good."""
 
 import re
 import subprocess

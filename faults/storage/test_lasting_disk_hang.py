@@ -1,4 +1,4 @@
-"""One disk that stays hung stops neither reports nor corrections, and reads go to the other copy (FAULT-6, FAULT-7)."""
+"""One disk that stays hung stops neither reports nor corrections, and reads go to the other copy."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Reports continue in a partial partition, on the side with a majority of the voters (FAULT-5)."""
+"""Reports continue in a partial partition, on the side with a majority of the voters."""
 
 import json
 

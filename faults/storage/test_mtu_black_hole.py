@@ -1,4 +1,4 @@
-"""Reports continue on the majority side if one node's large packets are dropped (FAULT-2, FAULT-5)."""
+"""Reports continue on the majority side if one node's large packets are dropped."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Transient read errors delete no batch (STOR-2), also during a rolling upgrade."""
+"""Transient read errors delete no batch, also during a rolling upgrade."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""A lost live tap's intervals are marked as far back as its late records reach (FAULT-21, FAULT-22)."""
+"""A lost live tap's intervals are marked as far back as its late records reach."""
 
 import re
 import shutil

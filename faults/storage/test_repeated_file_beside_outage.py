@@ -1,4 +1,4 @@
-"""A watching tap keeps saving new files while two of five nodes are down (FAULT-2, FAULT-4)."""
+"""A watching tap keeps saving new files while two of five nodes are down."""
 
 import signal
 

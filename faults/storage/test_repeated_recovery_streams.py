@@ -1,4 +1,4 @@
-"""A file that is sent after a restore is stored (CORE-1), whichever recoveries came before."""
+"""A file that is sent after a restore is stored, whichever recoveries came before."""
 
 import shutil
 

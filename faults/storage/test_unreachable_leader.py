@@ -1,4 +1,4 @@
-"""Taps save while they cannot reach the leader, but reach enough other nodes (FAULT-4, FAULT-5, STBY-2)."""
+"""Taps save while they cannot reach the leader, but reach enough other nodes."""
 
 import ctypes
 import os

@@ -1,4 +1,4 @@
-"""Records of a failed live tap can be withdrawn after the disks of its nodes were replaced in turn (CORR-9)."""
+"""Records of a failed live tap can be withdrawn after the disks of its nodes were replaced in turn."""
 
 import signal
 

@@ -1,4 +1,4 @@
-"""One stopped node does not prevent a withdrawal after a completed disk replacement (CORR-9, FAULT-2)."""
+"""One stopped node does not prevent a withdrawal after a completed disk replacement."""
 
 import signal
 

@@ -1,6 +1,6 @@
 # N66: a file in sent/ that was rewritten with less content was never sent
 
-**Found by.** The model reviewer of input, on the fix of F4.
+**Found by.** A model review of the fix of F4.
 
 **Symptom.** 110,000 of 210,000 bytes, without a defect.
 

@@ -1,6 +1,6 @@
 # N67: a truncated file with its newest rows first left the lost intervals complete
 
-**Found by.** The model reviewer of input, on the fix of F2.
+**Found by.** A model review of the fix of F2.
 
 **Symptom.** Minutes 0 to 30 were measured with 10,000 of 20,000 bytes.
 

@@ -1,6 +1,6 @@
 # N68: two refused files of one name kept each other's marks
 
-**Found by.** The model reviewer of input, on the fix of F18.
+**Found by.** A model review of the fix of F18.
 
 **Symptom.** The intervals of a deleted `refused/flows.csv` stayed partial while `refused/flows.csv.1` existed.
 

@@ -1,6 +1,6 @@
 # N82: `convert` subtracted one link's running totals from another's
 
-**Found by.** The model reviewer of input, on the fix of F16.
+**Found by.** A model review of the fix of F16.
 
 **Symptom.** A link had 100 bytes per interval for 1,100, without a mark.
 
