@@ -1,7 +1,7 @@
 # Journal
 
 Why splitpath is built as it is: each problem, the options with their numbers, and what failed. An entry describes the code of its
-time. [The manual](../README.md#manual) describes today's.
+time. [The manual](../docs/README.md) describes today's.
 
 | directory | content |
 |---|---|
@@ -38,6 +38,10 @@ time. [The manual](../README.md#manual) describes today's.
 - [deleted-gap-marks](design/deleted-gap-marks.md): Deleting the taps' gap marks
 - [dispute-fit](design/dispute-fit.md): Fitting a dispute's causes on imperfect samples
 - [disputes](design/disputes.md): Disputes
+- [edge-cases-of-files](design/edge-cases-of-files.md): The exact rules by which files are compared with saved input
+- [edge-cases-of-ipfix](design/edge-cases-of-ipfix.md): The exact rules of IPFIX, NetFlow and nfdump input
+- [edge-cases-of-taps](design/edge-cases-of-taps.md): The exact rules of the spool, pipes, watched directories and takeovers
+- [edge-cases-of-the-cluster](design/edge-cases-of-the-cluster.md): The exact rules of corrections, retention, restores, failures and bills
 - [evidence-before-upgrade](design/evidence-before-upgrade.md): Evidence before `nodes finish-upgrade`
 - [exporter-semantics](design/exporter-semantics.md): Exporter semantics
 - [extra-delay](design/extra-delay.md): A live tap absorbs steady lateness

@@ -1,5 +1,5 @@
 """Input that is saved in time is only in the spool's staging file, which must survive a crash
-(docs/operating/exporters.md)."""
+(docs/operating/taps.md)."""
 
 import signal
 

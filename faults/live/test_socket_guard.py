@@ -1,5 +1,5 @@
 """A busy tap drains its socket rarely, so a second process spools what a crash leaves there
-(docs/operating/exporters.md)."""
+(docs/operating/taps.md)."""
 
 import os
 import re

@@ -1,4 +1,4 @@
-"""A UDP tap that is stopped while it reaches no node receives until it exits (docs/operating/exporters.md)."""
+"""A UDP tap that is stopped while it reaches no node receives until it exits (docs/operating/taps.md)."""
 
 import time
 

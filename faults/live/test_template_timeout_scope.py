@@ -1,4 +1,4 @@
-"""A delta without a predecessor covers the active timeout of its own template (docs/operating/exporters.md)."""
+"""A delta without a predecessor covers the active timeout of its own template (docs/reference/ipfix.md)."""
 
 import pytest
 

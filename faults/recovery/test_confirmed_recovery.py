@@ -1,5 +1,5 @@
 """A recovery proceeds only with the operator's input, and each refusal names the next step
-(docs/operating/operations.md)."""
+(docs/operating/backup.md)."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""An operator's mistake during a restore ends in an error that names it (docs/operating/operations.md, "Back up")."""
+"""An operator's mistake during a restore ends in an error that names it (docs/operating/backup.md)."""
 
 import json
 

@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-The runs use the [fault harness](../../docs/operating/fault-test.md) on virtual machines with 2 AMD EPYC cores and 8 GiB, whose network is a
+The runs use the [fault harness](../../docs/internals/fault-test.md) on virtual machines with 2 AMD EPYC cores and 8 GiB, whose network is a
 tunnel that shares those cores. Unless data was released, every hour equalled the ground truth as version 1, and every
 recorded history passed all checks. Each configuration ran once, and unless noted on a development build that preceded
 the last changes to hedging and checkpoints. The [simulator](../../docs/internals/testing.md#simulator) covers overlapping faults.
