@@ -1,6 +1,8 @@
 """T5: a tap continues while two nodes are down that hold none of its batches (docs/reference/guarantees.md)."""
 
 import signal
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -32,8 +34,14 @@ def count_missing_copies(cluster):
     return sum(find_values(status, "under_replicated_batch_count") + find_values(status, "under_replicated_blob_count"))
 
 
-def list_blob_paths(cluster):
-    return list(cluster.data_directory.glob("node-?/storage/blobs/*"))
+def read_blobs(cluster, read_path, node_index="?"):
+    """Returns `read_path(path)` by path. Running nodes rename their temporary files, and delete unused blobs."""
+    values = {}
+    for path in cluster.data_directory.glob(f"node-{node_index}/storage/blobs/*"):
+        with suppress(FileNotFoundError):
+            if path.suffix != ".tmp":
+                values[path] = read_path(path)
+    return values
 
 
 def test_tap_continues_without_two_other_nodes(cluster):
@@ -52,7 +60,7 @@ def test_log_decides_while_page_is_on_stopped_nodes(cluster):
     nodes = NodeGroup(cluster, node_count=5, storage="repair_delay_ms = 0")
     cluster.wait_until(lambda: len(nodes.list_nodes("leader", "voter")) == 5, "5 voters")
     send_records(cluster, range(60), home_index=1)
-    (page_name,) = {path.name for path in list_blob_paths(cluster) if path.read_bytes().startswith(b"P")}
+    (page_name,) = {path.name for path, content in read_blobs(cluster, Path.read_bytes).items() if content[:1] == b"P"}
     send_records(cluster, range(60, 61))
     for index in (1, 2):
         nodes.kill_nodes(index)
@@ -77,9 +85,9 @@ def test_report_is_recomputed_without_holders_of_open_sums(cluster):
     cluster.send_file("flows.csv", encode_csv(build_records(range(120), 1000)), *options)
     processed_until = format_time(START + HOUR - 30)
     cluster.wait_until(lambda: cluster.query_json("status")["processed_until"] == processed_until, "the sums")
-    paths = cluster.data_directory.glob(f"node-{leader_index}/storage/blobs/*")
-    sums_name = max(paths, key=lambda path: path.stat().st_mtime_ns).name
-    for path in [path for path in list_blob_paths(cluster) if path.name == sums_name][:2]:
+    write_times_ns = read_blobs(cluster, lambda path: path.stat().st_mtime_ns, leader_index)
+    sums_name = max(write_times_ns, key=write_times_ns.get).name
+    for path in list(cluster.data_directory.glob(f"node-?/storage/blobs/{sums_name}"))[:2]:
         cluster.stop_node(int(path.parents[2].name.removeprefix("node-")), signal.SIGKILL)
     cluster.publish_hours(START + HOUR, timeout=60)
     assert_exact_and_unmarked(cluster, 120_000)
