@@ -31,7 +31,7 @@ def read_usage(process_id: int) -> Json:
     resident_pages = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
     return {
         "rss_mib": resident_pages * os.sysconf("SC_PAGE_SIZE") >> 20,
-        "fd_count": len(os.listdir(f"/proc/{process_id}/fd")),
+        "fd_count": len(list(Path(f"/proc/{process_id}/fd").iterdir())),
         "cpu_seconds": read_cpu_seconds(process_id),
     }
 
@@ -83,9 +83,9 @@ def measure_soak(arguments: argparse.Namespace, cleanup: ExitStack) -> Json:
 def compute_level(samples: list[Json], process_name: str, resource: str) -> float:
     """Returns the median of `resource`, or the mean rate of the CPU time."""
     if resource != "cpu_ms_per_s":
-        return statistics.median(sample["usage"][process_name][resource] for sample in samples)
+        return float(statistics.median(sample["usage"][process_name][resource] for sample in samples))
     cpu_seconds = [sample["usage"][process_name]["cpu_seconds"] for sample in samples]
-    return (cpu_seconds[-1] - cpu_seconds[0]) * 1000 / (samples[-1]["time"] - samples[0]["time"])
+    return float((cpu_seconds[-1] - cpu_seconds[0]) * 1000 / (samples[-1]["time"] - samples[0]["time"]))
 
 
 def print_summary(output_directory: Path) -> bool:
