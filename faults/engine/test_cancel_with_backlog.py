@@ -26,7 +26,7 @@ pytestmark = pytest.mark.slow
 
 
 def withdraw_beside_backlog(cluster: Cluster, has_replacements: bool) -> subprocess.Popen:
-    """Withdraws a file. A live tap then receives about 15 s of work for a later hour, and then the replacements."""
+    """Withdraws a file. A live tap then receives about 30 s of work for a later hour, and then the replacements."""
     random = Random(1)
     records = [
         build_record(START + 4 * HOUR, 1, build_key(index), server_name=random.randbytes(120).hex())

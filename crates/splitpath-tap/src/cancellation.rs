@@ -1,7 +1,7 @@
 //! Pauses a live tap while an operator's client cancels one of its withdrawals.
 
 use anyhow::{Result, ensure};
-use splitpath_control::{ControlClient, ProcessRole};
+use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
 use splitpath_record::{SequenceSet, TapId};
 use splitpath_state::ClusterState;
 use splitpath_state::streams::StreamKind;
@@ -73,6 +73,24 @@ impl CancellationGate {
     }
 }
 
+/// The processes with a spool that have reported as running, and not yet as stopped. A new leader has no reports at
+/// first, so a process without one may still be running.
+#[derive(Default)]
+struct RunningProcesses(Vec<ProcessRole>);
+
+impl RunningProcesses {
+    fn record_reports(&mut self, reports: &[DiagnosticsReport]) {
+        for report in reports {
+            self.0.retain(|role| *role != report.role);
+            self.0.extend(report.is_running.then_some(report.role));
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// Waits until the live stream of `tap` in `state`, if any, has paused for the cancellation that is prepared in `state`.
 /// Returns false if the live stream or that cancellation changes. Fails if the stream's writer does not respond.
 pub async fn wait_for_pause(client: &ControlClient, state: &ClusterState, tap: TapId) -> Result<bool> {
@@ -85,7 +103,8 @@ pub async fn wait_for_pause(client: &ControlClient, state: &ClusterState, tap: T
     };
     let epoch = find_epoch(state);
     let name = &state.streams.taps[&tap].name;
-    let mut running_at = epoch.map(|_| Instant::now());
+    let mut processes = RunningProcesses::default();
+    let mut running_at = Instant::now();
     loop {
         let mut reports = client.fetch_diagnostics().await?;
         let current = client.fetch_state().await?;
@@ -98,15 +117,17 @@ pub async fn wait_for_pause(client: &ControlClient, state: &ClusterState, tap: T
                 report.role,
                 ProcessRole::Writer(StreamKind::Live) | ProcessRole::Standby { .. }
             );
-            report.tap == *name && report.is_running && has_spool
+            report.tap == *name && has_spool
         });
+        processes.record_reports(&reports);
+        reports.retain(|report| report.is_running);
         let mut pauses = reports.iter().filter_map(|report| report.diagnostics.last_pause);
         if pauses.any(|(paused_epoch, paused_id)| Some(paused_epoch) == epoch && paused_id >= id) {
             return Ok(true);
         } else if !reports.is_empty() {
-            running_at = Some(Instant::now());
+            running_at = Instant::now();
         }
-        if running_at.is_none_or(|time| time.elapsed() >= FIRST_REPORT_TIMEOUT) {
+        if (epoch.is_none() && processes.is_empty()) || running_at.elapsed() >= FIRST_REPORT_TIMEOUT {
             ensure!(
                 epoch.is_none(),
                 "live tap {name:?} is stopped or cut off, and may hold records that it has not saved yet"
@@ -114,5 +135,39 @@ pub async fn wait_for_pause(client: &ControlClient, state: &ClusterState, tap: T
             return Ok(true);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WRITER: ProcessRole = ProcessRole::Writer(StreamKind::Live);
+    const STANDBY: ProcessRole = ProcessRole::Standby { process_id: 1 };
+
+    fn create_report(role: ProcessRole, is_running: bool) -> DiagnosticsReport {
+        DiagnosticsReport {
+            tap: "link01".into(),
+            role,
+            is_running,
+            diagnostics: <_>::default(),
+        }
+    }
+
+    #[test]
+    fn report_of_an_exit_ends_the_wait_for_its_process() {
+        let mut processes = RunningProcesses::default();
+        processes.record_reports(&[create_report(WRITER, true)]);
+        assert!(!processes.is_empty());
+        processes.record_reports(&[create_report(WRITER, false)]);
+        assert!(processes.is_empty());
+    }
+
+    #[test]
+    fn process_without_a_report_at_a_new_leader_is_still_awaited() {
+        let mut processes = RunningProcesses::default();
+        processes.record_reports(&[create_report(WRITER, true), create_report(STANDBY, true)]);
+        processes.record_reports(&[create_report(WRITER, false)]);
+        assert!(!processes.is_empty());
     }
 }
