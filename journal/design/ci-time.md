@@ -8,7 +8,7 @@ The CI of 0.4.0 took 42 minutes on 32 cores. Most of its steps used few cores, a
 | nextest, with the Rust, browser and documentation tests side by side | `cargo test` runs one test binary at a time |
 | Lints and planted bugs start first, at the lowest priority | No test waits for them, and the simulator has its own clock |
 | The cases that assert a delay get 12 cores of their own, beside the Rust tests | They failed under the load of the other cases |
-| The other fault cases get two workers per core, the slow ones first | A case mostly waits: 64 workers use 9 cores on average |
+| The other fault cases get two workers per core, in the order of a hash of their names | A case mostly waits: 64 workers use 9 to 14 cores on average. With the slow cases first, and each file's cases together, eight billing cases published six months at once, and one exceeded its timeout |
 
 No test was dropped or retried, and no timeout or seed changed. Expected failures are strict, except those that
 [conftest.py](../../faults/conftest.py) lists as dependent on timing.
