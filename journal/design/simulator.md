@@ -179,3 +179,21 @@ and 1,200 from 9,500,000 with withdrawals and short retention. Ten of the 4,800 
 | 9400228 | a first version with a high number after a forced quorum was unexpected | the check was wrong: it required that hour to have no later version |
 | 9401113, 9401733, 9401821, 9401977, 9422791, 9501193 | a standby marked a listening gap, with exact bytes | the simulator's fault. Each host's export ended at its own burst, so a standby could lack the last saved messages, and a backlog had drained times before its process's start, like a clock step. The export to standbys now lasts 60 s, and has no such times. The first four and 600 seeds with standbys then passed. A restart after 60 s can still cause it |
 | 9433693 | late records past retention had the rules of a reclassification that a loss had ended | the reference model expects the earlier rules, but the new ones are in force, and the hour has its note. Left as it is |
+
+## Exceptions to the checks
+
+[Testing](../../docs/internals/testing.md#checks) lists the checks that these replace.
+
+| exception | what is checked instead |
+|---|---|
+| The final rules are not the generator's, or the log expired before a correction could read it | Rows are compared with the reference model alone. Totals still equal the ground truth. |
+| A tap sent its files again past retention, beside live input, or after every copy of its exporter state was destroyed | A file may be refused. The tap may then have fewer bytes than its files, but never more. |
+| Records were withdrawn, or the input exceeds the limits | Rows and totals are compared with the reference model and the saved batches alone. `withdrawn_bytes` is at most the input of the withdrawn intervals, for files once per withdrawal. |
+| The operator released lost data, a tap was destroyed with its nodes, or a backup was restored | Labels are not checked. Rows still equal the tap counters, and no version loses bytes. No tap has more bytes in an hour than its input, and fewer only if that tap and hour are marked, or by the records whose every command was refused. After its destruction or a restore, a tap may resume before its last saved batch. A restore drops the versions after its backup. A later file that has the released records may cause a version 2, also of an hour whose flows they only complete. |
+| A tap with IPFIX files lost every copy of its exporter state, or had a file refused past retention or after a withdrawal | That tap alone may lack bytes, as in the row above. Rows are compared with the reference model alone. |
+| A loss of the log ended a reclassification | The expired time must have the rules that were applied to it, and its hours must have a note. |
+| A tap cannot prove that nothing is lost: its spool was full, or disks were replaced twice and its stream was sealed without them | That tap may mark a loss of unknown size, also in a version 2 with equal rows. Its bytes must still be exact. |
+| A simulated router is silent between two bursts, or exports only old records for minutes | Its intervals may be unproven, and a later version with equal rows may lift that mark. Their bytes must still be exact. |
+| An interval was withdrawn after a release or an undecodable file | Its hour may lack only the released or undecoded bytes without a mark. A measured interval has all that was saved after the withdrawal. |
+| A quorum was forced, or the response to that command was lost | An hour's first version may have a higher number than 1. A refused command allows nothing. |
+| A tap was retired | Later versions need not wait for its watermark. The last version still has all its bytes. |
