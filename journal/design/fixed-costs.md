@@ -23,7 +23,7 @@ input is available, and a message below 4 KiB needs none.
 
 ## Results
 
-Four nodes and four taps carried 250,000 flows/s on one machine of 8 cores, three times in turn, with the `quick` profile for the later builds. The last row has all changes of the round since the first.
+Four nodes and four taps carried 250,000 flows/s on one machine of 8 cores, three times in turn, with the `quick` profile for the later builds. The last row has all changes since the first.
 
 | build | Raft thread, ns per flow | its runs per second | nodes' `main` thread, ns per flow | flows per CPU-second |
 |---|---|---|---|---|

@@ -51,7 +51,7 @@ No release with cluster version 3 exists, so the rolling test builds the same co
 ## Detecting a change
 | option | finding |
 |---|---|
-| Example values | They miss new variants, and types that nobody adds an example for. Used only for the hand-written encoders |
+| Example values | They miss new variants, and types that nobody adds an example for. Used only for the custom encoders |
 | serde-reflection 0.6 | From its source: it needs every root type and nested enum listed, and keys types by name, so `Range<u16>` and `Range<u64>` collide. Most wire types here are private |
 | Parse the source code with `syn` | Chosen. It finds about 500 types in under a second, and an unlisted type falls under the cluster version |
 

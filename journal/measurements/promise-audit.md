@@ -45,7 +45,7 @@ Before and between them, scenarios ran on one machine at 300 to 12,000 flows/s p
 | 5 | local `restore` | A published late batch was marked as lost, and its file refused, if its stream had later batches (the third audit's finding 4). Round 1 passed by chance | fixed by `f6d663c`; three later runs passed. It remains, documented, for batches that processing had not seen |
 | 6 | reading | With one arena of the C library, Raft's thread could wait for a lock that a thread of low priority held | changed in `4d972fc`; never observed |
 | 7 | rounds 2, 3 | Send IPFIX files 0 to 3, withdraw them, and send 4, 5, 5 again, and 0 to 6. The bytes are exact, but a sequence gap remains. Without the second 5 there is none | **open**, documented. A second withdrawal and delivery in order lifts the mark |
-| 8 | model | One seed of 24 has an unchanged file refused as a version. Probably two long records of one key have a piece with equal times | open. The contract allows a refusal |
+| 8 | model | One seed of 24 has an unchanged file refused as a version. Probably two long records of one key have a piece with equal times | open. The manual allows a refusal |
 
 The third audit's finding 6 is gone: a watched directory kept up with 200,000 records/s of which 1% were late.
 

@@ -164,7 +164,7 @@ The tail from 90% to the last commit fell from 0.7 to 0.05 s. For 2.0 of the 2.6
 | write and sync | 1.4 | 8.8 | 3.1 |
 | from a datagram's arrival to its save, whole run | 873 | 962 | |
 
-**Saves became slower late in the round.** A build with batches of 250 ms and all changes of [failure-at-the-close](../design/failure-at-the-close.md) had a p99 of 73 ms,
+**Saves became slower with the last changes.** A build with batches of 250 ms and all changes of [failure-at-the-close](../design/failure-at-the-close.md) had a p99 of 73 ms,
 and a report after 1.6 s, in a run of 8 minutes. The larger batches and the hosts' late timers are both possible causes, and no run separated them.
 
 | period | computing | receiving datagrams | sending and requests | disk access | idle | waiting for |
