@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const FILE_NAME: &str = "text-state-1";
 const MAX_RUN_COUNT: usize = 4096;
-/// How long input that repeats stored rows waits for the cluster to list the withdrawals.
+/// How long input that repeats stored rows waits for the cluster to list the withdrawals, with its wait for the profiles.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long nfdump's rows wait for the link's profiles.
 const PROFILE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,8 +61,10 @@ impl<'a> TextState<'a> {
         leading_bytes.extend_from_slice(added);
         match self.digest_first_record(&leading_bytes, is_last) {
             Some((first_record, true)) => {
+                let started_at = Instant::now();
                 self.wait_for_profiles();
-                self.restore_state(first_record, &leading_bytes, decoder)?
+                let withdrawal_timeout = WITHDRAWAL_TIMEOUT.saturating_sub(started_at.elapsed());
+                self.restore_state(first_record, &leading_bytes, decoder, withdrawal_timeout)?
             }
             Some((_, false)) => {}
             // The run then begins without state, and its totals are marked.
@@ -108,7 +110,13 @@ impl<'a> TextState<'a> {
         ))
     }
 
-    fn restore_state(&mut self, (digest, end_ms): (u64, u64), input: &[u8], decoder: &mut dyn Decoder) -> Result<()> {
+    fn restore_state(
+        &mut self,
+        (digest, end_ms): (u64, u64),
+        input: &[u8],
+        decoder: &mut dyn Decoder,
+        withdrawal_timeout: Duration,
+    ) -> Result<()> {
         let directory = &self.intake.directory;
         let content = directory
             .disk
@@ -143,7 +151,7 @@ impl<'a> TextState<'a> {
             may_be_withdrawn(
                 &intake,
                 time_ms,
-                *deadline.get_or_init(|| Instant::now() + WITHDRAWAL_TIMEOUT),
+                *deadline.get_or_init(|| Instant::now() + withdrawal_timeout),
             )
         }));
         decoder.swap_collector(&mut collector);
