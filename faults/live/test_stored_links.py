@@ -1,7 +1,10 @@
 """`links apply` changes what running taps count, without a restart or a lost datagram (docs/operating/links.md)."""
 
+import os
 import re
+import select
 import signal
+import subprocess
 import time
 
 import pytest
@@ -149,6 +152,36 @@ def test_credential_of_cluster_up_lacks_no_link(cluster):
     assert "credential" not in apply_links(cluster, format_links(a=[11], b=[12])).stderr
 
 
+@pytest.mark.parametrize("concurrent_change", ["activation", "capacity"])
+def test_activation_of_pending_link_is_no_concurrent_change(cluster, concurrent_change):
+    """The command waits at its question about the link that two contracts would bill."""
+    cluster.start_nodes()
+    apply_links(cluster, format_links(a=[11], b=[12]) + '[group.peers]\nlinks = ["b"]')
+    for name in ("a", "peers"):
+        cluster.run_command("contracts", "set", name, "--currency", "USD", "--price", 1)
+    terminal, follower = (cluster.resources.enter_context(os.fdopen(end, "r+b", buffering=0)) for end in os.openpty())
+    command = [cluster.binary, "links", "apply", cluster.write_file("peers.toml", b'[group.peers]\nlinks = ["a", "b"]')]
+    process = subprocess.Popen(command, cwd=cluster.directory, env=cluster.environment, stdin=follower, stderr=follower)
+    cluster.resources.callback(process.wait)
+    cluster.resources.callback(process.kill)
+    output = bytearray()
+
+    def has_output(text):
+        output.extend(terminal.read(4096) if select.select([terminal], [], [], 0)[0] else b"")
+        return text in output
+
+    cluster.wait_until(lambda: has_output(b"Continue?"), "the question")
+    cluster.start_listener()
+    cluster.wait_until(lambda: cluster.get_tap_status("b")["last_change"].startswith("added from"), "the activation")
+    if concurrent_change == "capacity":
+        cluster.run_command("links", "set-capacity", "10G", "b")
+    terminal.write(b"y\n")
+    is_stored = concurrent_change == "activation"
+    cluster.wait_until(lambda: has_output(b"now at version" if is_stored else b"changed concurrently"), "the result")
+    assert (process.wait(40) == 0) == is_stored
+    assert ('links = ["a", "b"]' in cluster.run_command("links", "export").stdout) == is_stored
+
+
 def test_pending_link_delays_no_report(cluster):
     cluster.start_nodes()
     apply_links(cluster, "[link.b]\ninterfaces = [{ index = 12 }]")
@@ -219,8 +252,9 @@ def test_watched_directory_and_files_use_the_stored_interfaces(cluster):
         (format_links(b=[12], c=[12]), [], "line 3: the interface 12 also belongs"),
         (format_links(b=[12]) + "capacity = 'fast'", [], "line 4: invalid capacity"),
         (format_links(a=[12]), ["--from", format_time(START)], "which is past"),
+        (format_links(b=[12]), ["--expected-digest", "0"], "nothing was stored"),
     ],
-    ids=["conflict", "capacity", "past"],
+    ids=["conflict", "capacity", "past", "digest"],
 )
 def test_invalid_file_changes_nothing(cluster, text, options, cause):
     cluster.start_nodes()

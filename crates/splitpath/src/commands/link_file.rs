@@ -91,13 +91,24 @@ pub async fn apply_file(
         eprintln!("Nothing was stored.");
         return Ok(());
     }
-    for link in &effect.new_links {
-        register_tap(&client, link, TapChange::PENDING).await?;
+    ensure!(
+        effect.new_links.is_empty() || confirmation.confirmation.expected_digest.is_none(),
+        "a file with new links has no digest, so nothing was stored: omit --expected-digest"
+    );
+    let store_file = async {
+        for link in &effect.new_links {
+            register_tap(&client, link, TapChange::PENDING).await?;
+        }
+        change_settings(&client, dates, Some(confirmation), |settings, _| {
+            apply_text(settings).map(|_| Vec::new())
+        })
+        .await
+    };
+    let result = store_file.await;
+    if result.is_err() && !effect.new_links.is_empty() {
+        eprintln!("The new links may be registered already. They stay pending, and no report waits for them.");
     }
-    change_settings(&client, dates, Some(confirmation), |settings, _| {
-        apply_text(settings).map(|_| Vec::new())
-    })
-    .await
+    result
 }
 
 /// Prints the links that the newest credential of each tap process lacks.

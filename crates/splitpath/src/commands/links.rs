@@ -1,14 +1,17 @@
 //! `splitpath links`: link capacities, named groups of links and declared outages.
 
 use anyhow::{Result, ensure};
-use splitpath_control::ControlClient;
+use futures::future::OptionFuture;
+use splitpath_control::{ControlClient, ControlError};
 use splitpath_planning::billing::{BillingOutcome, LinkChangeQuery};
 use splitpath_record::{EffectiveDates, LinkChange, LinkSettings};
 use splitpath_report::output::{Report, parse_rate};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 use splitpath_state::Command;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use super::link_file;
 use crate::arguments::{ConfirmationArguments, confirm_preview};
@@ -191,19 +194,17 @@ pub async fn change_settings(
     apply_change: impl FnOnce(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
 ) -> Result<()> {
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
+    let state = client.fetch_state().await?;
     let current = splitpath_archive::fetch_links(client).await?;
-    let version = current.version + 1;
     let mut settings = LinkSettings {
-        version,
+        version: current.version + 1,
         ..LinkSettings::clone(&current)
     };
     let periods = apply_change(&mut settings, dates)?;
-    let command = client
-        .fetch_state()
-        .await?
-        .create_links_command(&current, settings.clone())?;
+    // An invalid change is refused before its preview.
+    (client.fetch_state().await?).create_links_command(&current, settings.clone())?;
     let preview = match confirmation {
-        Some(confirmation) => review_change(client, settings, confirmation).await?,
+        Some(confirmation) => review_change(client, settings.clone(), confirmation).await?,
         None => None,
     };
     if let Some(preview) = preview
@@ -213,11 +214,9 @@ pub async fn change_settings(
         eprint!("{}", preview.to_text());
         return Ok(());
     }
-    let version = match &command {
-        Command::ChangeLinks(change) => change.difference.version,
-        _ => version,
-    };
-    client.propose_once(command).await?;
+    let pending_taps = state.streams.taps.values().filter(|tap| tap.is_pending());
+    let pending_links = pending_taps.map(|tap| &tap.name).collect();
+    let version = commit_settings(client, current, settings, &pending_links).await?;
     for (name, time_ms) in periods {
         eprintln!("The change of {name:?} applies {}.", EffectivePeriod::from(time_ms));
     }
@@ -228,6 +227,41 @@ pub async fn change_settings(
     };
     eprint!("{}", outcome.to_text());
     Ok(())
+}
+
+/// Replaces `current` by `settings`, and returns their version.
+///
+/// A tap adds a version whenever it starts to feed one of `pending_links`. That alters no bill, so it is no conflict.
+async fn commit_settings(
+    client: &ControlClient,
+    mut current: Arc<LinkSettings>,
+    mut settings: LinkSettings,
+    pending_links: &BTreeSet<&String>,
+) -> Result<u32> {
+    loop {
+        let command = (client.fetch_state().await?).create_links_command(&current, settings.clone())?;
+        let version = match &command {
+            Command::ChangeLinks(change) => change.difference.version,
+            _ => settings.version,
+        };
+        let Err(error) = client.propose_once(command).await else {
+            return Ok(version);
+        };
+        let is_rejection = matches!(error.downcast_ref(), Some(ControlError::Rejected(_)));
+        let latest = OptionFuture::from(is_rejection.then(|| splitpath_archive::fetch_links(client))).await;
+        current = match latest {
+            Some(Ok(latest)) if has_only_activations(&current, &latest, pending_links) => latest,
+            _ => return Err(error),
+        };
+        (settings.version, settings.inactive_periods) = (current.version + 1, current.inactive_periods.clone());
+    }
+}
+
+/// Whether `latest` is newer than `previous`, and differs from it only in when `pending_links` are active.
+fn has_only_activations(previous: &LinkSettings, latest: &LinkSettings, pending_links: &BTreeSet<&String>) -> bool {
+    let mut difference = latest.compute_difference(previous);
+    (difference.inactive_periods).retain(|link, _| !pending_links.contains(link));
+    latest.version > previous.version && difference == latest.compute_difference(latest)
 }
 
 /// Returns the effect of `settings` on bills, if there can be one. Fails unless `arguments` or the operator accept it.
