@@ -334,3 +334,25 @@ def test_wrong_secret_raises_alarm_at_start(cluster):
     Router(cluster, V3_SECRETS.replace("secret-auth", "secret-wrong"))
     cluster.wait_until(lambda: list_alarms(cluster, "unread_counters"), "the alarm")
     assert not re.search("secret-", str(find_values(cluster.query_json("status"), "message")))
+
+
+def test_polls_outlast_change_of_mappings_and_restart_of_all_nodes(cluster):
+    def add_link(link, index):
+        """The agent lacks `index`, so the link's alarm follows the samples of link a to the leader."""
+        text = f'[link.{link}]\ntap = "a"\ninterfaces = [{{ index = {index} }}]'
+        cluster.run_command("links", "apply", cluster.write_file("links.toml", text.encode()))
+        cluster.wait_until(lambda: f'"{link}"' in str(list_alarms(cluster, "unread_counters")), f"the alarm of {link}")
+
+    cluster.start_nodes()
+    router = Router(cluster, V2_SECRETS)
+    router.poll_intervals(range(4))
+    # A mapping applies from the time of its command on.
+    router.set_clock((time.time() + HOUR) // INTERVAL * INTERVAL + 100)
+    add_link("b", 12)
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    add_link("c", 13)
+    router.stop_tap()
+    send_export(cluster, [100] * 12, START + HOUR + 30)
+    cluster.publish_hours()
+    assert list_inbound_rows(cluster)[0]["interval_count"] == 3

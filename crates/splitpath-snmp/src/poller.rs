@@ -58,7 +58,7 @@ impl Poller {
 
     /// Polls each router once, so that a wrong address or secret shows at the start. No result has a sample.
     pub async fn check_routers(&self, get_time_ms: &impl Fn() -> u64) -> Vec<LinkPoll> {
-        let readings = self.poll_routers(get_time_ms).await;
+        let readings = self.poll_routers(get_time_ms, get_time_ms() + MAX_POLL_DELAY_MS).await;
         self.describe_links(&readings, |_| None)
     }
 
@@ -72,11 +72,11 @@ impl Poller {
             }
             tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
         };
-        let before = self.poll_routers(get_time_ms).await;
+        let before = self.poll_routers(get_time_ms, boundary_ms).await;
         while (boundary_ms - POLL_OFFSET_MS..boundary_ms + POLL_OFFSET_MS).contains(&get_time_ms()) {
             tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
         }
-        let after = self.poll_routers(get_time_ms).await;
+        let after = self.poll_routers(get_time_ms, boundary_ms + MAX_POLL_DELAY_MS).await;
         let combine_readings = |before: Result<Reading, _>, after: Result<Reading, _>| {
             let readings = [before?, after?];
             let [before_ms, after_ms] = readings.map(|reading| reading.time_ms);
@@ -119,18 +119,27 @@ impl Poller {
         self.plans.iter().map(describe_link).collect()
     }
 
-    /// A router that does not answer delays no other.
-    async fn poll_routers(&self, get_time_ms: &impl Fn() -> u64) -> PollResults<Reading> {
-        let polls = (0..self.routers.len()).map(|router_index| self.poll_router(router_index, get_time_ms));
+    /// Sends no request after `deadline_ms`, so that a router that does not answer delays no later poll of another.
+    async fn poll_routers(&self, get_time_ms: &impl Fn() -> u64, deadline_ms: u64) -> PollResults<Reading> {
+        let polls =
+            (0..self.routers.len()).map(|router_index| self.poll_router(router_index, get_time_ms, deadline_ms));
         join_all(polls).await.into_iter().flatten().collect()
     }
 
-    async fn poll_router(&self, router_index: usize, get_time_ms: &impl Fn() -> u64) -> PollResults<Reading> {
+    async fn poll_router(
+        &self,
+        router_index: usize,
+        get_time_ms: &impl Fn() -> u64,
+        deadline_ms: u64,
+    ) -> PollResults<Reading> {
         let router = &self.routers[router_index];
         let session = &router.open_session().await;
         let read_interface = |&interface: &PolledInterface| async move {
             let time_ms = get_time_ms();
             let result = match session {
+                Ok(_) if time_ms > deadline_ms => Err(anyhow::anyhow!(
+                    "the poll was late: the router answers slowly or not at all, or the tap's clock has stepped"
+                )),
                 Ok(session) => session.read_interface(interface.snmp_index, &self.options).await,
                 Err(error) => Err(anyhow::anyhow!("{error:#}")),
             };
@@ -167,4 +176,31 @@ fn remove_addresses(message: &str, configured_address: &str) -> String {
             false => word,
         });
     Vec::from_iter(words).join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::Instant;
+
+    #[tokio::test(start_paused = true)]
+    async fn router_that_does_not_answer_delays_no_request_past_its_deadline() {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let config = format!(
+            "[[router]]\naddress = '{}'\ncommunity = 'x'",
+            socket.local_addr().unwrap()
+        );
+        let mappings = Vec::from_iter((1..=100).map(|index: u32| index.to_string().parse().unwrap()));
+        let mut poller = Poller::new(&config, "a", &LinkOptions::new("a", &mappings).unwrap()).unwrap();
+        let started_at = Instant::now();
+        let get_time_ms = || INTERVAL_MS - POLL_OFFSET_MS + started_at.elapsed().as_millis() as u64;
+        let polls = poller.poll_next_boundary(&get_time_ms).await;
+        assert!(polls[0].sample.is_none() && polls[0].failure.is_some());
+        // The last request can take 3 s, with its retries.
+        assert!(
+            get_time_ms() <= INTERVAL_MS + MAX_POLL_DELAY_MS + 3100,
+            "{}",
+            get_time_ms()
+        );
+    }
 }

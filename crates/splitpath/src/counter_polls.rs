@@ -53,11 +53,16 @@ async fn send_reports(client: &ControlClient, reports: &Reports) {
 
 /// Runs the latest of `pollers`, if that is one.
 pub async fn run_pollers(mut pollers: UnboundedReceiver<Option<(ControlClient, Poller)>>) -> Infallible {
-    let mut current = None;
+    let (mut current, reports) = (None, Reports::default());
     loop {
+        // The samples stay for a new leader. A failure may be that of a link which the next poller lacks.
+        reports.borrow_mut().retain(|_, report| {
+            report.failure = None;
+            !report.samples.is_empty()
+        });
         let run_current = async {
             match current {
-                Some((client, poller)) => run_poller(&client, poller).await,
+                Some((client, poller)) => run_poller(&client, poller, &reports).await,
                 None => std::future::pending().await,
             }
         };
@@ -69,14 +74,13 @@ pub async fn run_pollers(mut pollers: UnboundedReceiver<Option<(ControlClient, P
 }
 
 /// A slow cluster delays no poll.
-async fn run_poller(client: &ControlClient, mut poller: Poller) -> Infallible {
-    let reports = Reports::default();
+async fn run_poller(client: &ControlClient, mut poller: Poller, reports: &Reports) -> Infallible {
     let has_polls = tokio::sync::Notify::new();
     let get_time_ms = || client.environment().host.get_wall_time_ms();
     let poll_routers = async {
         let mut polls = poller.check_routers(&get_time_ms).await;
         loop {
-            add_polls(&reports, polls);
+            add_polls(reports, polls);
             has_polls.notify_one();
             polls = poller.poll_next_boundary(&get_time_ms).await;
         }
@@ -84,7 +88,7 @@ async fn run_poller(client: &ControlClient, mut poller: Poller) -> Infallible {
     let report_polls = async {
         loop {
             _ = tokio::time::timeout(REPORT_INTERVAL, has_polls.notified()).await;
-            send_reports(client, &reports).await;
+            send_reports(client, reports).await;
         }
     };
     tokio::select! {
