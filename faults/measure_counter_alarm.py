@@ -81,6 +81,10 @@ def start_agent(cluster: Cluster, port: int) -> None:
 
 def record_alarms(cluster: Cluster, links: list[Link]) -> None:
     conditions = cluster.query_json("status")["conditions"]
+    # On a busy host, the agent's script misses polls. That delays a link's mismatch by two intervals.
+    for condition in conditions:
+        if condition["kind"] == "unread_counters":
+            print(f"{format_time(time.time())}: {condition['message']}", flush=True)
     messages = [condition["message"] for condition in conditions if condition["kind"] == "counter_mismatch"]
     for link in links:
         if link.alarm_time is None and any(f'"{link.name}"' in message for message in messages):

@@ -46,7 +46,7 @@ All ran on three cores of a machine with a load average of 70 to 140, with three
 | columns (IPFIX) | 112 to 143 | 0.7, 0.7, 0.3, -0.9, 1.2 |
 | rows (CSV) | 79 to 125 | 3.6, 4.4, 3.1, 2.4, 0.9 |
 
-The medians are 1.4 and 6 ns per flow, of about 1,200 for taps and nodes together. The nodes' cost was not measured: it is per block and per query, not per flow.
+The medians are 1.4 and 6 ns per flow, of about 1,200 for taps and nodes together. The nodes' cost is per block and per query: see [a later trial](../measurements/live-features-trial.md).
 
 **One run of 50 minutes** (`observe_links.py 10000`, at 23b35d87): one router with 100 links, 5,000 flows/s, a declared timeout of 60 s, and Prometheus at 15 s.
 
@@ -66,4 +66,4 @@ The bytes sent and saved were equal, and all 101 samples were measured.
 With a capacity of 40G instead of 10T, as in the long run, the first link's first interval was partial: it had carried all 100 interfaces until then, which exceeded that capacity.
 
 Each link that a tap starts to feed is a new version of the link settings. In one overloaded run, an `apply` 47 s after the one that added 99 links
-was refused, because the settings had changed concurrently. It stored nothing, and must be repeated.
+was refused, because the settings had changed concurrently. That is [fixed](../bugs/cluster/n794-apply-during-activations.md).
