@@ -57,4 +57,4 @@ That alarm came 600 s after the first faulty interval was counted.
 ## Limits
 
 - The 10-minute rule does not span two hours, so that a version depends only on its hour. A loss of 15% from minute 55 to minute 5 passes.
-- An idle link whose counters have only LACP or LLDP frames is a mismatch, because the contract has no absolute floor.
+- An idle link whose counters have only LACP or LLDP frames is a mismatch, because the tolerance has no absolute minimum.

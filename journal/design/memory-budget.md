@@ -11,7 +11,7 @@ three nodes, and one slice of its input takes 190 MB there. With a budget of 512
 | T1 | An owner loaded its whole checkpoint before any check |
 | T2 | A checkpoint's snapshot and the allocator's free memory were not counted |
 | T3 | An owner that exceeded its share took half of its partitions at a time, and replayed the log for each half and output: up to 6 times the CPU |
-| T4 | The flows are needed. The contract's timeouts cannot change |
+| T4 | The flows are needed. The documented timeouts cannot change |
 
 ## Options
 
