@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # usage: batch-jobs.sh BINARY PEERS_DIRECTORY TRACE_DIRECTORY
 # Runs the traffic mixes, a CSV replay, Flink, corrections and a backlog once, in four groups of 8 cores. Needs root.
-scripts=$(realpath "$(dirname "$0")/../../../scripts")
-export BINARY=$(realpath "$1") PEERS=$(realpath "$2") TRACE=$3 scripts SPLITPATH_LOG=error RESULTS=$(mktemp -d) PATH=$PATH:/usr/sbin
+SCRIPTS=$(realpath "$(dirname "$0")/../../../scripts")
+export BINARY=$(realpath "$1") PEERS=$(realpath "$2") TRACE=$3 SCRIPTS SPLITPATH_LOG=error RESULTS=$(mktemp -d) PATH=$PATH:/usr/sbin
 
 run_mixes() {
     python3 - "$@" <<'PYTHON'
 import os, sys
-sys.path.insert(0, os.environ["scripts"])
+sys.path.insert(0, os.environ["SCRIPTS"])
 import measure_mixes
 measure_mixes.BASE_OPTIONS["--seed"] = "50311"
 for mix in sys.argv[1:]:
@@ -25,12 +25,12 @@ run_files() {
 }
 
 run_corrections() {
-    python3 "$scripts/measure_corrections.py" "$1" "$RESULTS/$1" --binary "$BINARY" --seed 50311 --hot-key-share 0.1 "${@:2}" 2>&1 |
+    python3 "$SCRIPTS/measure_corrections.py" "$1" "$RESULTS/$1" --binary "$BINARY" --seed 50311 --hot-key-share 0.1 "${@:2}" 2>&1 |
         grep -v '"trace"' | tail -2 | cut -c-130
 }
 
 run_backlog() {
-    python3 "$scripts/measure_backlog.py" --binary "$BINARY" --cores 2 --rounds 1 -- \
+    python3 "$SCRIPTS/measure_backlog.py" --binary "$BINARY" --cores 2 --rounds 1 -- \
         --preset carrier --taps 24 --rate 50000 --duration 20m --seed 50311 2>&1 | tail -1 | cut -c-130
 }
 
