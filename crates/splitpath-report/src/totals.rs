@@ -85,15 +85,15 @@ impl Totals {
         cells: impl IntoIterator<Item = (u32, Counters)>,
     ) {
         let has_label = dimension.get_finest_dimensions().class > crate::ClassDetail::None;
-        let label = if has_label { label.clone() } else { Arc::default() };
+        let label = if has_label { &**label } else { "" };
         let key = (Interval::from_time_ms(time_ms), tap, direction);
-        self.sparse.add_cells((dimension, key, label), cells);
+        self.sparse.add_cells((dimension, key), label, cells);
     }
 
     /// The non-zero cells of `dimension`, each with its label and value.
     pub fn iter_sparse_cells(&self, dimension: SparseDimension) -> impl Iterator<Item = (RunKey, &str, u32, Counters)> {
-        let runs = self.sparse.iter_runs().filter(move |(key, _)| key.0 == dimension);
-        runs.flat_map(|((_, key, label), cells)| cells.map(|(value, counters)| (*key, &**label, value, counters)))
+        let runs = self.sparse.iter_runs().filter(move |(key, ..)| key.0 == dimension);
+        runs.flat_map(|((_, key), label, cells)| cells.map(move |(value, counters)| (key, label, value, counters)))
     }
 
     /// Returns the memory of the cells of the sparse dimensions.
@@ -102,7 +102,7 @@ impl Totals {
     }
 
     pub(crate) fn has_sparse_cells(&self) -> bool {
-        self.sparse.iter_runs().any(|(_, mut cells)| cells.next().is_some())
+        self.sparse.iter_runs().next().is_some()
     }
 
     /// Adds every cell of `other`.
@@ -143,7 +143,7 @@ impl Totals {
     pub fn remove_cells(&mut self, is_removed: impl Fn(&(Interval, TapId)) -> bool) {
         self.runs.retain(|&(interval, tap, _), _| !is_removed(&(interval, tap)));
         self.outcomes.retain(|key, _| !is_removed(&(key.interval, key.tap)));
-        (self.sparse).take_runs(|&(_, (interval, tap, _), _)| is_removed(&(interval, tap)));
+        (self.sparse).take_runs(|&(_, (interval, tap, _))| is_removed(&(interval, tap)));
     }
 
     /// Removes and returns the traffic cells of the intervals before `end`, if they take at least `min_bytes`.
@@ -153,12 +153,12 @@ impl Totals {
             .iter()
             .filter(|(key, _)| key.0 < end)
             .map(|(_, run)| run.as_addends().len());
-        let sparse_bytes = self.sparse.count_bytes(|(_, key, _)| key.0 < end);
+        let sparse_bytes = self.sparse.count_bytes(|(_, key)| key.0 < end);
         (lengths.sum::<usize>() + sparse_bytes >= min_bytes).then(|| {
             let runs = self.runs.extract_if(|key, _| key.0 < end).collect();
             Self {
                 runs,
-                sparse: self.sparse.take_runs(|(_, key, _)| key.0 < end),
+                sparse: self.sparse.take_runs(|(_, key)| key.0 < end),
                 ..self.copy_classes()
             }
         })
@@ -251,7 +251,7 @@ impl Totals {
         for hour_start_ms in self.sparse.list_hours() {
             let sparse = self
                 .sparse
-                .select_runs(|(_, key, _)| key.0.hour_start_ms() == hour_start_ms);
+                .select_runs(|(_, key)| key.0.hour_start_ms() == hour_start_ms);
             if sparse.run_count() > 0 {
                 hours.entry(hour_start_ms).or_insert_with(create_hour).sparse = sparse;
             }
@@ -276,7 +276,7 @@ impl Totals {
         EncodedTotals {
             table,
             outcomes,
-            sparse: self.sparse.select_runs(|(_, key, _)| is_selected(key.1)),
+            sparse: self.sparse.select_runs(|(_, key)| is_selected(key.1)),
         }
     }
 

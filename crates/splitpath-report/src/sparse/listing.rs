@@ -48,7 +48,7 @@ fn compute_digest(cells: &SparseCells) -> Digest {
 
 fn rank_values(cells: &SparseCells) -> Ranking {
     let mut sums = FxHashMap::<u32, i128>::default();
-    for (value, counters) in cells.iter_runs().flat_map(|(_, cells)| cells) {
+    for (value, counters) in cells.iter_runs().flat_map(|(.., cells)| cells) {
         *sums.entry(value).or_default() += counters.bytes;
     }
     sums.remove(&UNLISTED_VALUE);
@@ -72,7 +72,7 @@ impl<'a> IndexedTable<'a> {
                 .entry(((key.interval, key.tap, key.direction), label))
                 .or_default() += *counters;
         }
-        let mut runs = BTreeMap::from_iter(cells.iter_runs().map(|((_, key, label), run)| ((*key, &**label), run)));
+        let mut runs = BTreeMap::from_iter(cells.iter_runs().map(|((_, key), label, run)| ((key, label), run)));
         let mut adder = RunAdder::default();
         let index_run = |(key, total): ((RunKey, &'a str), Counters)| {
             let mut unknown = total;
@@ -271,7 +271,8 @@ pub(crate) fn read_sparse_cells<R: SectionReader + ?Sized>(
             let key = run[0].0;
             let label = table.classes[key.class.index()].label.as_str();
             cells.add_cells(
-                (dimension, (key.interval, key.tap, key.direction), label.into()),
+                (dimension, (key.interval, key.tap, key.direction)),
+                label,
                 run.iter().map(|&(_, value, counters)| (value, counters)),
             );
         }
@@ -303,7 +304,7 @@ impl HourContent {
 
     /// Takes the cells of all networks from `sums`, if the version of this content was made from the same cells.
     pub fn restore_networks(&mut self, sums: &Self) {
-        let is_network = |key: &(SparseDimension, _, _)| key.0 == SparseDimension::RemoteAs;
+        let is_network = |key: &(SparseDimension, _)| key.0 == SparseDimension::RemoteAs;
         let cells = sums.totals.sparse.select_runs(is_network);
         let source_digest = Some(compute_digest(&cells));
         if (self

@@ -6,6 +6,7 @@
 mod cells;
 mod listing;
 mod section;
+mod value_run;
 
 use serde::{Deserialize, Serialize};
 
