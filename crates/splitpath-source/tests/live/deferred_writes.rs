@@ -106,6 +106,34 @@ async fn input_that_is_saved_in_time_is_never_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn input_stays_deferred_with_snapshots_of_a_tenth_of_a_segment() {
+    const SEGMENT_BYTES: u64 = 128 << 10;
+    let mut fixture = LiveFixture::new();
+    fixture.options.max_spool_bytes = 16 * SEGMENT_BYTES;
+    let mut tap = StagedTap::start(fixture);
+    let get_snapshot_bytes = |tap: &StagedTap| {
+        let paths = tap.fixture.list_spool_files(".state");
+        paths.iter().map(|path| path.metadata().unwrap().len()).max().unwrap()
+    };
+    // The templates of each further exporter enlarge the snapshots.
+    let mut host_number = 1;
+    while get_snapshot_bytes(&tap) < SEGMENT_BYTES / 12 {
+        host_number += 1;
+        let templates = LiveFixture::new().exporter.encode_record_templates();
+        (tap.writer).append_message(Exporter::Udp(([127, 0, 0, host_number], 1).into()), &templates);
+        tap.deliver_records().await;
+        tap.save_input();
+    }
+    for index in 0..40 {
+        tap.deliver_records().await;
+        tap.save_input();
+        assert!(tap.fixture.list_spool_files(".spool").is_empty(), "{index}");
+    }
+    let expected = Vec::from_iter(0..tap.sent_count);
+    assert!(tap.crash(&[]).finish().saved_byte_counts == expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn crashes_of_the_process_lose_and_repeat_nothing() {
     for seed in 0..10 {
         let mut random = fastrand::Rng::with_seed(seed);
