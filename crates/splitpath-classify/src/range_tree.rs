@@ -84,11 +84,17 @@ impl RangeTree {
             first_slot: first_slot as u32,
             last_slot_offset: last_slot_offset as u32,
         });
+        let mut end = 0;
         for offset in 0..=last_slot_offset {
             let lowest = base + ((offset as u128) << shift);
             let highest = lowest + ((1 << shift) - 1);
-            let [start, end] =
-                [lowest, highest].map(|number| boundaries.partition_point(|&boundary| boundary <= number));
+            let [start, _] = [lowest, highest].map(|number| {
+                end += boundaries[end..]
+                    .iter()
+                    .take_while(|&&boundary| boundary <= number)
+                    .count();
+                end
+            });
             self.slots[first_slot + offset] = self.add_subtree(first_subrange + start, &boundaries[start..end]);
         }
         slot

@@ -2,8 +2,8 @@
 
 use crate::key::FlowKey;
 use crate::label::{ClassTable, Label};
+use crate::sum_table::SumTable;
 use crate::summary::{DIRECTION_BITS, Link, RecordSummary};
-use hashbrown::HashMap;
 use splitpath_classify::RuleSet;
 use splitpath_record::{Address, Direction, TapId};
 use splitpath_report::{Counters, SparseDimension, Totals, UNKNOWN_VALUE};
@@ -12,8 +12,6 @@ use std::sync::Arc;
 
 /// Additions are applied in bursts of this length, in which their cache misses overlap.
 const BURST_LENGTH: usize = 128;
-/// The sums are emptied into the totals at this length, at which their table takes 4 MiB.
-const MAX_SUM_COUNT: usize = (1 << 17) / 8 * 7 - BURST_LENGTH;
 /// In place of the index of a label.
 const REVERSE_LINK_GROUP: u32 = u32::MAX;
 
@@ -51,13 +49,13 @@ pub(crate) struct SparseContext {
     pub has_flow_dimensions: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SumKey {
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct SumKey {
     /// The tap, above `DIRECTION_BITS` bits of the direction.
     link: u32,
     /// The index of the label, or `REVERSE_LINK_GROUP`.
     group: u32,
-    value: u32,
+    pub value: u32,
 }
 
 impl std::hash::Hash for SumKey {
@@ -112,7 +110,7 @@ pub(crate) struct SparseCounter {
     /// The additions whose value is the network of the address with the same index.
     unresolved: Vec<(SumKey, Addend)>,
     addresses: Vec<Address>,
-    sums: HashMap<SumKey, Addend>,
+    sums: SumTable,
     totals: Totals,
 }
 
@@ -176,7 +174,8 @@ impl SparseCounter {
 
     #[inline(always)]
     pub fn add_to_reverse_link(&mut self, link: Link, reverse_tap: TapId, addend: Addend) {
-        self.add_to_sum(create_key(link, REVERSE_LINK_GROUP, u32::from(reverse_tap) + 1), addend);
+        let key = create_key(link, REVERSE_LINK_GROUP, u32::from(reverse_tap) + 1);
+        self.add_to_sum(key, self.sums.prefetch_key(key), addend);
     }
 
     /// Adds signed `counters` to the interval that contains `time_ms`.
@@ -199,9 +198,14 @@ impl SparseCounter {
         };
         let numbers = networks.find_networks::<BURST_LENGTH>(&self.addresses);
         let mut unresolved = std::mem::take(&mut self.unresolved);
-        for ((key, addend), value) in unresolved.drain(..).zip(numbers) {
-            if value != UNKNOWN_VALUE {
-                self.add_to_sum(SumKey { value, ..key }, addend);
+        let mut hashes = [0; BURST_LENGTH];
+        for (((key, _), value), hash) in unresolved.iter_mut().zip(numbers).zip(&mut hashes) {
+            key.value = value;
+            *hash = self.sums.prefetch_key(*key);
+        }
+        for ((key, addend), hash) in unresolved.drain(..).zip(hashes) {
+            if key.value != UNKNOWN_VALUE {
+                self.add_to_sum(key, hash, addend);
             }
         }
         self.unresolved = unresolved;
@@ -209,20 +213,20 @@ impl SparseCounter {
     }
 
     #[inline(always)]
-    fn add_to_sum(&mut self, key: SumKey, addend: Addend) {
-        let sum = self.sums.entry(key).or_default();
+    fn add_to_sum(&mut self, key: SumKey, hash: usize, addend: Addend) {
+        if self.sums.is_full() && !self.sums.grow_slots() {
+            self.empty_sums();
+        }
+        let sum = self.sums.get_sum(key, hash);
         match sum.checked_add(addend) {
             Some(next) => *sum = next,
             None => self.add_to_totals(&[(key, addend)]),
-        }
-        if self.sums.len() >= MAX_SUM_COUNT {
-            self.empty_sums();
         }
     }
 
     #[cold]
     fn empty_sums(&mut self) {
-        let mut sums = Vec::from_iter(self.sums.drain());
+        let mut sums = self.sums.take_sums();
         sums.sort_unstable_by_key(|(key, _)| {
             u128::from(key.link) << 64 | u128::from(key.group) << 32 | u128::from(key.value)
         });
@@ -257,6 +261,6 @@ impl SparseCounter {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.sums.allocation_size() + self.totals.count_sparse_bytes()
+        self.sums.memory_bytes() + self.totals.count_sparse_bytes()
     }
 }
