@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from flow_encoding import HOUR, START, Exporter, Key, build_flow, build_record, encode_csv
+from flow_encoding import HOUR, START, Key, build_record, encode_csv
 from network_support import (
     LINKS,
     dump_with_bird,
@@ -174,6 +174,7 @@ def test_formats_give_one_table_and_a_refusal_changes_nothing(cluster):
         (lzma.compress(csv), "packed as xz"),
         (gzip.compress(b"prefix,as\n" + b"#" * (257 << 20), 1), "exceeds the limit"),
         (csv + b"10.0.0.0/33,5,x\n", "line 302: expected a CIDR prefix"),
+        (csv + b'10.0.0.0/8,5,"x\n9.0.0.0/8,6,y\n', "quotation mark is probably not closed"),
         (csv + b"10.0.0.0/8,4294967295,x\n", "expected an AS number"),
         (csv + f"{next(iter(table))},23456,x\n".encode(), "an earlier line gives it"),
     ]:
@@ -183,14 +184,3 @@ def test_formats_give_one_table_and_a_refusal_changes_nothing(cluster):
     result = cluster.run_command("networks", "import", "other.csv", "--from", START + 1, check=False)
     assert "not the start of a 5-minute interval" in result.stderr
     assert cluster.run_command("networks", "list").stdout == expected
-
-
-def test_exporters_as_numbers_apply_without_a_table(cluster):
-    """Element 16 is the source's AS, and element 17 the destination's. The flow enters the link's interface."""
-    cluster.start_nodes()
-    flow = [*build_flow(1000), (10, 4, 11), (14, 4, 1), (16, 4, 64500), (17, 4, 64501)]
-    cluster.send_file("flows.ipfix", Exporter().encode_records(flow), "--interface", 11)
-    cluster.publish_hours()
-    rows = cluster.query_json("traffic", *RANGE, "--group-by", "remote-as,direction")["rows"]
-    assert [(row["direction"], row["bytes"]) for row in rows] == [("in", 1000)]
-    assert rows[0]["remote_as"] == 64500

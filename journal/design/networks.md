@@ -50,5 +50,8 @@ The table itself is a document that the receiving node adds to the archive, with
 
 **`server_as` is resolved when the rules are compiled,** into the prefixes of those networks. It costs nothing per flow.
 
+**The exporter's AS is an attribute of a block,** like the protocol, so pages and frames keep their layout, and a record without one costs nothing. Only the remote one is stored. The
+price is a dictionary entry for each network: a block with many is decoded by its holder instead of forwarded. A column in the pages would avoid that, but widens every entry of a frame.
+
 **Evidence is a part of the join's class,** so it costs nothing per flow either. The matrix is summed by evidence when it is emptied. **A split flow keeps its two taps** in its extension. An XOR of
 the taps would be wrong for a record on a third link, and the state word has no free bit anyway. A one-sided flow keeps the networks under which it was counted, because a late join moves those bytes, and the table may have changed since.

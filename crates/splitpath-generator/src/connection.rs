@@ -244,6 +244,7 @@ impl<'a> SyntheticConnection<'a> {
             role: select_unpredictable(is_tcp & has_role, [Role::Client, Role::Server][half], Role::Unknown),
             is_bypassed: self.is_bypassed[half],
             is_estimate: false,
+            as_numbers: [0; 2],
             app_protocol: select_evidence(true, wire.app_protocols[half].as_bytes()),
             server_name: select_evidence(half == CLIENT || self.profile.has_certificate_name, self.server_name),
             content_type: select_evidence(half == SERVER, wire.content_type.as_bytes()),

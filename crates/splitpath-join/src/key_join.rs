@@ -65,7 +65,13 @@ impl KeyJoin<'_> {
             sparse.add_to_reverse_link(link, taps[1 - record.side()], Addend::from_record(record, is_first));
         }
         if sparse.has_networks() {
-            sparse.add_to_network(key, record.side(), link, label, Addend::from_record(record, is_first));
+            sparse.add_to_network(
+                key,
+                record.side(),
+                record.origin,
+                label,
+                Addend::from_record(record, is_first),
+            );
         }
     }
 
@@ -119,6 +125,7 @@ impl KeyJoin<'_> {
                 .then_with(|| left.compare_order(right))
                 // The first record decides under which remote AS the flow is counted.
                 .then_with(|| left.side().cmp(&right.side()))
+                .then_with(|| (left.origin.attributes.remote_as).cmp(&right.origin.attributes.remote_as))
         });
         let slice_count = records
             .iter()
@@ -332,7 +339,7 @@ impl KeyJoin<'_> {
             self.count_record(key, record, flow.label, flow.split_taps, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
                 let link = record.origin.get_link();
-                let network = self.cells.sparse.find_network(key, record.side(), link.1);
+                let network = self.cells.sparse.find_network(key, record.side(), record.origin);
                 pending_join.add_counters(
                     record.start_ms,
                     link,

@@ -271,7 +271,7 @@ impl BurstColumns {
             for index in iter_bits(regular_mask) {
                 let (key, label) = (pairs[index].get_key::<IS_IPV6>(), Label(self.labels[index]));
                 for (side, half) in pairs[index].halves.iter().enumerate() {
-                    sparse.add_to_network(key, side, half.origin.get_link(), label, get_addend(index, side));
+                    sparse.add_to_network(key, side, half.origin, label, get_addend(index, side));
                 }
             }
         }

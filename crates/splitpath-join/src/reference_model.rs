@@ -24,6 +24,20 @@ pub fn compute_scheduled_totals(
     settings: &JoinSettings,
     schedule: &BTreeMap<u64, Arc<RuleSet>>,
 ) -> Totals {
+    sum_records(records, settings, schedule, false)
+}
+
+/// Like `compute_totals`, and also counts by the sparse dimensions if `rules` have no network table.
+pub fn compute_dimension_totals(records: &[TapRecord], settings: &JoinSettings, rules: &Arc<RuleSet>) -> Totals {
+    sum_records(records, settings, &[(0, rules.clone())].into(), true)
+}
+
+fn sum_records(
+    records: &[TapRecord],
+    settings: &JoinSettings,
+    schedule: &BTreeMap<u64, Arc<RuleSet>>,
+    has_dimensions: bool,
+) -> Totals {
     let mut totals = Totals::default();
     let mut model = FlowModel::new(settings, schedule);
     for flow in model.list_flows(records) {
@@ -37,13 +51,15 @@ pub fn compute_scheduled_totals(
                 .range(..=record.start_ms)
                 .next_back()
                 .expect("time 0 has rules");
-            if let Some(networks) = rules.get_networks() {
+            if has_dimensions || rules.get_networks().is_some() {
                 let reverse_record = flow.iter().find(|(_, other)| other.source != record.source);
                 let reverse_record = reverse_record.filter(|_| outcomes.contains(&FlowOutcome::Split));
-                let remote_as = match record.direction {
-                    Direction::In => networks.find_network(record.source.address),
-                    Direction::Out => networks.find_network(record.destination.address),
-                    Direction::Unknown => UNKNOWN_VALUE,
+                let remote_as = match (record.direction, rules.get_networks()) {
+                    (Direction::In, Some(networks)) => networks.find_network(record.source.address),
+                    (Direction::Out, Some(networks)) => networks.find_network(record.destination.address),
+                    (Direction::In, None) => record.as_numbers[0],
+                    (Direction::Out, None) => record.as_numbers[1],
+                    (Direction::Unknown, _) => UNKNOWN_VALUE,
                 };
                 let values = [
                     (SparseDimension::Evidence, class.evidence as u32),
@@ -180,6 +196,7 @@ fn assemble_flows<'a>(mut records: Vec<TapRecord<'a>>, settings: &JoinSettings) 
             tap,
             record.direction,
             record.source,
+            record.get_remote_as(),
         )
     });
     let mut flows: Vec<Vec<TapRecord>> = Vec::new();

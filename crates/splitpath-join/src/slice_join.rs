@@ -37,7 +37,9 @@ pub(crate) struct SliceJoin<'a> {
 impl SliceJoin<'_> {
     /// Counts the slice in `accumulator`, with a thread for each of `labellers`. Returns each tile's group and output.
     pub fn join_tiles(&self, labellers: &mut [Labeller], accumulator: &mut Accumulator) -> Vec<(u16, TileOutput)> {
+        let mut has_stated_networks = false;
         let origins = OriginTable::new(self.frames, |tap, attributes| {
+            has_stated_networks |= attributes.remote_as != 0;
             let half_match =
                 labellers[0].match_half(attributes.protocol, attributes.app_protocol, attributes.content_type);
             (half_match, accumulator.find_row((tap, attributes.direction)))
@@ -62,6 +64,7 @@ impl SliceJoin<'_> {
                 new_runs: Vec::new(),
                 tile_index: 0,
             };
+            key_join.cells.sparse.set_stated_networks(has_stated_networks);
             BandJoin::new(TileJoin::new(key_join, &decoders, max_split_flow_count))
         };
         let mut states: Vec<_> = labellers.iter_mut().zip(matrices).map(create_thread_state).collect();

@@ -3,7 +3,7 @@
 use crate::key::FlowKey;
 use crate::label::{ClassTable, Label};
 use crate::sum_table::SumTable;
-use crate::summary::{DIRECTION_BITS, Link, RecordSummary};
+use crate::summary::{DIRECTION_BITS, Link, Origin, RecordSummary};
 use splitpath_classify::RuleSet;
 use splitpath_record::{Address, Direction, TapId};
 use splitpath_report::{Counters, SparseDimension, Totals, UNKNOWN_VALUE};
@@ -107,7 +107,9 @@ impl From<Addend> for Counters {
 #[derive(Default)]
 pub(crate) struct SparseCounter {
     context: SparseContext,
-    /// The additions whose value is the network of the address with the same index.
+    /// Whether records count under the AS that their exporter states, which applies only without a table.
+    has_stated_networks: bool,
+    /// The additions whose value a table replaces by the network of the address with the same index.
     unresolved: Vec<(SumKey, Addend)>,
     addresses: Vec<Address>,
     sums: SumTable,
@@ -141,9 +143,14 @@ impl SparseCounter {
         self.context = context.clone();
     }
 
+    /// States whether some record of the slice has a remote AS from its exporter.
+    pub fn set_stated_networks(&mut self, is_present: bool) {
+        self.has_stated_networks = is_present && self.context.has_flow_dimensions && self.context.rules.is_none();
+    }
+
     #[inline(always)]
     pub fn has_networks(&self) -> bool {
-        self.context.rules.is_some()
+        self.context.rules.is_some() | self.has_stated_networks
     }
 
     #[inline(always)]
@@ -152,7 +159,11 @@ impl SparseCounter {
     }
 
     /// Returns the remote AS of a record from `side` of `key`, or `UNKNOWN_VALUE`.
-    pub fn find_network(&self, key: FlowKey, side: usize, direction: Direction) -> u32 {
+    pub fn find_network(&self, key: FlowKey, side: usize, origin: &Origin) -> u32 {
+        if self.has_stated_networks {
+            return origin.attributes.remote_as;
+        }
+        let direction = origin.attributes.direction;
         let networks = self.context.rules.as_ref().and_then(|rules| rules.get_networks());
         (networks.filter(|_| direction != Direction::Unknown)).map_or(UNKNOWN_VALUE, |networks| {
             networks.find_network(get_remote_address(key, side, direction))
@@ -161,10 +172,12 @@ impl SparseCounter {
 
     /// Counts a record from `side` of `key` under its remote AS. Requires `has_networks`.
     #[inline(always)]
-    pub fn add_to_network(&mut self, key: FlowKey, side: usize, link: Link, label: Label, addend: Addend) {
+    pub fn add_to_network(&mut self, key: FlowKey, side: usize, origin: &Origin, label: Label, addend: Addend) {
+        let link = origin.get_link();
         if link.1 != Direction::Unknown {
             let group = self.context.groups.indexes[label.class_index()];
-            self.unresolved.push((create_key(link, group, UNKNOWN_VALUE), addend));
+            self.unresolved
+                .push((create_key(link, group, origin.attributes.remote_as), addend));
             self.addresses.push(get_remote_address(key, side, link.1));
             if self.addresses.len() == BURST_LENGTH {
                 self.resolve_addresses();
@@ -193,14 +206,15 @@ impl SparseCounter {
 
     #[inline(never)]
     fn resolve_addresses(&mut self) {
-        let Some(networks) = self.context.rules.as_ref().and_then(|rules| rules.get_networks()) else {
-            return;
-        };
-        let numbers = networks.find_networks::<BURST_LENGTH>(&self.addresses);
         let mut unresolved = std::mem::take(&mut self.unresolved);
+        if let Some(networks) = self.context.rules.as_ref().and_then(|rules| rules.get_networks()) {
+            let numbers = networks.find_networks::<BURST_LENGTH>(&self.addresses);
+            for ((key, _), number) in unresolved.iter_mut().zip(numbers) {
+                key.value = number;
+            }
+        }
         let mut hashes = [0; BURST_LENGTH];
-        for (((key, _), value), hash) in unresolved.iter_mut().zip(numbers).zip(&mut hashes) {
-            key.value = value;
+        for ((key, _), hash) in unresolved.iter().zip(&mut hashes) {
             *hash = self.sums.prefetch_key(*key);
         }
         for ((key, addend), hash) in unresolved.drain(..).zip(hashes) {

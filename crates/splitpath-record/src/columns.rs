@@ -27,6 +27,9 @@ pub struct RecordColumns {
     pub roles: [Role; ROW_CAPACITY],
     pub is_bypassed: [bool; ROW_CAPACITY],
     pub is_estimate: [bool; ROW_CAPACITY],
+    pub as_numbers: [[u32; ROW_CAPACITY]; 2],
+    /// If this is false, all of `as_numbers` are 0.
+    pub has_as_numbers: bool,
     pub app_protocols: [TextSpan; ROW_CAPACITY],
     pub server_names: [TextSpan; ROW_CAPACITY],
     pub content_types: [TextSpan; ROW_CAPACITY],
@@ -46,6 +49,8 @@ impl Default for RecordColumns {
             roles: [Role::Unknown; _],
             is_bypassed: [false; _],
             is_estimate: [false; _],
+            as_numbers: [[0; _]; _],
+            has_as_numbers: false,
             app_protocols: [TextSpan::default(); _],
             server_names: [TextSpan::default(); _],
             content_types: [TextSpan::default(); _],
@@ -74,6 +79,10 @@ impl RecordColumns {
             ports[1]
         );
         copy_columns!(protocols, tcp_flags, roles, is_bypassed, is_estimate);
+        self.has_as_numbers |= run.columns.has_as_numbers;
+        if self.has_as_numbers {
+            copy_columns!(as_numbers[0], as_numbers[1]);
+        }
         for (spans, run_spans) in [
             (&mut self.app_protocols, &run.columns.app_protocols),
             (&mut self.server_names, &run.columns.server_names),
@@ -109,6 +118,8 @@ impl RecordColumns {
         self.roles[index] = record.role;
         self.is_bypassed[index] = record.is_bypassed;
         self.is_estimate[index] = record.is_estimate;
+        [self.as_numbers[0][index], self.as_numbers[1][index]] = record.as_numbers;
+        self.has_as_numbers |= record.as_numbers != [0; 2];
         let mut append_text = |value: &[u8]| {
             let offset = text.len() as u32;
             text.extend_from_slice(value);
@@ -221,6 +232,7 @@ impl<'a> RecordRun<'a> {
             role: columns.roles[index],
             is_bypassed: columns.is_bypassed[index],
             is_estimate: columns.is_estimate[index],
+            as_numbers: [columns.as_numbers[0][index], columns.as_numbers[1][index]],
             app_protocol: self.get_text(columns.app_protocols[index]),
             server_name: self.get_text(columns.server_names[index]),
             content_type: self.get_text(columns.content_types[index]),

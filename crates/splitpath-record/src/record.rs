@@ -159,12 +159,20 @@ pub struct Record<'a> {
     pub is_bypassed: bool,
     /// The counters are not exact, as when they were scaled up from samples. A block stores only the sum of such bytes.
     pub is_estimate: bool,
+    /// The AS numbers that the exporter states for the source and the destination, or 0. A block stores only the remote one.
+    pub as_numbers: [u32; 2],
     pub app_protocol: &'a [u8],
     pub server_name: &'a [u8],
     pub content_type: &'a [u8],
 }
 
 impl Record<'_> {
+    /// Returns the one of `as_numbers` that is beyond the link, or 0.
+    #[inline(always)]
+    pub fn get_remote_as(&self) -> u32 {
+        [0, self.as_numbers[0], self.as_numbers[1]][self.direction as usize]
+    }
+
     #[inline]
     pub(crate) fn is_in_one_interval(&self) -> bool {
         self.end_ms <= align_down(self.start_ms, INTERVAL_MS) + INTERVAL_MS

@@ -69,6 +69,7 @@ impl RecordBuffer {
             role: record.role,
             is_bypassed: record.is_bypassed,
             is_estimate: record.is_estimate,
+            as_numbers: record.as_numbers,
             app_protocol: &[],
             server_name: &[],
             content_type: &[],

@@ -46,6 +46,7 @@ fn draw_record(random: &mut fastrand::Rng, has_text: bool) -> Record<'static> {
         role: [Role::Unknown, Role::Server][random.usize(..2)],
         is_bypassed: random.u8(..8) == 0,
         is_estimate: random.u8(..4) == 0,
+        as_numbers: [(); 2].map(|()| [0, 0, 1, 4_200_000_000][random.usize(..4)]),
         app_protocol,
         server_name,
         content_type,

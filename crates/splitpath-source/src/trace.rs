@@ -120,6 +120,7 @@ fn decode_trace_record(payload: &[u8], emit_record: impl FnOnce(&Record, Option<
         role: attributes.role,
         is_bypassed: attributes.is_bypassed,
         is_estimate: layout & IS_ESTIMATE != 0,
+        as_numbers: [0; 2],
         app_protocol: input.split_off(..usize::from(app_protocol_length))?,
         server_name: input.split_off(..usize::from(server_name_length))?,
         content_type: input.split_off(..usize::from(content_type_length))?,

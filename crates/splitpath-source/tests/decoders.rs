@@ -49,6 +49,7 @@ fn build_expected_records() -> [Record<'static>; 2] {
         role: Role::Client,
         is_bypassed: true,
         is_estimate: false,
+        as_numbers: [0; 2],
         app_protocol: b"tls",
         server_name: b"video.example",
         content_type: b"text/html",

@@ -9,7 +9,7 @@ use crate::strategies::{generate_hot_key, generate_records, generate_settings};
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::{RngSeed, TestRunner};
-use splitpath_join::reference_model::compute_totals;
+use splitpath_join::reference_model::{compute_dimension_totals, compute_totals};
 use splitpath_join::{DigestSecret, JoinMemory, Joiner, SlicePolicy, compress_checkpoint, filter_checkpoint};
 use splitpath_limits::{Limits, set_thread_limits};
 use splitpath_record::time::{HOUR_MS, SLICE_MS};
@@ -189,6 +189,20 @@ proptest! {
             let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None, (DIGEST_SECRET, &POLICY)).pop_last().unwrap();
             prop_assert_eq!(totals, compute_totals(&records, &JoinSettings::default(), &POLICY.rules));
         }
+    }
+
+    #[test]
+    fn exporters_as_numbers_apply_only_without_a_table(
+        mut records in prop_oneof![generate_records(), generate_hot_key()],
+        as_numbers in prop::collection::vec(prop::array::uniform2(prop::sample::select(&[0, 0, 7, 4_200_000_000][..])), 1..30),
+        batch_size in 1..100usize,
+        steps in generate_steps(),
+        has_table in prop::bool::weighted(0.2),
+    ) {
+        records.iter_mut().zip(as_numbers.iter().cycle()).for_each(|((_, record), numbers)| record.as_numbers = *numbers);
+        let policy = SlicePolicy { dimensions_from_ms: 0, ..if has_table { POLICY.clone() } else { PLAIN_POLICY.clone() } };
+        let (_, totals) = run_owners(&records, JoinSettings::default(), batch_size, &steps, None, (DIGEST_SECRET, &policy)).pop_last().unwrap();
+        prop_assert_eq!(totals, compute_dimension_totals(&records, &JoinSettings::default(), &policy.rules));
     }
 
     #[test]

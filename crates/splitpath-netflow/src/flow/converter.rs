@@ -1,5 +1,6 @@
 //! Applies the rules to one chunk of rows in their order, and emits the result.
 
+use super::as_numbers::read_as_numbers;
 use super::columns::{FlowColumns, Scale};
 use super::export_delay::SteadyDelay;
 use super::keys::read_keys;
@@ -170,6 +171,7 @@ impl FlowConverter<'_, '_> {
             self.profile.raise_warning(Warning::UnknownBootTime);
         }
         read_keys(chunk, columns);
+        read_as_numbers(chunk, &mut columns.records);
         read_flags_and_roles(chunk, &layout, is_collected, &mut columns.records);
         let inspected_codes = chunk.read_codes(Target::Inspected, 1);
         for (is_bypassed, &code) in columns.records.is_bypassed.iter_mut().zip(&inspected_codes) {

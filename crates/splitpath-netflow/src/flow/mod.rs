@@ -3,6 +3,7 @@
 //! Messages of every version, and the rows of other collectors, all pass through here. Each rule is one pass over the
 //! columns that it needs, so a template decides once per chunk which rules apply. See journal/design/columnar-decoder.md.
 
+mod as_numbers;
 mod columns;
 mod converter;
 mod export_delay;

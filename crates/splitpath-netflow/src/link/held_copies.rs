@@ -21,6 +21,8 @@ pub(super) struct HeldCopy {
     is_bypassed: bool,
     is_estimate: bool,
     evidence: [Box<[u8]>; 3],
+    #[serde(with = "splitpath_record::since_v5")]
+    as_numbers: [u32; 2],
 }
 
 impl HeldCopy {
@@ -36,6 +38,7 @@ impl HeldCopy {
             is_inbound: (record.direction != Direction::Unknown).then_some(record.direction == Direction::In),
             is_bypassed: record.is_bypassed,
             is_estimate: record.is_estimate,
+            as_numbers: record.as_numbers,
             evidence: [record.app_protocol, record.server_name, record.content_type].map(Box::from),
         }
     }
@@ -75,6 +78,7 @@ impl HeldCopy {
             },
             is_bypassed: self.is_bypassed,
             is_estimate: self.is_estimate,
+            as_numbers: self.as_numbers,
             app_protocol,
             server_name,
             content_type,

@@ -121,11 +121,21 @@ impl PreparedRows {
         let RecordRun { columns, rows, .. } = run;
         rows.iter().for_each(|row| self.directions[row.index()] = row.direction);
         self.pack_scalars(columns);
-        if !run.text.is_empty() {
+        if !run.text.is_empty() || columns.has_as_numbers {
             for index in rows.iter().map(|row| row.index()) {
-                let text_key = run.pack_texts(index).unwrap_or_else(|| {
+                let remote_as = Record {
+                    direction: self.directions[index],
+                    as_numbers: [columns.as_numbers[0][index], columns.as_numbers[1][index]],
+                    ..Record::default()
+                }
+                .get_remote_as();
+                let packed_key = match run.text {
+                    [] => Some(AttributesKey::from_remote_as(remote_as)),
+                    _ => run.pack_texts(index).filter(|_| remote_as == 0),
+                };
+                let text_key = packed_key.unwrap_or_else(|| {
                     let [app_protocol, content_type] = [columns.app_protocols[index], columns.content_types[index]];
-                    long_keys.intern_texts(run.get_text(app_protocol), run.get_text(content_type))
+                    long_keys.intern_texts(run.get_text(app_protocol), run.get_text(content_type), remote_as)
                 });
                 self.attributes_keys.0.as_flattened_mut()[index] = text_key.0;
             }
@@ -173,7 +183,7 @@ impl PreparedRows {
         let block_keys = divide_times(float_starts_ms, SLICE_MS) << 1 | to_bits(starts_ms.simd_lt(watermark_ms), 1);
         let mut attributes_keys =
             load_group(simd, &self.scalars, group_index) | to_bits(packet_counts.simd_eq(0), LACKS_PACKETS);
-        if !run.text.is_empty() {
+        if !run.text.is_empty() || run.columns.has_as_numbers {
             attributes_keys |= u64x8::load_array(simd, self.attributes_keys.0[group_index]);
         }
         self.block_keys

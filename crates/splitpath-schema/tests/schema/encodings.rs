@@ -38,6 +38,7 @@ fn list_records(slice_index: u8) -> impl Iterator<Item = Record<'static>> {
             role: [Role::Client, Role::Server][side],
             is_bypassed: flow.is_multiple_of(11),
             is_estimate: flow.is_multiple_of(13),
+            as_numbers: [0; 2],
             app_protocol: b"tls",
             server_name: [&b"cdn.video.example"[..], b"", b"other.example", b""][usize::from(index % 4)],
             content_type: [&b""[..], b"video/mp4"][side],

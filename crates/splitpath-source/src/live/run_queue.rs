@@ -118,6 +118,7 @@ mod tests {
                 role: [Role::Client, Role::Server][random.usize(..2)],
                 is_bypassed: random.bool(),
                 is_estimate: random.bool(),
+                as_numbers: [random.u32(..), 1],
                 app_protocol,
                 server_name,
                 content_type,

@@ -134,6 +134,7 @@ impl RecordParser {
             is_bypassed,
             app_protocol,
             content_type,
+            ..
         } = parse_attributes(fields, app_protocol_buffer, content_type_buffer)?;
         let has_ports = protocol::has_ports(protocol);
         let mut record = Record {
@@ -200,6 +201,7 @@ fn parse_attributes<'a: 'b, 'b>(
         expected: "an IP protocol number or name",
     })?;
     Ok(Attributes {
+        remote_as: 0,
         protocol,
         direction: parse_keyword(fields, Column::Direction, "in, out or unknown", &DIRECTIONS)?,
         tcp_flags: parse_u16_if(protocol == protocol::TCP, fields, Column::TcpFlags)? as u8,

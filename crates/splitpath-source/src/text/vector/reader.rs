@@ -212,6 +212,7 @@ impl<G: GroupSplitter> VectorReader<G> {
             role: attributes.role,
             is_bypassed: attributes.is_bypassed,
             is_estimate: false,
+            as_numbers: [0; 2],
             app_protocol: attributes.app_protocol,
             server_name: self.group.get_field(Column::ServerName, row).as_bytes(),
             content_type: attributes.content_type,
