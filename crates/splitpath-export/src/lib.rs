@@ -58,7 +58,7 @@ impl VersionExport<'_> {
     }
 
     fn encode_sparse_table(&self, dimension: SparseDimension) -> Result<Vec<u8>> {
-        let table = read_sparse_table(self.version, dimension, dimension.get_finest_dimensions(), |_| true)?;
+        let table = read_sparse_table(self.version, dimension, dimension.get_finest_dimensions(), Some)?;
         let create_row = |&(key, value, counters): &(CellKey, _, _)| (key, table.get_class(key), value, counters);
         let mut rows = Vec::from_iter(table.cells.iter().map(create_row));
         sort_rows(&mut rows);

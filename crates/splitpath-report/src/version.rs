@@ -257,7 +257,7 @@ impl ReportVersion {
     /// Returns the AS numbers that have cells for each interval.
     pub fn list_networks(&self) -> Result<Vec<u32>, DecodeError> {
         let dimension = SparseDimension::RemoteAs;
-        Ok(read_sparse_table(self, dimension, dimension.get_finest_dimensions(), |_| false)?.listed_values)
+        Ok(read_sparse_table(self, dimension, dimension.get_finest_dimensions(), |_| None)?.listed_values)
     }
 
     /// Whether this version sums networks that [`HourContent::restore_networks`] could tell apart.

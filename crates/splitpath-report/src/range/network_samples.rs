@@ -6,7 +6,8 @@ use super::coverage::CoverageCollector;
 use super::{Aggregator, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
 use crate::sparse::{list_sparse_sections, read_sparse_table};
 use crate::table::RunKey;
-use crate::{ClassDetail, Dimensions, SectionKind, SectionReader, SparseDimension, UNLISTED_VALUE};
+use crate::{ClassDetail, Dimensions, SectionKind, SectionReader, SparseDimension, UNKNOWN_VALUE, UNLISTED_VALUE};
+use splitpath_record::TapId;
 use splitpath_record::time::HOUR_MS;
 
 const DIMENSIONS: Dimensions = Dimensions::new(true, true, ClassDetail::None);
@@ -30,6 +31,8 @@ pub struct NetworkSamples {
     pub networks: Vec<NetworkSeries>,
     /// The sum of the networks that each hour does not list.
     pub unlisted: LinkSeries,
+    /// The hours in which the link has traffic, and none of it has a network.
+    pub unknown_hour_count: usize,
 }
 
 pub struct NetworkSeries {
@@ -71,6 +74,7 @@ impl RangeQuery for NetworkSampleQuery {
             samples: NetworkSamples {
                 networks: self.networks.iter().map(create_series).collect(),
                 unlisted: empty.clone(),
+                unknown_hour_count: 0,
             },
         })
     }
@@ -85,10 +89,14 @@ impl Aggregator for NetworkSampleAggregator {
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let collector = &self.collector;
-        let is_selected =
-            |(interval, tap, _): RunKey| collector.find_selected_index(tap, interval.start_ms()).is_some();
-        let table = read_sparse_table(version, SparseDimension::RemoteAs, DIMENSIONS, is_selected)?;
-        let NetworkSamples { networks, unlisted } = &mut self.samples;
+        let sum_links = |(interval, tap, direction): RunKey| {
+            collector.find_selected_index(tap, interval.start_ms())?;
+            Some((interval, TapId::default(), direction))
+        };
+        let table = read_sparse_table(version, SparseDimension::RemoteAs, DIMENSIONS, sum_links)?;
+        let is_unknown = !table.cells.is_empty() && table.cells.iter().all(|&(_, value, _)| value == UNKNOWN_VALUE);
+        self.samples.unknown_hour_count += usize::from(is_unknown);
+        let NetworkSamples { networks, unlisted, .. } = &mut self.samples;
         let mut has_unlisted = false;
         for (key, value, counters) in table.cells {
             has_unlisted |= value == UNLISTED_VALUE;

@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::coverage::CoverageCollector;
 use super::sparse_groups::{ByteBounds, RemoteAs, ValueSelection};
 use super::{Aggregator, Coverage, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCounts, Step};
+use crate::rollup::project_run_key;
 use crate::sparse::{SparseTable, list_sparse_sections, read_sparse_table};
 use crate::table::{CellTable, RunKey};
 use crate::units::{compute_rate, format_variant};
@@ -264,7 +265,7 @@ impl TrafficAggregator {
         let find_share = |interval: Interval, tap| shares.get(&(period_indices[interval.get_index_in_hour()]?, tap));
         let table = self
             .groups
-            .read_table(version, dimensions, |key @ (interval, tap, _)| {
+            .read_table(version, dimensions, true, |key @ (interval, tap, _)| {
                 find_share(interval, tap).is_some() && self.groups.is_selected(&self.collector, key)
             })?;
         let find_group = self.groups.create_group_finder(hour_start_ms, &table.classes);
@@ -443,15 +444,28 @@ impl TrafficGroups {
         }
     }
 
-    /// Reads the runs that `is_selected`. Without a sparse dimension, every cell has `UNKNOWN_VALUE`.
+    /// Reads the runs that `is_selected`. Without a sparse dimension, every cell has `UNKNOWN_VALUE`. With one, the links
+    /// are summed unless `keeps_links`, and the directions unless the report is grouped by them.
     fn read_table<R: SectionReader>(
         &self,
         version: &R,
         dimensions: Dimensions,
+        keeps_links: bool,
         is_selected: impl Fn(RunKey) -> bool,
     ) -> Result<SparseTable, R::Error> {
         if let Some((_, sparse)) = self.options.find_sparse_dimension() {
-            return read_sparse_table(version, sparse, dimensions, is_selected);
+            let keeps_directions = self.options.is_grouped_by(Dimension::Direction);
+            let map_run = |key: RunKey| {
+                let (interval, tap, direction) = project_run_key(key, dimensions);
+                let tap = if keeps_links { tap } else { TapId::default() };
+                let direction = if keeps_directions {
+                    direction
+                } else {
+                    Direction::default()
+                };
+                is_selected(key).then_some((interval, tap, direction))
+            };
+            return read_sparse_table(version, sparse, dimensions, map_run);
         }
         let (_, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
         let CellTable { classes, cells } = table.unpack_runs(is_selected)?;
@@ -710,7 +724,8 @@ impl Aggregator for TrafficAggregator {
         if self.groups.options.find_sparse_dimension().is_some() {
             let dimensions = self.groups.find_cell_dimensions(&self.collector, header.hour_start_ms);
             let is_selected = |key| self.groups.is_selected(&self.collector, key);
-            let table = self.groups.read_table(version, dimensions, is_selected)?;
+            let keeps_links = self.groups.options.is_grouped_by(Dimension::Link);
+            let table = self.groups.read_table(version, dimensions, keeps_links, is_selected)?;
             if !matches!(self.groups.values, ValueSelection::Ranking(..)) {
                 self.collector.add_version(header, &read_tap_counters(version)?);
             }

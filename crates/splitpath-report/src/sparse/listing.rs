@@ -263,7 +263,7 @@ pub(crate) fn read_sparse_cells<R: SectionReader + ?Sized>(
         if own_sections.is_empty() {
             continue;
         }
-        let mut table = read_sparse_table(reader, dimension, dimension.get_finest_dimensions(), |_| true)?;
+        let mut table = read_sparse_table(reader, dimension, dimension.get_finest_dimensions(), Some)?;
         table.cells.retain(|&(_, value, _)| value != UNKNOWN_VALUE);
         table.cells.sort_unstable_by_key(|&(key, value, _)| (key, value));
         let mut cells = SparseCells::default();

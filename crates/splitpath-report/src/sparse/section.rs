@@ -10,7 +10,7 @@ use splitpath_record::{Digest, Direction, TapId};
 
 use super::{SparseDimension, UNKNOWN_VALUE};
 use crate::rollup::project_run_key;
-use crate::run::take_cell;
+use crate::run::{RunAdder, take_cell};
 use crate::table::RunKey;
 use crate::version::{CellSection, decode_section};
 use crate::{
@@ -39,7 +39,7 @@ pub(crate) struct UnlistedValues {
     pub source_digest: Option<Digest>,
 }
 
-/// Some traffic of an hour, with the value of each cell. Several cells can have one key and value.
+/// Some traffic of an hour, with the value of each cell.
 #[derive(Default)]
 pub struct SparseTable {
     pub(crate) classes: Vec<ClassName>,
@@ -50,7 +50,7 @@ pub struct SparseTable {
 }
 
 impl SparseTable {
-    /// Its application is empty, and so is its label unless the level has labels.
+    /// Its application is empty, and so is its label unless labels were required.
     pub fn get_class(&self, key: CellKey) -> &ClassName {
         &self.classes[key.class.index()]
     }
@@ -61,13 +61,13 @@ pub(crate) fn list_sparse_sections(dimension: SparseDimension, required: Dimensi
     [SectionKind::Sparse(dimension, required), SectionKind::Cells(required)]
 }
 
-/// Reads the runs that `is_selected` from the coarsest level that has the `required` dimensions. Their sum is that of the
-/// traffic cells.
+/// Reads the coarsest level that has the `required` dimensions. `map_run` returns the key under which a run is summed, or
+/// `None` to skip it. Labels are summed too, unless they are `required`. The result's sum is that of the traffic cells.
 pub fn read_sparse_table<R: SectionReader + ?Sized>(
     reader: &R,
     dimension: SparseDimension,
     required: Dimensions,
-    is_selected: impl Fn(RunKey) -> bool,
+    map_run: impl Fn(RunKey) -> Option<RunKey>,
 ) -> Result<SparseTable, R::Error> {
     let header = reader.get_header();
     let kind = header.find_section(SectionKind::Sparse(dimension, required));
@@ -75,58 +75,75 @@ pub fn read_sparse_table<R: SectionReader + ?Sized>(
         Some(kind @ SectionKind::Sparse(_, level)) => (decode_section(reader, kind)?, level),
         _ => (SparseSection::default(), required),
     };
+    let values = if section.values.is_empty() {
+        &[UNKNOWN_VALUE]
+    } else {
+        &section.values[..]
+    };
     let (_, traffic): CellSection = decode_section(reader, SectionKind::Cells(level))?;
-    let traffic = traffic.unpack_runs(|key| is_selected(project_run_key(key, level)))?;
+    let traffic = traffic.unpack_runs(|key| map_run(project_run_key(key, level)).is_some())?;
 
-    let mut implied_values = BTreeMap::new();
-    let get_value = |index: usize| section.values.get(index).copied().ok_or_else(create_malformed_error);
+    let mut implied_indexes = BTreeMap::new();
     for (label, value_index) in &section.labels {
-        implied_values.insert(label.as_str(), get_value(*value_index as usize)?);
+        values.get(*value_index as usize).ok_or_else(create_malformed_error)?;
+        implied_indexes.insert(label.as_str(), ClassId::from_index(*value_index as usize));
     }
     let traffic_labels = Vec::from_iter(traffic.classes.iter().map(|name| match level.class {
         ClassDetail::None => "",
         _ => name.label.as_str(),
     }));
     for label in &traffic_labels {
-        implied_values.entry(label).or_insert(UNKNOWN_VALUE);
+        implied_indexes.entry(label).or_insert(ClassId::from_index(0));
     }
-    let (labels, implied_values): (Vec<_>, Vec<_>) = implied_values.into_iter().unzip();
+    let (labels, implied_indexes): (Vec<_>, Vec<_>) = implied_indexes.into_iter().unzip();
     let find_class = |label: &str| ClassId::from_index(labels.binary_search(&label).expect("the label was added"));
-    let create_key = |(interval, tap, direction): RunKey, class| CellKey {
-        interval,
-        tap,
-        direction,
-        class,
-    };
 
     let traffic_classes = Vec::from_iter(traffic_labels.iter().copied().map(find_class));
-    let mut remainders = FxHashMap::<CellKey, Counters>::default();
-    for (key, counters) in traffic.cells {
-        let run_key = project_run_key((key.interval, key.tap, key.direction), level);
-        *remainders
-            .entry(create_key(run_key, traffic_classes[key.class.index()]))
-            .or_default() += counters;
+    let mut groups = FxHashMap::<(RunKey, ClassId), RunGroup>::default();
+    for run in traffic
+        .cells
+        .chunk_by(|left, right| get_run_key(left.0) == get_run_key(right.0))
+    {
+        let key = map_run(project_run_key(get_run_key(run[0].0), level)).expect("the run was selected");
+        for (cell_key, counters) in run {
+            groups
+                .entry((key, traffic_classes[cell_key.class.index()]))
+                .or_default()
+                .traffic += *counters;
+        }
     }
     let section_classes = Vec::from_iter(section.labels.iter().map(|(label, _)| find_class(label)));
-    let mut cells = Vec::new();
     let mut remaining = &section.cells[..];
     for &(interval_index, tap, direction, label_index, length) in &section.runs {
-        let mut encoded = remaining.split_off(..length).ok_or_else(create_malformed_error)?;
+        let encoded = remaining.split_off(..length).ok_or_else(create_malformed_error)?;
         let interval = Interval::from_time_ms(header.hour_start_ms + u64::from(interval_index) * INTERVAL_MS);
-        if !is_selected((interval, tap, direction)) {
-            continue;
-        }
-        let class = section_classes.get(label_index as usize);
-        let key = create_key((interval, tap, direction), *class.ok_or_else(create_malformed_error)?);
-        let remainder = remainders.get_mut(&key).ok_or_else(create_malformed_error)?;
-        while !encoded.is_empty() {
-            let (value_index, counters) = take_cell(&mut encoded).ok_or_else(create_malformed_error)?;
-            *remainder += -counters;
-            cells.push((key, get_value(value_index.index())?, counters));
+        if let Some(key) = map_run((interval, tap, direction)) {
+            let group = (section_classes.get(label_index as usize)).and_then(|&class| groups.get_mut(&(key, class)));
+            group.ok_or_else(create_malformed_error)?.runs.push(encoded);
         }
     }
-    let remainders = remainders.into_iter().filter(|(_, counters)| !counters.is_zero());
-    cells.extend(remainders.map(|(key, counters)| (key, implied_values[key.class.index()], counters)));
+
+    let has_labels = required.class != ClassDetail::None;
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_unstable_by_key(|&(key, _)| key);
+    let (mut cells, mut adder) = (Vec::new(), RunAdder::default());
+    for summed_groups in groups.chunk_by(|(left, _), (right, _)| !has_labels && left.0 == right.0) {
+        for ((_, class), group) in summed_groups {
+            let remainder = group
+                .add_runs(values.len(), &mut adder)
+                .ok_or_else(create_malformed_error)?;
+            adder.add_cell(implied_indexes[class.index()], remainder);
+        }
+        let ((interval, tap, direction), class) = summed_groups[0].0;
+        let key = CellKey {
+            interval,
+            tap,
+            direction,
+            class: if has_labels { class } else { ClassId::from_index(0) },
+        };
+        adder.drain_cells(|index, counters| cells.push((key, values[index.index()], counters)));
+    }
+    let labels = if has_labels { labels } else { vec![""] };
     let create_name = |label: &&str| ClassName {
         label: (*label).to_owned(),
         application: String::new(),
@@ -137,6 +154,32 @@ pub fn read_sparse_table<R: SectionReader + ?Sized>(
         listed_values: section.values.get(2..).unwrap_or_default().to_vec(),
         unlisted: section.unlisted,
     })
+}
+
+/// The runs of one label that are summed under one key.
+#[derive(Default)]
+struct RunGroup<'a> {
+    traffic: Counters,
+    runs: Vec<&'a [u8]>,
+}
+
+impl RunGroup<'_> {
+    /// Adds the cells by value index, and returns the traffic that they leave. Returns `None` if one is malformed.
+    fn add_runs(&self, value_count: usize, adder: &mut RunAdder) -> Option<Counters> {
+        let mut sum = Counters::default();
+        for mut encoded in self.runs.iter().copied() {
+            while !encoded.is_empty() {
+                let (index, counters) = take_cell(&mut encoded).filter(|(index, _)| index.index() < value_count)?;
+                adder.add_cell(index, counters);
+                sum += counters;
+            }
+        }
+        Some(self.traffic - sum)
+    }
+}
+
+fn get_run_key(key: CellKey) -> RunKey {
+    (key.interval, key.tap, key.direction)
 }
 
 fn create_malformed_error() -> DecodeError {
