@@ -9,6 +9,7 @@ import pytest
 from billing_support import parse_date, send_constant_rate, send_request
 from flow_encoding import HOUR, build_record, encode_csv
 from network_support import LINKS, encode_table, generate_table, generate_traffic, send_records, sum_bytes
+from test_upgraded_history import start_release
 
 duckdb = pytest.importorskip("duckdb", reason="duckdb is not installed")
 
@@ -142,10 +143,46 @@ def test_savings_of_a_month_are_the_difference_of_two_bills(cluster):
     for options, cause in [
         (["--offload-percent", 101], "must be 0 to 100"),
         (["--remote-as", "unknown"], "must be an AS number"),
+        (["--top", 0], "top must be at least 1"),
         (["--month", "2026-10", "--require-complete"], "is not complete"),
     ]:
         result = cluster.run_command("savings", "--link", "a", *options, check=False)
         assert result.returncode and cause in result.stderr and not result.stdout, result.stderr
+
+
+def test_savings_name_the_hours_without_networks(cluster):
+    cluster.start_nodes()
+    table = cluster.write_file("table.csv", encode_table({"198.51.100.0/24": 64500}))
+    cluster.run_command("networks", "import", table, "--from", START + HOUR)
+    cluster.run_command("contracts", "set", "a", "--from", "2000-01-01", "--currency", "USD", "--price", PRICE)
+    send_constant_rate(cluster, START, START + HOUR_COUNT * HOUR, 100)
+    cluster.publish_hours(START + HOUR_COUNT * HOUR)
+    result = cluster.query_json("savings", "--link", "a", *RANGE)
+    assert Decimal(result["amount_saved"]) == 0
+    assert ["has a remote AS in 1 of the hours" in note for note in result["range"]["notes"]] == [True]
+    result = cluster.query_json("savings", "--link", "a", "--from", START + HOUR, "--to", START + HOUR_COUNT * HOUR)
+    assert result["amount_saved"] == result["amount_before"] and not result["range"]["notes"]
+
+
+@pytest.mark.slow
+def test_savings_and_export_are_refused_during_the_upgrade(cluster):
+    current_binary = cluster.binary
+    start_release(cluster, "SPLITPATH_0_4_BINARY")
+    cluster.stop_node(1)
+    cluster.binary = current_binary
+    cluster.start_node(1)
+    cluster.wait_until(cluster.has_leader, "a leader")
+    for command in (["savings", "--link", "a"], ["export", "--output-dir", "export"]):
+        assert f"{command[0]} needs cluster version 5" in cluster.run_command(*command, check=False).stderr
+
+    def is_refused_over_http():
+        try:
+            status, body = send_request(cluster, "savings?link=a")
+        except OSError:
+            return False
+        return status == 400 and b"needs cluster version 5" in body
+
+    cluster.wait_until(is_refused_over_http, "the refusal of the upgraded node")
 
 
 def test_export_keeps_counters_beyond_64_bits_and_empty_versions(cluster):

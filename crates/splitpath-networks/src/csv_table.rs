@@ -62,8 +62,10 @@ fn add_row([prefix, number, name]: [&str; 3], extra_field: Option<&str>, table: 
     if let Some(field) = extra_field {
         bail!("the field {field:?} has no column; quote a name that contains the delimiter");
     }
+    // A further line with a digit may be a row that an unclosed quotation mark has made a part of the name.
     ensure!(
-        !name.contains('\n') || name.len() <= splitpath_classify::MAX_NETWORK_NAME_BYTES,
+        (name.split_once(['\n', '\r']))
+            .is_none_or(|(_, rest)| !rest.contains(|character: char| character.is_ascii_digit())),
         "the name runs over several lines; a quotation mark is probably not closed"
     );
     let number = if number == "0" { 0 } else { parse_as_number(number)? };

@@ -125,8 +125,16 @@ async fn compute_savings(archive: &Archive, SavingsQuery { range, options }: Sav
             "offload_percent must be 0 to 100 with at most two decimals, got {offload_percent}"
         ))
     );
+    ensure!(
+        options.top.is_none_or(|top| top > 0 && options.remote_as.is_none()),
+        QueryError("top must be at least 1, and cannot be combined with remote_as".to_owned())
+    );
     let link = options.link.clone();
     let state = archive.synchronize_catalog().await?;
+    ensure!(
+        state.cluster_version >= 5,
+        QueryError("savings needs cluster version 5; run `splitpath nodes finish-upgrade` first".to_owned())
+    );
     let contract = BillingStore { archive, state: &state }.read_contract(&link).await?;
     let sample_query = SampleQuery {
         range: range.clone(),
@@ -199,6 +207,14 @@ async fn compute_savings(archive: &Archive, SavingsQuery { range, options }: Sav
                 row.remote_as,
             )
         });
+        let mut coverage = samples.coverage;
+        if network_samples.unknown_hour_count > 0 {
+            coverage.notes.push(format!(
+                "No traffic of this link has a remote AS in {} of the hours, so the amounts can be too low. \
+                 `splitpath networks import --from` applies a table to the past.",
+                network_samples.unknown_hour_count
+            ));
+        }
         let first = networks.first();
         anyhow::Ok(Savings {
             link,
@@ -211,7 +227,7 @@ async fn compute_savings(archive: &Archive, SavingsQuery { range, options }: Sav
             is_exact: first.is_none_or(|row| row.is_exact),
             bounds: first.and_then(|row| row.bounds),
             networks,
-            range: samples.coverage,
+            range: coverage,
         })
     };
     archive.run_blocking(compute_result).await

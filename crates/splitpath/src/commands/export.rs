@@ -40,6 +40,7 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> Result<()> {
     let ExportFormat::Parquet = arguments.format;
     let client = arguments.cluster.connect()?;
+    super::range::require_cluster_version_5(&client, "export").await?;
     let (mut since, mut version_count) = (arguments.since, 0);
     loop {
         let feed = fetch_result(&client, FeedQuery { since }).await?;

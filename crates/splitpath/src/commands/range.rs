@@ -123,12 +123,17 @@ pub async fn print_traffic(
 async fn fetch_traffic(client: &ControlClient, query: TrafficQuery) -> Result<TrafficReport> {
     // A request to a node of 0.4.0 would lose the filters that it does not know.
     if let Some((dimension, _)) = query.options.find_sparse_dimension() {
-        ensure!(
-            client.fetch_state().await?.cluster_version >= 5,
-            "{dimension} needs cluster version 5; run `splitpath nodes finish-upgrade` first"
-        );
+        require_cluster_version_5(client, dimension).await?;
     }
     fetch_result(client, query).await
+}
+
+pub async fn require_cluster_version_5(client: &ControlClient, subject: impl std::fmt::Display) -> Result<()> {
+    ensure!(
+        client.fetch_state().await?.cluster_version >= 5,
+        "{subject} needs cluster version 5; run `splitpath nodes finish-upgrade` first"
+    );
+    Ok(())
 }
 
 pub async fn print_statement(
@@ -157,7 +162,9 @@ pub async fn print_savings(
         options,
     }: SavingsArguments,
 ) -> Result<()> {
-    output.write_report(&fetch_result(&cluster.connect()?, SavingsQuery { range, options }).await?)
+    let client = cluster.connect()?;
+    require_cluster_version_5(&client, "savings").await?;
+    output.write_report(&fetch_result(&client, SavingsQuery { range, options }).await?)
 }
 
 pub async fn print_capacity(
