@@ -1,5 +1,6 @@
 """Without a network table, the remote AS is the exporter's: element 16 for `in` bytes, and 17 for `out` bytes."""
 
+import shutil
 import signal
 import struct
 
@@ -79,7 +80,7 @@ def test_exporters_as_numbers_apply_without_a_table(cluster, application):
 
 @pytest.mark.parametrize("version", [5, 9, 10])
 def test_as_numbers_of_split_flows_survive_restarts_and_corrections(cluster, version):
-    """Link a has the requests. Its tap spools some while the nodes are down, and is killed. Link b's replies are late."""
+    """Link a's tap spools requests while the nodes are down, and is killed. Link b's replies are late."""
     cluster.start_nodes("a", "b")
     exporter, sender = Exporter(version), cluster.open_sender()
     requests = [encode_half(exporter, n, "out", 64500 + n % 2, START + 60 * n, n == 0) for n in range(12)]
@@ -153,3 +154,25 @@ def test_as_numbers_count_only_after_the_upgrade(cluster):
     assert get_network_bytes(cluster, 3) == {("a", "out", "unknown"): 23_000, ("a", "out", 64500): 12_000}
     coverage = cluster.get_statement(start=START + 1500, end=START + 2700)["range"]
     assert coverage["partial_sample_count"] == 0, coverage
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("version", "route"), [(5, "udp"), (9, "udp"), (10, "file")])
+def test_previous_release_reads_the_stored_template_of_the_new_tap(cluster, version, route):
+    """Only the first message has a template. The second tap, of 0.4.0, takes it from the cluster."""
+    current_binary = cluster.binary
+    start_release(cluster, "SPLITPATH_0_4_BINARY")
+    exporter, sender, options = Exporter(version), cluster.open_sender(), ["--interface", LINK_INTERFACE]
+    for index, binary in enumerate([current_binary, cluster.binary]):
+        cluster.binary = binary
+        message = encode_half(exporter, index, "out", 64500, START + 60 * index, index == 0)
+        if route == "file":
+            cluster.send_file(f"{index}.ipfix", message, *options)
+        else:
+            tap = cluster.start_listener(*options)
+            send_datagrams(sender, [message], tap)
+            cluster.wait_until_saved(tap)
+            tap.stop_process()
+        shutil.rmtree(cluster.directory / "spool-a", ignore_errors=True)
+    cluster.publish_hours()
+    assert cluster.get_total_bytes() == 2000

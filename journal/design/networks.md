@@ -51,7 +51,26 @@ The table itself is a document that the receiving node adds to the archive, with
 **`server_as` is resolved when the rules are compiled,** into the prefixes of those networks. It costs nothing per flow.
 
 **The exporter's AS is an attribute of a block,** like the protocol, so pages and frames keep their layout, and a record without one costs nothing. Only the remote one is stored. The
-price is a dictionary entry for each network: a block with many is decoded by its holder instead of forwarded. A column in the pages would avoid that, but widens every entry of a frame.
+price is a dictionary entry for each network: a block with many is decoded by its holder instead of forwarded. A column in the pages would avoid that, but widens every entry of a frame, and was not built.
+[The price is high](../measurements/networks.md#the-exporters-as-numbers) with thousands of networks, so that column is the next step.
+
+- The first draft hid the number in bytes of the dictionary that 0.4.0 ignores. Its nodes would have stored, and decoded, thousands of equal entries. The conversion to block version 4 now rebuilds
+  the dictionary, and a property test compares its bytes with those of records without numbers.
+- A stored template has targets, not elements, and 0.4.0 stores 16 and 17 as ignored. Nearly every router's next announcement would have been a redefinition, which marks the time since the last gap, and makes
+  a restarted exporter's sampled template look new. Definitions and their digests therefore do not distinguish these two targets from an ignored field.
 
 **Evidence is a part of the join's class,** so it costs nothing per flow either. The matrix is summed by evidence when it is emptied. **A split flow keeps its two taps** in its extension. An XOR of
 the taps would be wrong for a record on a third link, and the state word has no free bit anyway. A one-sided flow keeps the networks under which it was counted, because a late join moves those bytes, and the table may have changed since.
+
+## The AS numbers of the built-in rules
+
+They were written from memory, and then searched for in public repositories and pages, among them nDPI's script that lists the networks of its protocols. No registry could be reached.
+
+| Numbers | Result |
+|---|---|
+| 2906, 40027 (Netflix), 23286 (Hulu), 30103 (Zoom), 13445 (Webex), 44907, 59930, 62014, 62041 (Telegram), 11917 (WhatsApp), 13414 (X), 14413 (LinkedIn), 32590 (Valve), 6507 (Riot), 57976 (Blizzard), 22697 (Roblox), 19679 (Dropbox), 14907 (Wikimedia) | Kept: several sources name the holder |
+| 46489 | Kept. It is Twitch, and also Amazon IVS, so the label holds and the application may not |
+| 36040, 43515 | Removed. Google's caches serve YouTube and Google Play, and nothing showed that 43515 serves only video |
+| 32934, 63293 | Removed. They serve all of Meta's products, with messaging and calls |
+| 55095 | Removed. It is Netflix's corporate network |
+| 8403 (Spotify), 40428 (Pandora) | Removed. One source says that 8403 has no holder, and none named that of 40428 |

@@ -21,6 +21,20 @@ The stages that the variants share differed by up to 20%, so only the first colu
 - **Without one, the target of 2% is not shown:** 1.7 to 3.1%, within the noise. Sparse traffic (24 taps, 77 flows/s) is clearly slower than in 0.4.0. There, `Joiner::limit_memory` calls
   `SparseCells::count_bytes` after each interval, which walks all runs. A running count would remove that.
 
+## The exporter's AS numbers
+
+`splitpath bench --input ipfix --preset carrier --exporter-style router --nodes 2 --taps 2 --rate 125000 --duration 60s`, with [a generator that states AS numbers](../experiments/networks/README.md).
+The four variants ran at once on four cores of a loaded machine, with the seeds 71 and 72. All reports were exact. CPU time is in ns per flow.
+
+| Variant | Taps | Nodes | Both | Log bytes per flow |
+|---|---|---|---|---|
+| `de49bce6`, which ignores the elements | 930, 950 | 570, 579 | 1,500, 1,529 | 20.7 |
+| The exporter states 0 | 1,040, 982 | 648, 595 | 1,688, 1,577 | 20.7 |
+| 300 networks | 1,130, 1,115 | 905, 948 | 2,035, 2,063 | 23.1 |
+| 5,000 networks | 1,423, 1,354 | 1,220, 1,197 | 2,643, 2,551 | 25.4 |
+
+With 0, the nodes do the same work as before, so their difference shows the noise.
+
 ## The size of a report
 
 `scripts/measure_networks.py --runs 1 -- --preset=carrier --taps=8 --rate=1000`, on three nodes. At this rate, the CPU time includes much fixed cost, such as compiling the table on each node.

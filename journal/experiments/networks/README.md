@@ -1,8 +1,4 @@
-# Unfinished changes of the network dimensions
+# A generator that exports AS numbers
 
-Apply them in order with `git am`.
-
-| patch | state |
-|---|---|
-| `1-prefetched-sums.patch` | It passed the cases of networks and savings. [The measured cost of a table](../../measurements/networks.md) includes it |
-| `2-exporters-as-numbers.patch` | Reads elements 16 and 17 (known issue A1). It compiles, and has never run. Its message lists what remains |
+`exported-as-numbers.patch` makes the generator's routers state a remote AS, drawn by address from a Zipf distribution over `$NETWORK_COUNT` networks. Without it they state 0.
+Apply it with `git apply` to repeat [the measurement](../../measurements/networks.md#the-exporters-as-numbers). It is not in the product, because it would change the workload of all earlier benchmarks.
