@@ -97,3 +97,24 @@ The floor of receiving, TCP, the cipher and the disk is about 200 ns on an idle 
 
 The CPU time is that of starting a process and of its TLS handshakes, so it falls only if the taps share a process and a client.
 [intake-cost.md](intake-cost.md) later did that. Sparse traffic is unchanged: it needs blocks that span an interval ([traffic-mixes.md](../measurements/traffic-mixes.md)).
+
+## Snapshots that outgrow the deferred input
+
+With the [sample of halves](half-tracking.md), a router's snapshot at 62,500 flows/s has 1.5 MB after six minutes. Deferred input is released only at a
+snapshot, the next one was due after 16 times that size, and input is written once 32 MiB are deferred. So from the sixth minute on, the tap wrote more and more of its spool.
+
+While input is deferred, a snapshot of up to 5 MiB is now followed by the next after at most 20 MiB. The sample is unchanged, and so is every decision of the decoder.
+
+| bytes per flow that the tap wrote and did not delete before their write-back, in the 30 s until | 330 s | 360 | 390 | 420 | 450 | 480 |
+|---|---|---|---|---|---|---|
+| before | 1 | 39 | 21 | 62 | 109 | 141 |
+| after | 0 | 3 | 0 | 12 | 43 | 0 |
+
+These are single runs, one after the other, at load averages of 180 to 490 and of 110. A late save also makes the tap write, so they are only an indication.
+[speed-of-0.5.0.md](../measurements/speed-of-0.5.0.md) has a run on an idle machine.
+
+| alternative | why not |
+|---|---|
+| A higher limit of deferred input | 16 times 3 MB would add 20 MB of dirty pages to the staging file, and to each write-back |
+| A smaller sample | It hid repeated starts |
+| Short spacing for any size | At a quarter of the input, a snapshot is encoded and copied for little gain. So a tap with about twice this rate still writes its spool |

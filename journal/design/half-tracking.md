@@ -21,7 +21,7 @@ If the sample shows that a short record's start is repeated, the omission is mar
 **An overflow keeps one entry in 64,** and is marked if a repeated start has waited longer than the evicted entries did.
 
 **The sample's entries expire** after 11 minutes, unless a session has long records. It keeps one half in 64, so a busy router's has an estimated 3 MB.
-That is too much for the [deferred spool](deferred-spool.md), so such a tap writes its spool.
+The [deferred spool](deferred-spool.md#snapshots-that-outgrow-the-deferred-input) allows for up to 5 MiB.
 
 | router, 62,500 flows/s, first 110 s | look-ups | most entries |
 |---|---|---|
