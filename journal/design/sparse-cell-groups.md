@@ -8,8 +8,8 @@ Counting by [evidence](networks.md) gives such traffic about one run per flow, a
 | cost | samples of 17,900 |
 |---|---|
 | The memory check summed the lengths of all runs in each slice | 864 |
-| B-tree searches, insertions and drops, and comparisons of labels | about 600 |
-| Three allocations and the reference counts of each run | about 600 |
+| B-tree searches, insertions and drops, and comparisons of labels | an estimated 600 |
+| Three allocations and the reference counts of each run | an estimated 600 |
 
 ## Decision
 

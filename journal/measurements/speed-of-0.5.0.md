@@ -5,7 +5,7 @@ The scripts are in [release-comparison](../experiments/release-comparison). Ever
 
 ## Batch jobs
 
-`batch-jobs.sh` runs four groups of jobs side by side, each on 8 cores. The later build has the code of fb4bf027, but for fixes outside the data path. It precedes the reading of remote AS numbers.
+`batch-jobs.sh` runs four groups of jobs side by side, each on 8 cores. The later build is de49bce6 with 1617fdb0 and fb4bf027. It precedes the reading of remote AS numbers.
 
 | mix, ns per flow | 0.4.0 | 0.5.0 | ratio of medians | of which in nodes, medians | log bytes per flow and copy |
 |---|---|---|---|---|---|
