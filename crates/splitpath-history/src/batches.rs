@@ -109,7 +109,7 @@ fn collect_streams<'a>(events: &'a [TimedEvent], violations: &mut Violations) ->
                 }
                 history.saved_count = *sequence as usize + 1;
             }
-            Event::RetirementRequested { .. } | Event::ReportsRead { .. } => {}
+            Event::RetirementRequested { .. } | Event::MoveRequested { .. } | Event::ReportsRead { .. } => {}
         }
     }
     streams

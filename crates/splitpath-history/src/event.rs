@@ -39,6 +39,10 @@ pub enum Event {
     RetirementRequested {
         tap: String,
     },
+    /// An operator is about to move records, so `to_taps` may get added bytes.
+    MoveRequested {
+        to_taps: Vec<String>,
+    },
     /// The response to a query, sent at `requested_at_ms`, for the latest version of every hour or for all versions.
     ReportsRead {
         requested_at_ms: u64,

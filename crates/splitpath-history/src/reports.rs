@@ -35,6 +35,7 @@ pub(crate) fn check_reports(
 ) {
     let mut reads = Vec::new();
     let mut retired_at_ms = BTreeMap::new();
+    let mut moved_at_ms = BTreeMap::new();
     for TimedEvent { time_ms, event } in events {
         match event {
             Event::ReportsRead {
@@ -48,6 +49,11 @@ pub(crate) fn check_reports(
                 });
             }
             Event::RetirementRequested { tap } => _ = retired_at_ms.entry(tap).or_insert(*time_ms),
+            Event::MoveRequested { to_taps } => {
+                for tap in to_taps {
+                    moved_at_ms.entry(tap.as_str()).or_insert(*time_ms);
+                }
+            }
             _ => {}
         }
     }
@@ -72,6 +78,7 @@ pub(crate) fn check_reports(
         check_final_counters(latest, saved_hour.as_ref(), violations);
         for &(read_at_ms, report) in versions.values() {
             check_totals(report, violations);
+            check_added_counters(report, read_at_ms, &moved_at_ms, violations);
             check_shedding(report, latest, violations);
             let Some(saved_hour) = &saved_hour else { continue };
             let is_awaited = |tap: &&String| retired_at_ms.get(tap).is_none_or(|time_ms| *time_ms > read_at_ms);
@@ -187,6 +194,24 @@ fn check_totals(report: &HourReport, violations: &mut Violations) {
         let name = name_version(report);
         let description = format!("{name} has totals {totals:?}, row sums {row_sums:?} and tap sums {tap_sums:?}");
         violations.add_violation(Promise::Counting, description);
+    }
+}
+
+/// Checks that only the destinations of earlier moves have added counters, which the other checks subtract.
+fn check_added_counters(
+    report: &HourReport,
+    read_at_ms: u64,
+    moved_at_ms: &BTreeMap<&str, u64>,
+    violations: &mut Violations,
+) {
+    for row in &report.taps {
+        let is_destination = moved_at_ms
+            .get(row.tap.as_str())
+            .is_some_and(|time_ms| *time_ms <= read_at_ms);
+        if (row.added_bytes, row.added_packets) != (0, 0) && !is_destination {
+            let description = format!("{} adds to tap {} without a move", name_version(report), row.tap);
+            violations.add_violation(Promise::Counting, description);
+        }
     }
 }
 

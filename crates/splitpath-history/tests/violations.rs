@@ -134,6 +134,23 @@ fn missing_bytes_are_found() {
     assert_eq!(list_violated_promises(|events| events.truncate(5)), expected);
 }
 
+#[test]
+fn added_bytes_need_an_earlier_move_to_their_tap() {
+    let check_move = |index: usize, to_tap: &str| {
+        let mut report = create_report(BYTE_COUNT);
+        report.taps[0].added_bytes = 1;
+        report.taps[0].withdrawn_bytes = 1;
+        list_violated_promises(|events| {
+            events[5] = create_read(report);
+            let to_taps = vec![to_tap.into()];
+            events.insert(index, Event::MoveRequested { to_taps });
+        })
+    };
+    assert_eq!(check_move(5, "link0"), []);
+    assert_eq!(check_move(5, "link1"), [Promise::Counting]);
+    assert_eq!(check_move(6, "link0"), [Promise::Counting]);
+}
+
 /// Version 1 lacks one late byte, and version 2 has it.
 fn check_late_byte(is_before_watermark: bool) -> Vec<Promise> {
     list_violated_promises(|events| {

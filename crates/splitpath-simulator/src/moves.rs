@@ -2,6 +2,7 @@
 
 use crate::operator::Operator;
 use crate::resending_source::choose_intervals;
+use splitpath_history::Event;
 use splitpath_node::moves::{MoveOptions, move_records};
 use splitpath_state::Rejection;
 use std::time::Duration;
@@ -25,6 +26,8 @@ impl Operator {
                 reason: "test".into(),
                 is_confirmed: true,
             };
+            let to_taps = options.tap_names[usize::from(!options.is_swap)..].to_vec();
+            self.world.lock().record_event(Event::MoveRequested { to_taps });
             match move_records(&self.client, options).await {
                 Ok(_) => self.world.lock().count_event("MoveRecords"),
                 Err(error) if error.is::<Rejection>() => self.world.lock().count_event("refused move"),
