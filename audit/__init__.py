@@ -1,1 +1,8 @@
-"""An independent check of the five promises. See README.md in this directory."""
+"""Checks the promises of docs/guarantees.md against what clients sent and received. See README.md."""
+
+import sys
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).parent.parent
+# The random load uses the fault suite's encoders and oracle.
+sys.path += [str(REPOSITORY_DIRECTORY / "faults"), str(REPOSITORY_DIRECTORY / "faults/reference")]

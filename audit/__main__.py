@@ -10,20 +10,20 @@ import threading
 import time
 from pathlib import Path
 
-from audit.analysis import Audit
-from audit.checks import CHECKS_BY_PROMISE
+from audit import REPOSITORY_DIRECTORY
+from audit.checker import load_audit, print_findings
+from audit.client import record_command
 from audit.deployment import write_deployment
-from audit.history import append_event, get_time_ms, load_history, record_command
-from audit.machine import Machine
+from audit.history import append_event, get_time_ms
+from audit.local_runs import LocalSettings, list_default_runs, run_all
+from audit.machine import DISK_ACTIONS, MACHINE_ACTIONS, Machine
 from audit.probe_tap import ProbeTap
 from audit.probes import PROBE_RULES, PROBE_TAPS, Probes
+from audit.random_load.injection import DEFAULT_FAULTS
 from audit.reader import CommandEndpoint, Endpoint, HttpEndpoint, Reader
 from audit.scenarios import SCENARIOS
-from audit.summary import describe_history
 from audit.totals import parse_time_ms
 from audit.workload import read_schedule, write_live_workload, write_workload
-
-MAX_PRINTED_VIOLATION_COUNT = 10
 
 
 def prepare_workload(arguments: argparse.Namespace) -> None:
@@ -52,11 +52,10 @@ def run_machine(arguments: argparse.Namespace) -> None:
         path.absolute()
         for path in (arguments.binary, arguments.data_dir, arguments.output_dir, arguments.previous_binary)
     )
-    os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
+    os.environ["PYTHONPATH"] = str(REPOSITORY_DIRECTORY)
     os.chdir(arguments.workload_dir)
-    machine = Machine(
-        arguments.index, binary, data_directory, output_directory, arguments.start_time, not arguments.dedicated
-    )
+    skipped_actions = () if arguments.dedicated else MACHINE_ACTIONS + DISK_ACTIONS * (not arguments.dedicated_disk)
+    machine = Machine(arguments.index, binary, data_directory, output_directory, arguments.start_time, skipped_actions)
     machine.run_scenario(previous_binary if machine.deployment.scenario.starts_with_previous_release else binary)
 
 
@@ -75,6 +74,8 @@ def read_reports(arguments: argparse.Namespace) -> None:
     reader = Reader(arguments.history)
     for endpoint in [*endpoints, CommandEndpoint(arguments.binary, arguments.cluster)]:
         threading.Thread(target=reader.read_until_shutdown, args=[endpoint]).start()
+        if time_range := arguments.provisional_range:
+            threading.Thread(target=reader.read_provisional_until_shutdown, args=[endpoint, *time_range]).start()
 
 
 def record_isolation(arguments: argparse.Namespace) -> None:
@@ -86,20 +87,27 @@ def record_isolation(arguments: argparse.Namespace) -> None:
 
 def run_recorded_command(arguments: argparse.Namespace) -> None:
     """Run a splitpath command, and record its arguments, times and output."""
-    sys.exit(record_command(arguments.history, arguments.command))
+    sys.exit(record_command(arguments.history, arguments.command)["code"])
 
 
 def check_histories(arguments: argparse.Namespace) -> None:
     """Check the histories of all recorders against the promises."""
-    audit, violation_count = Audit(arguments.workload_dir, load_history(arguments.histories), arguments.lossy_hour), 0
-    print(*describe_history(audit), sep="\n")
-    for promise, checks in CHECKS_BY_PROMISE.items():
-        for check in checks:
-            violations = list(check(audit))
-            violation_count += len(violations)
-            print(f"promise {promise}, {check.__name__}: {len(violations)} violations")
-            print(*(f"    {text}\n" for text in violations[:MAX_PRINTED_VIOLATION_COUNT]), sep="", end="")
-    sys.exit(violation_count > 0)
+    sys.exit(not print_findings(load_audit(arguments.workload_dir, arguments.histories, arguments.lossy_hour)))
+
+
+def run_locally(arguments: argparse.Namespace) -> None:
+    """Run scenarios and random loads on this host, as root, and check their histories."""
+    names = arguments.names or list_default_runs(arguments.seed)
+    settings = LocalSettings(
+        arguments.binary.resolve(),
+        arguments.previous_binary.resolve(),
+        arguments.output_dir.resolve(),
+        arguments.rate_per_node,
+        arguments.seed,
+        arguments.duration,
+        arguments.faults.split(","),
+    )
+    sys.exit(not run_all(names, settings, arguments.jobs))
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -115,6 +123,7 @@ def build_parser() -> argparse.ArgumentParser:
         ("isolation", record_isolation, ["--history"]),
         ("record", run_recorded_command, ["--history"]),
         ("check", check_histories, ["--workload-dir"]),
+        ("run-local", run_locally, ["--binary", "--previous-binary", "--output-dir"]),
     ]:
         commands[name] = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
         commands[name].set_defaults(function=function)
@@ -137,6 +146,7 @@ def build_parser() -> argparse.ArgumentParser:
     commands["run"].add_argument(
         "--dedicated", action="store_true", help="also step this machine's clock, fill its disk and saturate its CPU"
     )
+    commands["run"].add_argument("--dedicated-disk", action="store_true", help="also fill the disk of --data-dir")
     commands["probe"].add_argument("--repeat-input", action="store_true", help="send earlier records again")
     commands["record"].add_argument("command", nargs="+", help="after --: the command, with options as --NAME VALUE")
     commands["check"].add_argument(
@@ -146,10 +156,20 @@ def build_parser() -> argparse.ArgumentParser:
     commands["probe"].add_argument("--start-time", type=float, required=True, help="Unix time of the workload's start")
     commands["probe"].add_argument("--close-delay", type=float, default=0, help="seconds of delay at each hour's close")
     commands["read"].add_argument("--ca-file", type=Path)
+    commands["read"].add_argument("--provisional-range", nargs=2, metavar="TIME", help="also read provisional traffic")
     commands["read"].add_argument("urls", nargs="+")
     commands["isolation"].add_argument("--seconds", type=float, required=True)
     commands["isolation"].add_argument("taps", nargs="+")
     commands["check"].add_argument("histories", type=Path, nargs="+")
+    local = commands["run-local"]
+    local.add_argument("--rate-per-node", type=int, default=1000, help="new flows per second in a scenario")
+    local.add_argument("--seed", type=int, default=1)
+    local.add_argument("--jobs", type=int, default=len(SCENARIOS), help="simultaneous runs")
+    local.add_argument("--duration", type=int, default=120, help="seconds of a random load")
+    local.add_argument("--faults", default=DEFAULT_FAULTS, help="of a random load")
+    local.add_argument(
+        "names", nargs="*", help="scenarios, or random-SEED; default: all, and three seeds from --seed on"
+    )
     return parser
 
 

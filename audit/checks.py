@@ -1,24 +1,31 @@
-"""The promises as checks of a history. Each check yields one sentence per violation."""
+"""The checks that need the generated workload of a scenario. Each check yields one sentence per violation."""
 
 import json
 import math
+import re
 from collections import Counter
-from collections.abc import Callable, Iterator
-from itertools import groupby, pairwise
+from collections.abc import Iterator
+from itertools import pairwise
 
 from audit.analysis import Audit, find_resume_index, sum_batches
 from audit.probes import LATE_TAP, PROBE_TAPS
+from audit.provisional import check_provisional_traffic
+from audit.router import ROUTER_DIRECTIONS
+from audit.scenarios import SETTING_COMMANDS
 from audit.totals import (
+    HOUR_MS,
     ONE_SIDED_LABEL,
     OVERLOAD_LABEL,
     CounterKey,
     Json,
     list_differences,
+    parse_time_ms,
     sum_field,
 )
 
 # The largest difference between the clocks of two recording machines. All readers must share one machine.
 CLOCK_TOLERANCE_MS = 100
+IMPOSSIBLE_RECORD_DEFECTS = {"impossible_records", "impossible_bytes", "loss_marks"}
 
 
 def check_two_acknowledgements(audit: Audit) -> Iterator[str]:
@@ -57,18 +64,6 @@ def check_input_saved_once(audit: Audit) -> Iterator[str]:
             for key, value in sum_batches(tap, batches, hour_ms).items():
                 if value != expected[key]:
                     yield f"hour {hour_ms}, {key}: the input has {expected[key]}, the saved batches have {value}"
-
-
-def check_rows_equal_taps(audit: Audit) -> Iterator[str]:
-    for version in audit.versions:
-        labels = [row["label"] for row in version.report["rows"]]
-        if len(set(labels)) < len(labels) or min(version.totals.values(), default=0) < 0:
-            yield f"{version.name} has a repeated label or a negative counter"
-        for field in ("bytes", "packets"):
-            sums = [sum_field(version.totals, table, field) for table in ("rows", "taps")]
-            total = version.report[f"total_{field}"]
-            if sums != [total, total]:
-                yield f"{version.name}: rows and taps have {sums} {field}, and the total is {total}"
 
 
 def check_taps_equal_input(audit: Audit) -> Iterator[str]:
@@ -124,20 +119,6 @@ def check_late_records(audit: Audit) -> Iterator[str]:
             yield f"{version.name} lacks the late rounds {missing}, which {previous.name} has"
 
 
-def check_version_chain(audit: Audit) -> Iterator[str]:
-    """Numbers are consecutive, except that an hour's first version after a restore may skip some."""
-    for name, count in Counter(version.name for version in audit.versions).items():
-        if count > 1:
-            yield f"{name} was read with {count} different contents"
-    for previous, version in audit.list_successions():
-        number = previous.report["version"] + 1 if previous else 1
-        digest = previous.report["digest"] if previous else None
-        if (previous.first_read_ms if previous else 0) < audit.restore_ms < version.first_read_ms:
-            number = max(number, version.report["version"])
-        if (version.report["version"], version.report["previous_digest"]) != (number, digest):
-            yield f"{version.name}: expected the number {number} and the previous digest {digest}"
-
-
 def check_bills(audit: Audit) -> Iterator[str]:
     """A bill's number always names the same charges, also after a correction or a restore."""
     commands = [*audit.history.list_commands("bills", "issue"), *audit.history.list_commands("bills", "show")]
@@ -151,32 +132,9 @@ def check_bills(audit: Audit) -> Iterator[str]:
             yield f"{command.arguments} gave bill {output['number']}, which was not issued with that content"
 
 
-def check_publications(audit: Audit) -> Iterator[str]:
-    """A publication's number always names the same versions, also after a restore."""
-    digests_by_number: dict[int, list[str]] = {}
-    for command in audit.history.list_commands("versions", "feed"):
-        for number, entries in groupby(json.loads(command.output)["versions"], lambda entry: entry["publication"]):
-            digests = [entry["digest"] for entry in entries]
-            if digests_by_number.setdefault(number, digests) != digests:
-                yield f"publication {number} was read with the versions {digests_by_number[number]} and {digests}"
-
-
-def check_read_order(audit: Audit) -> Iterator[str]:
-    """A response includes each version that any reader had received before the request."""
-    for read in audit.history.reads:
-        reports = [audit.history.reports[key] for key in read.report_hashes]
-        numbers = {report["hour"]: report["version"] for report in reports}
-        for version in (version for version in audit.versions if version.first_read_ms < read.requested_ms):
-            if audit.is_lost(version, read.received_ms):
-                continue
-            hour, number = version.report["hour"], version.report["version"]
-            is_stale = read.query is None and numbers.get(hour, 0) < number
-            if is_stale or (read.query == (hour, number) and numbers != {hour: number}):
-                yield f"{read.endpoint} answered at {read.received_ms} without {version.name}"
-
-
 def check_shed_bytes(audit: Audit) -> Iterator[str]:
     for version in (version for version in audit.exact_versions if version.shed_bytes != 0):
+        audit.notes["versions with shed bytes"] += 1
         expected, actual = audit.compute_expected_totals(version), version.totals
         overload_key = CounterKey("rows", OVERLOAD_LABEL, "bytes")
         if actual[overload_key] != expected[overload_key] + version.shed_bytes:
@@ -202,9 +160,26 @@ def check_coverage(audit: Audit) -> Iterator[str]:
         for tap in audit.schedule.live_taps:
             if (count := coverage.get(tap, {}).get("measured_sample_count")) != expected_count:
                 yield f"hour {hour_ms}, {tap}: expected {expected_count} measured intervals, got {count}"
-        # The probes have byte counts that no link can carry, which makes their intervals partial.
-        for tap in (tap for tap, row in coverage.items() if row["partial_sample_count"] and tap not in PROBE_TAPS):
+        partial_taps = {tap for tap, row in coverage.items() if row["partial_sample_count"]}
+        for tap in partial_taps - set(audit.list_implausible_taps()):
             yield f"hour {hour_ms}, {tap}: an interval is partial"
+
+
+def check_probe_marks(audit: Audit) -> Iterator[str]:
+    """Without a loss, the impossible records of a probe tap are the only cause of its partial intervals."""
+    latest_versions = (
+        version for version in audit.latest_versions.values() if version.hour_ms not in audit.lossy_hours
+    )
+    for version in latest_versions:
+        for tap in (tap for tap in version.report["taps"] if tap["tap"] in PROBE_TAPS):
+            defects = {name for name, count in tap["source_quality"].items() if count}
+            if defects - IMPOSSIBLE_RECORD_DEFECTS or version.has_loss_note(tap["tap"]):
+                yield f"{version.name}: {tap['tap']} has the defects {defects}, or a note of a loss"
+    for _, status in audit.history.list_responses("status"):
+        for tap in (tap for tap in status["taps"] if tap["name"] in PROBE_TAPS):
+            for entry in tap["unproven"]:
+                if parse_time_ms(entry["from"]) // HOUR_MS * HOUR_MS not in audit.lossy_hours:
+                    yield f"{tap['name']} has unproven intervals: {entry}"
 
 
 def check_declared_losses(audit: Audit) -> Iterator[str]:
@@ -214,6 +189,8 @@ def check_declared_losses(audit: Audit) -> Iterator[str]:
         interval_count = audit.count_input_intervals(version.hour_ms)
         for key in (key for key in expected.keys() | version.totals.keys() if key.table == "taps"):
             is_declared = key.name in coverage and coverage[key.name]["measured_sample_count"] < interval_count
+            # Those intervals are partial even without a loss.
+            is_declared &= key.name not in audit.list_implausible_taps() or version.has_loss_note(key.name)
             if version.totals[key] > expected[key] or (version.totals[key] < expected[key] and not is_declared):
                 yield f"{version.name}, {key}: expected {expected[key]} or a declared loss, got {version.totals[key]}"
 
@@ -226,6 +203,7 @@ def check_correction_causes(audit: Audit) -> Iterator[str]:
         changes = {
             "late records": bool(audit.find_included_rounds(version) - audit.find_included_rounds(previous)),
             "records withdrawn": audit.find_withdrawn_rounds(version) != audit.find_withdrawn_rounds(previous),
+            "records moved": audit.list_included_moves(version) != audit.list_included_moves(previous),
             "reclassification": version.is_reclassified != previous.is_reclassified,
             "shed labels restored": audit.has_restored_labels(previous, version),
         }
@@ -248,7 +226,9 @@ def check_withdrawals(audit: Audit) -> Iterator[str]:
         withdrawn = audit.find_withdrawn_rounds(version)
         if withdrawn - allowed or (version is audit.latest_versions[version.hour_ms] and required - withdrawn):
             yield f"{version.name} has the withdrawn rounds {withdrawn}, expected from {required} to {allowed}"
-        for tap, byte_count in version.withdrawn_bytes.items():
+        moved_bytes = audit.count_moved_bytes(version, "--tap")
+        for tap in version.withdrawn_bytes.keys() | moved_bytes.keys():
+            byte_count = version.withdrawn_bytes.get(tap, 0) - moved_bytes[tap]
             if tap != LATE_TAP and audit.list_withdrawals(tap, version.hour_ms):
                 # Other taps are withdrawn once, while their hour is open, and then send the same records again.
                 if not 0 < byte_count <= version.totals[CounterKey("taps", tap, "bytes")]:
@@ -267,36 +247,82 @@ def check_reclassification(audit: Audit) -> Iterator[str]:
             yield f"{version.name} is the last, and has the old labels"
 
 
-def check_processes(audit: Audit) -> Iterator[str]:
-    """No node or live tap exits by itself, and every command succeeds. A restore fences the taps that keep running."""
-    for name, count in audit.history.failure_counts.items():
-        is_fenced = name.startswith("tap-") and count == 1 and audit.restore_ms < math.inf
-        if name not in (*PROBE_TAPS, "reader") and not is_fenced:
-            yield f"{name} failed {count} times"
+def check_moves(audit: Audit) -> Iterator[str]:
+    """A move adds exactly the source's bytes to its destination, reverses them if asked, and stays in effect."""
+    for version in audit.exact_versions:
+        if (added_bytes := +Counter(version.added_bytes)) != (expected := audit.count_moved_bytes(version, "--to-tap")):
+            yield f"{version.name} has the added bytes {dict(added_bytes)}, expected {dict(expected)}"
+    for previous, version in audit.list_successions():
+        required = audit.list_included_moves(previous) if previous else []
+        if version is audit.latest_versions[version.hour_ms]:
+            required = audit.list_record_changes("move", version.hour_ms)
+        for command in (command for command in required if command not in audit.list_included_moves(version)):
+            yield f"{version.name} lacks the move {command.arguments}"
+    versions = {(version.report["hour"], version.report["version"]): version for version in audit.versions}
+    for operation, body in audit.history.list_responses("grouping"):
+        if body["group_by"] != ["link", "direction"]:
+            continue
+        numbers = {entry["hour"]: entry["version"] for entry in body["range"]["versions"]}
+        for row in (row for row in body["rows"] if row["link"] in ROUTER_DIRECTIONS):
+            moves = audit.list_included_moves(versions[row["time"], numbers[row["time"]]])
+            is_reversed = any({row["link"], "--reverse-direction"} <= set(command.arguments) for command in moves)
+            if (row["direction"] != ROUTER_DIRECTIONS[row["link"]]) != is_reversed:
+                yield f"`{operation['request']}` has the wrong direction in {row}"
 
 
-Check = Callable[[Audit], Iterator[str]]
+def check_restored_settings(audit: Audit) -> Iterator[str]:
+    """A restore loses no setting that was listed before its backup."""
+    for arguments in map(str.split, SETTING_COMMANDS):
+        commands = audit.history.list_commands(*arguments)
+        earlier = [command.output for command in commands if command.finished_ms < audit.backup_ms]
+        for command in (command for command in commands if earlier and command.started_ms > audit.restore_ms):
+            audit.notes["compared restored settings"] += 1
+            # A restore skips version numbers.
+            if len({re.sub(r'"version": \d+', "", text) for text in (command.output, earlier[-1])}) > 1:
+                yield f"{arguments} gave {earlier[-1]!r} before the restore, and {command.output!r} after it"
 
-CHECKS_BY_PROMISE: dict[int, list[Check]] = {
-    1: [check_two_acknowledgements, check_isolated_taps, check_resume_points, check_input_saved_once, check_processes],
-    2: [
-        check_rows_equal_taps,
-        check_taps_equal_input,
-        check_covered_batches,
-        check_final_versions,
-        check_coverage,
-        check_declared_losses,
-        check_withdrawals,
-    ],
-    3: [check_labels, check_reclassification],
-    4: [
-        check_watermarks,
-        check_late_records,
-        check_version_chain,
-        check_read_order,
-        check_correction_causes,
-        check_bills,
-        check_publications,
-    ],
-    5: [check_shed_bytes, check_restored_labels],
-}
+
+def check_store_outages(audit: Audit) -> Iterator[str]:
+    """An hour that closes in an outage of the object store is published before that ends."""
+    for outage in (fault for fault in audit.history.operations["fault"] if fault["fault"] == "store outage"):
+        for hour_ms in audit.on_time_totals:
+            if outage["start"] * 1000 < audit.find_close(hour_ms)[0] < outage["end"] * 1000:
+                audit.notes["hours that closed in a store outage"] += 1
+                times_ms = [version.first_read_ms for version in audit.versions if version.hour_ms == hour_ms]
+                if min(times_ms, default=math.inf) > outage["end"] * 1000:
+                    yield f"hour {hour_ms} was not published during the outage of the store"
+
+
+def check_recording(audit: Audit) -> Iterator[str]:
+    """The run of a scenario has the responses without which other checks would pass trivially."""
+    for kind in ("report", "version", "provisional", "grouping", "status") if audit.scenario else ():
+        if not audit.history.list_responses(kind):
+            yield f"the history has no response of the kind {kind}"
+
+
+CHECKS = [
+    check_two_acknowledgements,
+    check_isolated_taps,
+    check_resume_points,
+    check_input_saved_once,
+    check_taps_equal_input,
+    check_covered_batches,
+    check_final_versions,
+    check_coverage,
+    check_probe_marks,
+    check_declared_losses,
+    check_withdrawals,
+    check_moves,
+    check_labels,
+    check_reclassification,
+    check_watermarks,
+    check_late_records,
+    check_correction_causes,
+    check_bills,
+    check_shed_bytes,
+    check_restored_labels,
+    check_provisional_traffic,
+    check_restored_settings,
+    check_store_outages,
+    check_recording,
+]

@@ -13,6 +13,9 @@ from audit.workload import RULES_FILE_NAME, Schedule, read_schedule, write_live_
 
 DEPLOYMENT_FILE_NAME = "deployment.json"
 FIRST_RELAY_PORT = 4800
+# The object store. Separate machines must share this directory of the deployment.
+STORE_DIRECTORY_NAME = "store"
+NETWORK_PREFIXES = [*(f"{16 * index}.0.0.0/4" for index in range(14)), "2000::/3", "fd00:a0d2::/32"]
 
 
 @dataclass(frozen=True)
@@ -50,11 +53,20 @@ def write_deployment(binary: Path, directory: Path, name: str, hosts: list[str],
     options += [f"--rate={rate_per_node * scenario.gateway_count}", f"--seed={seed}"]
     rounds = (scenarios.ROUND_COUNT, scenarios.LATE_ROUNDS)
     schedule = write_live_workload(
-        binary, directory, *rounds, PROBE_RULES, options, scenarios.WATERMARK_DELAY_MS, ROUTER_TAPS
+        binary,
+        directory,
+        *rounds,
+        PROBE_RULES,
+        options,
+        scenarios.WATERMARK_DELAY_MS,
+        ROUTER_TAPS,
+        scenario.has_plausible_probes,
     )
     (directory / DEPLOYMENT_FILE_NAME).write_text(json.dumps({"scenario": name, "hosts": hosts}))
     repeated_text = Routers(schedule).format_records(SAMPLED_TAP, schedule.start_ms + scenarios.REPEATED_DURATION_MS)
     (directory / scenarios.REPEATED_FILE_NAME).write_text(repeated_text)
+    rows = (f"{prefix},{number},network-{number}\n" for number, prefix in enumerate(NETWORK_PREFIXES, 64_512))
+    (directory / scenarios.NETWORKS_FILE_NAME).write_text("prefix,as,name\n" + "".join(rows))
 
     deployment = Deployment(scenario, schedule, hosts)
     tap_hosts = {tap: deployment.list_tap_hosts(tap) for tap in [*schedule.live_taps, *PROBE_TAPS]}
@@ -69,6 +81,11 @@ def write_deployment(binary: Path, directory: Path, name: str, hosts: list[str],
         command += ["--hosts", ",".join(zoned_hosts), "--vote-only", hosts[-1]]
     else:
         command += ["--hosts", ",".join(hosts[:-1])]
+    if scenario.has_object_store:
+        store_directory = directory.absolute() / STORE_DIRECTORY_NAME
+        store_directory.mkdir()
+        (directory / "store.toml").write_text(f'[object_store]\nurl = "{store_directory.as_uri()}"\n')
+        command += [f"--object-store={directory}/store.toml"]
     subprocess.run(command, check=True)
     for path in directory.glob("hosts/*/node.toml"):
         path.write_text(path.read_text().replace("[engine]", f"[engine]\n{scenario.engine_settings}"))

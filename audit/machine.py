@@ -8,22 +8,24 @@ import random
 import re
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
 from audit import relay
+from audit.client import HttpClient, create_operation, find_credential_id, list_grouping_commands, record_command
 from audit.deployment import read_deployment
-from audit.history import append_event, get_time_ms, record_command
+from audit.history import append_event, append_operation, get_time_ms
 from audit.probes import PROBE_TAPS
 from audit.router import ROUTER_TAP_OPTIONS, ROUTER_TAPS, Routers
-from audit.scenarios import HOURS, WATCHED_LINK
+from audit.scenarios import HOURS, STDIN_DECLARATION, WATCHED_LINK
 from audit.supervisor import Service, Supervisor
 from audit.workload import LIVE_WORKLOAD_FILE_NAME
 
@@ -38,6 +40,9 @@ RUN_TIMEOUT_S = 800
 BUSY_PROCESS_COUNT = 24
 HTTP_PORT = 7401
 CONNECT_TIMEOUT_S = 0.5
+# These steps affect other users of the machine, or of its file system.
+MACHINE_ACTIONS = ("step_clock", "saturate_cpu")
+DISK_ACTIONS = ("fill_disk", "free_disk")
 
 
 def start_child(function: Callable[..., object], *arguments: object) -> multiprocessing.Process:
@@ -57,9 +62,14 @@ def is_reachable(host: str) -> bool:
 
 class Machine(Supervisor):
     def __init__(
-        self, index: int, binary: Path, data_directory: Path, output_directory: Path, start_time_s: int, is_shared: bool
+        self,
+        index: int,
+        binary: Path,
+        data_directory: Path,
+        output_directory: Path,
+        start_time_s: int,
+        skipped_actions: Collection[str],
     ) -> None:
-        """On a machine that `is_shared`, the steps that affect its clock, disk or CPU are skipped."""
         self.deployment = read_deployment(Path())
         self.host = self.deployment.hosts[index]
         super().__init__(output_directory / f"machine-{index}.jsonl")
@@ -69,7 +79,8 @@ class Machine(Supervisor):
         self.output_directory = output_directory
         self.start_time_s = start_time_s
         self.origin_s = time.monotonic() + start_time_s - time.time()
-        self.is_shared = is_shared
+        self.skipped_actions = skipped_actions
+        self.revoked_token = ""
         self.host_directory = Path("hosts", self.host).absolute()
         self.binary = self.host_directory / "splitpath"
         self.command_executor = ThreadPoolExecutor(1)
@@ -89,7 +100,7 @@ class Machine(Supervisor):
 
     def add_service(self, name: str, command: list[str], stdout_path: Path | None = None) -> None:
         log_path = self.output_directory / f"{name}.log"
-        self.services[name] = Service(command, stdout_path or log_path, log_path)
+        self.services[name] = Service(command, stdout_path or log_path, log_path, is_finite=name in PROBE_TAPS)
 
     def add_tap(self, tap: str) -> None:
         schedule = self.deployment.schedule
@@ -134,14 +145,17 @@ class Machine(Supervisor):
             start_child(relay.replicate_stream, port, addresses, self.origin_s)
         return start_child(self.export_link, tap)
 
+    def list_node_urls(self) -> list[str]:
+        scheme = "http" if self.host.startswith("127.") else "https"
+        return [f"{scheme}://{host}:{HTTP_PORT}" for host in self.deployment.hosts[:-1]]
+
     def start_reader(self) -> None:
         token = subprocess.check_output([self.binary, "credential", "token", "--name=audit"], text=True)
         os.environ["SPLITPATH_TOKEN"] = token.strip()
         options = [f"--binary={self.binary}", "--cluster=client.toml", "--ca-file=authority/ca.pem"]
         options += [f"--history={self.output_directory}/reader.jsonl"]
-        scheme = "http" if self.host.startswith("127.") else "https"
-        urls = [f"{scheme}://{host}:{HTTP_PORT}" for host in self.deployment.hosts[:-1]]
-        self.add_service("reader", [*AUDIT_COMMAND, "read", *options, *urls])
+        options += ["--provisional-range", HOURS[0], HOURS[-1]]
+        self.add_service("reader", [*AUDIT_COMMAND, "read", *options, "--", *self.list_node_urls()])
         self.start_processes("reader")
 
     def supervise_processes(self) -> None:
@@ -174,12 +188,14 @@ class Machine(Supervisor):
             if is_client:
                 self.sleep_until(0)
                 self.start_reader()
+                if not self.deployment.scenario.starts_with_previous_release:
+                    self.submit_command(*STDIN_DECLARATION.split())
             threading.Thread(target=self.supervise_processes, daemon=True).start()
             for step in steps:
                 self.sleep_until(step.time_s)
-                logging.info("%.1f s: %s", self.get_elapsed_s(), step.action)
                 method_name, *arguments = step.action.split()
-                if not (self.is_shared and method_name in ("step_clock", "fill_disk", "free_disk", "saturate_cpu")):
+                if method_name not in self.skipped_actions:
+                    logging.info("%.1f s: %s", self.get_elapsed_s(), step.action)
                     getattr(self, method_name)(*arguments)
             for exporter in exporters:
                 exporter.join()
@@ -189,6 +205,7 @@ class Machine(Supervisor):
                 self.sleep_until(RUN_TIMEOUT_S)
         finally:
             self.kill_processes(".*")
+            self.record_log_errors(self.output_directory)
 
     def is_cluster_idle(self) -> bool:
         result = subprocess.run([self.binary, "status", "--format=json"], stdout=subprocess.PIPE, text=True)
@@ -204,6 +221,9 @@ class Machine(Supervisor):
             time.sleep(1)
         self.stop_processes(f"tap-{WATCHED_LINK}")
         for tap in schedule.live_taps:
+            if tap != WATCHED_LINK:
+                # The tap is still running, so only the operator knows that its exporter has ended.
+                self.run_command("exporters", "retire", "--link", tap, "127.0.0.1")
             self.run_command("tap", "--name", tap, "--until", str(schedule.get_watermark_ms(schedule.round_count)))
         busy_time_s = self.get_elapsed_s()
         while self.get_elapsed_s() < min(busy_time_s + IDLE_TIME_S, RUN_TIMEOUT_S - COMMAND_TIMEOUT_S):
@@ -212,29 +232,57 @@ class Machine(Supervisor):
                 busy_time_s = self.get_elapsed_s()
         for hour, next_hour in pairwise(HOURS):
             self.run_command("statement", "--from", hour, "--to", next_hour, "--format", "json")
+        self.run_command("status", "--format", "json", kind="status")
         self.run_command("versions", "verify")
-        self.run_command("versions", "feed", "--format", "json")
+        feed = json.loads(self.run_command("versions", "feed", "--format", "json") or "{}")
+        for publication in sorted({entry["publication"] for entry in feed.get("versions", [])}):
+            for arguments in list_grouping_commands(HOURS[0], HOURS[-1], publication):
+                self.run_command(*arguments, kind="grouping")
         logging.info("%.1f s: finished", self.get_elapsed_s())
 
-    def run_command(self, *arguments: str) -> None:
-        """Repeats a `splitpath` command until it succeeds, since it can meet a fault."""
+    def run_command(self, *arguments: str, kind: str = "command") -> str:
+        """Repeats a `splitpath` command until it succeeds, since it can meet a fault. Returns its output."""
         deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
-        while status := record_command(self.history_path, [str(self.binary), *arguments]):
+        while not (operation := record_command(self.history_path, [str(self.binary), *arguments], kind))["ok"]:
             if time.monotonic() > deadline_s:
-                append_event(self.history_path, "ProcessFailed", name=" ".join(arguments[:3]), status=status)
-                return
+                append_event(self.history_path, "ProcessFailed", name=" ".join(arguments[:3]), status=operation["code"])
+                return ""
             time.sleep(2)
         logging.info("%.1f s: completed %s", self.get_elapsed_s(), arguments[:3])
+        return str(operation["body"])
 
     def submit_command(self, *arguments: str) -> None:
         self.command_executor.submit(self.run_command, *arguments)
+
+    def revoke_token(self) -> None:
+        self.revoked_token = self.run_command("credential", "token", "--name", "revoked").strip()
+        credential_id = find_credential_id(self.run_command("credential", "list"), "revoked")
+        self.run_command("credential", "revoke", credential_id or "")
+
+    def use_revoked_token(self) -> None:
+        for url in self.list_node_urls():
+            client = HttpClient(url, self.revoked_token, ssl.create_default_context(cafile="authority/ca.pem"))
+            operation = create_operation("token_use", is_revoked=True)
+            append_operation(self.history_path, client.send_request(operation, "GET", "/links", COMMAND_TIMEOUT_S))
 
     def resend_files(self, tap: str) -> None:
         self.submit_command("tap", "--name", tap, *map(str, (self.data_directory / tap).glob("input/*.csv")))
 
     def resend_watched_files(self) -> None:
-        for path in sorted(self.data_directory.glob(f"{WATCHED_LINK}/sent/*")):
-            path.rename(self.data_directory / WATCHED_LINK / path.name)
+        """Waits for the earlier commands, since a withdrawal is refused while files arrive, and is then repeated."""
+        directory, copy_directory = self.data_directory / WATCHED_LINK, self.data_directory / "resent"
+        # The relay deletes old files meanwhile.
+        shutil.copytree(directory / "sent", copy_directory, copy_function=os.link)
+
+        def move_files() -> None:
+            for path in directory.glob("sent/*"):
+                with suppress(FileNotFoundError):
+                    path.rename(copy_directory / path.name)
+            for path in sorted(copy_directory.iterdir()):
+                (directory / "sent" / path.name).unlink(missing_ok=True)
+                path.rename(directory / path.name)
+
+        self.command_executor.submit(move_files)
 
     def change_membership(self, command: str) -> None:
         self.submit_command("nodes", command, self.host)
@@ -247,9 +295,10 @@ class Machine(Supervisor):
                     file.seek(random.randint(0, max(0, file.seek(0, os.SEEK_END) - 8)))
                     file.write(random.randbytes(8))
 
-    def restore_backup(self, path: str) -> None:
+    def restore_backup(self, *path: str) -> None:
+        """Without `path`, restores the newest backup in the object store."""
         self.run_command(
-            "restore", f"--config={self.host_directory}/node.toml", f"--current-time={int(time.time())}", path
+            "restore", f"--config={self.host_directory}/node.toml", f"--current-time={int(time.time())}", *path
         )
 
     def upgrade_binary(self) -> None:

@@ -47,14 +47,14 @@ class Record:
         counters = f"{self.byte_count},{self.packet_count},{self.tcp_flags},{str(self.is_inspected).lower()}"
         return f"{self.start_ms},{self.end_ms},tcp,{source},{destination},{counters},{evidence}\n"
 
-    def prorate_by_hour(self, total: int) -> Iterator[tuple[int, int]]:
-        """Yields each hour's start and its part of `total`."""
-        hour_ms, assigned = self.start_ms - self.start_ms % HOUR_MS, 0
-        while hour_ms + HOUR_MS < self.end_ms:
-            cumulative = total * (hour_ms + HOUR_MS - self.start_ms) // (self.end_ms - self.start_ms)
-            yield hour_ms, cumulative - assigned
-            hour_ms, assigned = hour_ms + HOUR_MS, cumulative
-        yield hour_ms, total - assigned
+    def prorate_total(self, total: int, period_ms: int) -> Iterator[tuple[int, int]]:
+        """Yields each period's start and its part of `total`."""
+        time_ms, assigned = self.start_ms - self.start_ms % period_ms, 0
+        while time_ms + period_ms < self.end_ms:
+            cumulative = total * (time_ms + period_ms - self.start_ms) // (self.end_ms - self.start_ms)
+            yield time_ms, cumulative - assigned
+            time_ms, assigned = time_ms + period_ms, cumulative
+        yield time_ms, total - assigned
 
 
 def add_flow(hours: dict[int, Totals], label: str, records: list[Record], sign: int = 1) -> None:
@@ -62,7 +62,7 @@ def add_flow(hours: dict[int, Totals], label: str, records: list[Record], sign: 
     hours[start_ms - start_ms % HOUR_MS][CounterKey("rows", label, "flows")] += sign
     for record in records:
         for field, total in (("bytes", record.byte_count), ("packets", record.packet_count)):
-            for hour_ms, part in record.prorate_by_hour(total):
+            for hour_ms, part in record.prorate_total(total, HOUR_MS):
                 hours[hour_ms][CounterKey("rows", label, field)] += sign * part
                 hours[hour_ms][CounterKey("taps", record.tap, field)] += sign * part
 
@@ -94,8 +94,10 @@ class Probes:
         return CSV_HEADER + "".join(record.format_row() for record in self.records[tap, round_index])
 
     def resample_record(self, record: Record, start_ms: int, end_ms: int) -> Record:
-        """Returns `record` with other times, and with counters so large that an hour's sum exceeds 2^64."""
+        """Returns `record` with other times, and by default with counters whose hourly sum exceeds 2^64."""
         byte_count, packet_count = self.random.getrandbits(56), self.random.getrandbits(40)
+        if self.schedule.has_plausible_probes:
+            byte_count, packet_count = (1 << 20) + (byte_count >> 27), (1 << 10) + (packet_count >> 30)
         return replace(record, start_ms=start_ms, end_ms=end_ms, byte_count=byte_count, packet_count=packet_count)
 
     def create_halves(self, start_ms: int, reply_delay_ms: int) -> tuple[str, list[Record]]:

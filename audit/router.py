@@ -16,6 +16,7 @@ from audit.workload import Schedule
 TOTALS_TAP = "router-totals"
 SAMPLED_TAP = "router-sampled"
 ROUTER_TAPS = (TOTALS_TAP, SAMPLED_TAP)
+ROUTER_DIRECTIONS = {TOTALS_TAP: "out", SAMPLED_TAP: "in"}
 ROUTER_TAP_OPTIONS = ["--field=server_name=30001", "--field=content_type=30002", "--subscriber-prefix=fd00:a0d1::/32"]
 SAMPLING_INTERVAL = 100
 ACTIVE_TIMEOUT_MS = 5000

@@ -5,8 +5,9 @@ trace's start. The first hour's watermark is due at 210 s, or later if the taps 
 """
 
 from dataclasses import dataclass
+from typing import Literal
 
-from audit.probes import LATE_TAP, STDIN_TAP
+from audit.probes import LATE_TAP, STDIN_TAP, WATCH_TAP
 from audit.router import SAMPLED_TAP, TOTALS_TAP
 from audit.workload import RENAMED_RULES_FILE_NAME
 
@@ -23,6 +24,11 @@ WATCHED_LINK = "link04"
 # It has the records that `SAMPLED_TAP` receives in the first `REPEATED_DURATION_MS`.
 REPEATED_FILE_NAME = "repeated.csv"
 REPEATED_DURATION_MS = 160_000
+NETWORKS_FILE_NAME = "networks.csv"
+FIRST_HOUR_OPTIONS = f"--from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
+SETTING_COMMANDS = ("links list --format json", "contracts list --format json", "networks list")
+# Each piped run of this tap is complete by itself.
+STDIN_DECLARATION = f"exporters set --link {STDIN_TAP} --value is_continuous=false"
 STEADY_LATENESS = "--late-one-in 100 --lateness 35s"
 
 
@@ -35,10 +41,30 @@ class Step:
 
 
 @dataclass(frozen=True)
+class ExternalFault:
+    """A fault that no program on the machine can cause. Inject it with the hypervisor or the network."""
+
+    start_s: int
+    # None if it never ends.
+    end_s: int | None
+    kind: Literal[
+        "power loss", "destruction", "partition", "one-way partition", "store outage", "slow disk", "slow network"
+    ]
+    machines: tuple[int, ...] = ()
+    # The machines that get no packets from `machines` in a one-way partition.
+    peers: tuple[int, ...] = ()
+    detail: str = ""
+
+    def __str__(self) -> str:
+        period = f"from {self.start_s}" if self.end_s is None else f"{self.start_s}-{self.end_s}"
+        parts = [f"of {list(self.machines)}" * bool(self.machines), f"to {list(self.peers)}" * bool(self.peers)]
+        return " ".join(filter(None, [f"{period} s: {self.kind}", *parts, self.detail]))
+
+
+@dataclass(frozen=True)
 class Scenario:
     steps: list[Step]
-    # The faults that no program on the machine can cause. Inject them with the hypervisor or the network.
-    external_faults: tuple[str, ...] = ()
+    external_faults: tuple[ExternalFault, ...] = ()
     gateway_count: int = 3
     # Of each machine. The client machine then has a node that only votes.
     zones: tuple[str, ...] = ()
@@ -47,6 +73,10 @@ class Scenario:
     starts_with_previous_release: bool = False
     trace_options: str = ""
     engine_settings: str = ""
+    has_object_store: bool = False
+    has_plausible_probes: bool = False
+    # The hours in which the faults destroy the only copy of some input.
+    lossy_hours: tuple[str, ...] = ()
 
 
 def interrupt_processes(
@@ -83,6 +113,10 @@ def show_bill(time_s: int, link: str) -> Step:
     return run_command(time_s, f"bills show {link} --month 2027-01 --format json")
 
 
+def list_settings(time_s: int) -> list[Step]:
+    return [run_command(time_s, arguments) for arguments in SETTING_COMMANDS]
+
+
 def repeat_live_input(time_s: int) -> Step:
     return run_command(time_s, f"tap --name {SAMPLED_TAP} {REPEATED_FILE_NAME}")
 
@@ -101,7 +135,11 @@ SCENARIOS = {
             *repeat_on_gateways(310, f"replace_standby {SAMPLED_TAP}"),
             *repeat_on_gateways(315, f"kill_active_tap {SAMPLED_TAP}"),
         ],
-        ("135-155 s: cut off 0", "240-255 s: power loss of 2", "280-282 s: power loss of 0"),
+        (
+            ExternalFault(135, 155, "partition", (0,)),
+            ExternalFault(240, 255, "power loss", (2,)),
+            ExternalFault(280, 282, "power loss", (0,)),
+        ),
         trace_options=STEADY_LATENESS,
     ),
     "corrections": Scenario(
@@ -113,14 +151,12 @@ SCENARIOS = {
             *interrupt_processes(25, 245, CLIENT, "pause", STDIN_TAP),
             *repeat_on_gateways(240, "saturate_cpu 25"),
             *issue_bill(265, TOTALS_TAP),
-            run_command(
-                275, f"records withdraw --tap {LATE_TAP} --from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
-            ),
+            run_command(275, f"records withdraw --tap {LATE_TAP} {FIRST_HOUR_OPTIONS}"),
             run_command(290, f"rules reclassify {RENAMED_RULES_FILE_NAME}"),
             repeat_live_input(330),
             show_bill(360, TOTALS_TAP),
         ],
-        ("95-98 s: power loss of 0, 1 and 2", "305-308 s: power loss of 1"),
+        (ExternalFault(95, 98, "power loss", (0, 1, 2)), ExternalFault(305, 308, "power loss", (1,))),
         has_standbys=False,
         trace_options=STEADY_LATENESS,
         engine_settings="max_classification_lag_ms = 50",
@@ -133,7 +169,7 @@ SCENARIOS = {
             *step_clock(250, 270, 1, 7200),
             *step_clock(285, 305, 2, -7200),
         ],
-        ("100-145 s: limit the disk of 1 to 20 operations and 2 MiB per second",),
+        (ExternalFault(100, 145, "slow disk", (1,), detail="with 20 operations and 2 MiB per second"),),
     ),
     "upgrade": Scenario(
         [
@@ -143,6 +179,7 @@ SCENARIOS = {
             Step(230, 2, "upgrade_binary"),
             Step(250, CLIENT, "upgrade_binary"),
             run_command(275, "nodes finish-upgrade"),
+            run_command(275, STDIN_DECLARATION),
             *interrupt_processes(300, 315, 0, "kill"),
             repeat_live_input(330),
         ],
@@ -168,12 +205,47 @@ SCENARIOS = {
             Step(345, CLIENT, f"resend_files {LATE_TAP}"),
             show_bill(360, TOTALS_TAP),
         ],
+        lossy_hours=HOURS[:2],
+    ),
+    "store": Scenario(
+        [
+            run_command(1, f"networks import --from {HOURS[0]} {NETWORKS_FILE_NAME}"),
+            # The declarations of the destination apply to the records that are moved there.
+            run_command(1, STDIN_DECLARATION.replace(STDIN_TAP, WATCH_TAP)),
+            run_command(20, "links set-capacity 1T link01"),
+            *interrupt_processes(120, 130, 0, "kill"),
+            *issue_bill(226, TOTALS_TAP),
+            run_command(226, f"records move --tap {STDIN_TAP} --to-tap {WATCH_TAP} {FIRST_HOUR_OPTIONS}"),
+            run_command(
+                226, f"records move --tap {TOTALS_TAP} --to-tap {TOTALS_TAP} --reverse-direction {FIRST_HOUR_OPTIONS}"
+            ),
+            run_command(226, f"records withdraw --tap {LATE_TAP} {FIRST_HOUR_OPTIONS}"),
+            Step(226, CLIENT, "revoke_token"),
+            *list_settings(235),
+            run_command(295, "versions feed --format json"),
+            *repeat_on_gateways(300, "kill_processes node|tap-.*"),
+            *repeat_on_gateways(301, "delete_data node|spool-.*"),
+            Step(302, 0, "restore_backup"),
+            *repeat_on_gateways(306, "start_processes node|tap-.*"),
+            run_command(312, "release-lost-data --confirm"),
+            run_command(312, "versions verify"),
+            *list_settings(350),
+            run_command(350, "links confirm-restore"),
+            Step(355, CLIENT, "use_revoked_token"),
+            show_bill(360, TOTALS_TAP),
+        ],
+        (
+            ExternalFault(50, 60, "power loss", (1,)),
+            ExternalFault(170, 225, "store outage"),
+            ExternalFault(262, 264, "power loss", (2,)),
+        ),
+        has_object_store=True,
+        has_plausible_probes=True,
+        lossy_hours=HOURS[1:2],
     ),
     "rebalance": Scenario(
         [
-            run_command(
-                60, f"records withdraw --tap {WATCHED_LINK} --from {HOURS[0]} --to {HOURS[1]} --reason audit --confirm"
-            ),
+            run_command(60, f"records withdraw --tap {WATCHED_LINK} {FIRST_HOUR_OPTIONS}"),
             Step(70, CLIENT, "resend_watched_files"),
             *interrupt_processes(82, 92, 1, "kill", "node"),
             Step(110, 3, "change_membership drain"),
@@ -183,15 +255,15 @@ SCENARIOS = {
             *interrupt_processes(300, 305, 2, "kill", "node"),
             repeat_live_input(330),
         ],
-        ("195-220 s: drop what 0 sends to 1 and 2",),
+        (ExternalFault(195, 220, "one-way partition", (0,), (1, 2)),),
         gateway_count=4,
     ),
     "zone": Scenario(
         [*step_clock(15, 35, 1, 7200), *step_clock(25, 45, 2, -7200), repeat_live_input(300)],
         (
-            "always: a round trip of 80 ms between east and west",
-            "60-90 s: cut off 2 and 3",
-            "from 207 s: destroy 2 and 3",
+            ExternalFault(0, None, "slow network", detail="with a round trip of 80 ms between east and west"),
+            ExternalFault(60, 90, "partition", (2, 3)),
+            ExternalFault(207, None, "destruction", (2, 3)),
         ),
         gateway_count=4,
         zones=("east", "east", "west", "west", "office"),

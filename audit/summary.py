@@ -5,11 +5,26 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.analysis import Audit
+from audit.analysis import Audit, Observations
 from audit.totals import CounterKey, parse_time_ms, sum_field
 
 # A longer time between two saves of a live tap is listed.
 MAX_SAVE_GAP_MS = 3000
+
+
+def describe_requests(audit: Observations) -> Iterator[str]:
+    history = audit.history
+    yield f"{len(history.list_requests())} requests, {len(audit.versions)} versions"
+    yield f"faults: {dict(Counter(operation['fault'] for operation in history.operations['fault']))}"
+    yield f"failed processes and commands: {dict(history.failure_counts)}"
+    yield f"successful commands: {dict(Counter(' '.join(command.arguments[:2]) for command in history.commands))}"
+    yield f"successful reads: {dict(sorted(Counter(read.endpoint for read in history.reads).items()))}"
+    for version in audit.latest_versions.values():
+        for tap in version.report["taps"]:
+            # Many generated counters are impossibly large on purpose.
+            quality = tap["source_quality"]
+            if defects := {name: count for name, count in quality.items() if count and "impossible" not in name}:
+                yield f"{version.name}, {tap['tap']}: {defects}"
 
 
 def describe_live_taps(audit: Audit, start_ms: int) -> Iterator[str]:
@@ -32,15 +47,11 @@ def describe_losses(audit: Audit) -> Iterator[str]:
         expected = audit.compute_expected_totals(version)
         for tap in version.report["taps"]:
             key = CounterKey("taps", tap["tap"], "bytes")
-            # The probes' counters are impossibly large on purpose.
-            defects = {
-                name: count for name, count in tap["source_quality"].items() if count and "impossible" not in name
-            }
-            if defects or version.totals[key] != expected[key]:
-                yield f"{version.name}: {version.totals[key] / max(1, expected[key]):.4%} of the {key}; {defects}"
+            if version.totals[key] != expected[key]:
+                yield f"{version.name}: {version.totals[key] / max(1, expected[key]):.4%} of the {key}"
 
 
-def describe_history(audit: Audit) -> Iterator[str]:
+def describe_scenario(audit: Audit) -> Iterator[str]:
     history = audit.history
     streams = [stream for streams in history.streams.values() for stream in streams]
     batches = [batch for stream in streams for batch in stream.batches]
@@ -61,9 +72,6 @@ def describe_history(audit: Audit) -> Iterator[str]:
     round_count = sum(len(rounds) for rounds in history.probe_rounds.values())
     durations_ms = [isolation.end_ms - isolation.start_ms for isolation in history.isolations]
     yield f"{round_count} probe rounds; isolations of {durations_ms} ms"
-    yield f"failed processes and commands: {dict(history.failure_counts)}"
-    yield f"successful commands: {dict(Counter(' '.join(command.arguments[:2]) for command in history.commands))}"
-    yield f"successful reads: {dict(sorted(Counter(read.endpoint for read in history.reads).items()))}"
     for version in audit.versions:
         close_ms, tap = audit.find_close(version.hour_ms)
         yield (

@@ -14,9 +14,9 @@ from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 
-from audit import checks
+from audit import checks, common_checks
 from audit.analysis import Audit
-from audit.checks import CHECKS_BY_PROMISE, Check
+from audit.checker import SCENARIO_CHECKS, Check
 from audit.history import Batch, History, Isolation, Stream, load_history
 from audit.probe_tap import ProbeTap
 from audit.probes import LATE_TAP, PROBE_RULES, PROBE_TAPS, STDIN_TAP, Probes
@@ -31,7 +31,6 @@ LATE_ROUND = 2
 CLUSTER_SIZE = 3
 PORTS_PER_NODE = 4
 PUBLICATION_TIMEOUT_S = 300
-ALL_CHECKS = [check for promise_checks in CHECKS_BY_PROMISE.values() for check in promise_checks]
 
 
 def find_free_ports(port_count: int) -> int:
@@ -82,7 +81,7 @@ def record_history(directory: Path, cleanup: ExitStack) -> History:
         time.sleep(1)
         history = load_history(directory.glob("*.jsonl"))
         audit = Audit(directory, history)
-        is_complete = not any([*checks.check_final_versions(audit), *checks.check_version_chain(audit)])
+        is_complete = not any([*checks.check_final_versions(audit), *common_checks.check_version_chain(audit)])
         if is_complete and len({read.endpoint for read in history.reads if read.query}) == len(endpoints):
             break
     return history
@@ -203,15 +202,15 @@ MUTATIONS: dict[Check, list[Callable[[History], None]]] = {
     checks.check_isolated_taps: [save_during_isolation],
     checks.check_resume_points: [resume_before_dropped_batches],
     checks.check_input_saved_once: [save_batch_twice],
-    checks.check_rows_equal_taps: [remove_byte_from_row],
+    common_checks.check_rows_equal_taps: [remove_byte_from_row],
     checks.check_taps_equal_input: [remove_byte_everywhere],
     checks.check_covered_batches: [cover_unsaved_batch, omit_covered_batch],
     checks.check_final_versions: [remove_late_records, remove_all_reads],
     checks.check_labels: [relabel_byte, count_flow_twice],
     checks.check_watermarks: [delay_probe_watermark, delay_bulk_watermark],
     checks.check_late_records: [remove_late_records],
-    checks.check_version_chain: [edit_version, break_digest_chain],
-    checks.check_read_order: [answer_with_old_listing, lose_old_version],
+    common_checks.check_version_chain: [edit_version, break_digest_chain],
+    common_checks.check_read_order: [answer_with_old_listing, lose_old_version],
     checks.check_shed_bytes: [shed_byte_into_application, shed_without_counting_flow],
     checks.check_restored_labels: [shed_byte],
 }
@@ -234,7 +233,7 @@ class ChecksTest(unittest.TestCase):
 
     def test_recorded_history_has_no_violation(self) -> None:
         audit = Audit(self.directory, self.history)
-        self.assertEqual([violation for check in ALL_CHECKS for violation in check(audit)], [])
+        self.assertEqual([violation for check in SCENARIO_CHECKS for violation in check(audit)], [])
 
     def test_each_check_fails_on_an_altered_history(self) -> None:
         for check, mutations in MUTATIONS.items():

@@ -6,6 +6,7 @@ from typing import Any, Literal, NamedTuple
 
 HOUR_MS = 3_600_000
 INTERVAL_MS = 300_000
+MINUTE_MS = 60_000
 JOIN_WINDOW_MS = 30_000
 ONE_SIDED_LABEL = "unclassified-one-sided"
 OVERLOAD_LABEL = "unclassified-overload"

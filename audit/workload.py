@@ -33,6 +33,8 @@ class Schedule:
     live_taps: list[str] = field(default_factory=list)
     # How far the live taps' watermarks are behind the exporters' event time.
     watermark_delay_ms: int = 0
+    # Otherwise no link can carry the probes' bytes, so their intervals are always partial.
+    has_plausible_probes: bool = False
 
     def get_round_start_ms(self, round_index: int) -> int:
         return self.start_ms + self.duration_ms * round_index // self.round_count
@@ -83,6 +85,7 @@ def write_live_workload(
     options: list[str],
     watermark_delay_ms: int,
     extra_taps: tuple[str, ...] = (),
+    has_plausible_probes: bool = False,
 ) -> Schedule:
     """`options` are those of `splitpath bench prepare`."""
     command = [str(binary), "bench", "prepare", "--output-dir", str(directory), *options]
@@ -90,7 +93,16 @@ def write_live_workload(
     trace = tomllib.loads((directory / LIVE_WORKLOAD_FILE_NAME).read_text())["trace"]
     seed, start_ms, duration_ms = (trace[key] for key in ("seed", "start_ms", "duration_ms"))
     schedule = Schedule(
-        seed, start_ms, duration_ms, duration_ms, round_count, late_rounds, [], taps, watermark_delay_ms
+        seed,
+        start_ms,
+        duration_ms,
+        duration_ms,
+        round_count,
+        late_rounds,
+        [],
+        taps,
+        watermark_delay_ms,
+        has_plausible_probes,
     )
     write_schedule_and_rules(directory, schedule, probe_rules)
     return schedule
