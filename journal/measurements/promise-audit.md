@@ -1,5 +1,7 @@
 # Promise audit
 
+This file ends with 0.3.0. [promise-check-0.5.0.md](promise-check-0.5.0.md) has the latest check.
+
 ## Problem
 The simulator and the fault harness share one checker, and the same authors wrote it and the product. A mistake in
 their reading of a promise would pass both. This audit was made by a model reviewer that wrote none of that code, with
