@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import combinations
 from pathlib import Path
 
@@ -25,7 +25,7 @@ from audit.totals import (
     parse_time_ms,
     parse_totals,
 )
-from audit.workload import BULK_REPORT_FILE_NAME, RENAMED_LABELS, read_schedule
+from audit.workload import BULK_REPORT_FILE_NAME, RENAMED_LABELS, Schedule, read_schedule
 
 LATE_BYTES_KEY = CounterKey("taps", LATE_TAP, "bytes")
 # A restore from the object store loses nothing that is older.
@@ -65,6 +65,12 @@ def find_resume_index(stream: Stream, successor: Stream) -> int | None:
 def sum_batches(tap: str, batches: list[Batch], hour_ms: int) -> Totals:
     counters = [batch.counters[hour_ms] for batch in batches if hour_ms in batch.counters]
     return Totals({CounterKey("taps", tap, field): sum(c[field] for c in counters) for field in ("bytes", "packets")})
+
+
+@cache
+def create_routers(seed: int, start_ms: int, duration_ms: int) -> Routers:
+    """It takes a second, and the tests analyse many histories of one workload."""
+    return Routers(Schedule(seed, start_ms, duration_ms, duration_ms, 1, {}, []))
 
 
 class Observations:
@@ -133,7 +139,11 @@ class Audit(Observations):
         for export in self.exports.values():
             for hour_ms, hour in json.loads(export.output)["hours"].items():
                 self.on_time_totals[int(hour_ms)].update(parse_ground_truth(hour))
-        self.routers = Routers(self.schedule) if TOTALS_TAP in self.schedule.live_taps else None
+        self.routers = (
+            create_routers(self.schedule.seed, self.schedule.start_ms, self.schedule.duration_ms)
+            if TOTALS_TAP in self.schedule.live_taps
+            else None
+        )
         if self.routers:
             for hour_ms, totals in self.routers.totals.items():
                 self.on_time_totals[hour_ms].update(totals)
