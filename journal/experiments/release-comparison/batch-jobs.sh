@@ -2,7 +2,8 @@
 # usage: batch-jobs.sh BINARY PEERS_DIRECTORY TRACE_DIRECTORY
 # Runs the traffic mixes, a CSV replay, Flink, corrections and a backlog once, in four groups of 8 cores. Needs root.
 SCRIPTS=$(realpath "$(dirname "$0")/../../../scripts")
-export BINARY=$(realpath "$1") PEERS=$(realpath "$2") TRACE=$3 SCRIPTS SPLITPATH_LOG=error RESULTS=$(mktemp -d) PATH=$PATH:/usr/sbin
+BINARY=$(realpath "$1") PEERS=$(realpath "$2") RESULTS=$(mktemp -d)
+export BINARY PEERS RESULTS TRACE=$3 SCRIPTS SPLITPATH_LOG=error PATH=$PATH:/usr/sbin
 
 run_mixes() {
     python3 - "$@" <<'PYTHON'
