@@ -115,6 +115,25 @@ def test_http_moves_records_for_an_administrator_only(cluster):
     assert cluster.get_link_bytes() == {("a", "in"): 1200, ("b", "in"): 12_000}
 
 
+def test_http_request_with_the_same_key_is_carried_out_once(cluster):
+    """A second swap would undo the first, and a second withdrawal would take the records that were sent since."""
+    publish_halves(cluster)
+    token, _ = create_token(cluster, "admin", "operator")
+    body = {"tap": "a", "from": format_time(START), "to": format_time(START + HOUR), "reason": "t1", "confirm": True}
+    for _ in range(2):
+        swap = {**body, "to_tap": "b", "swap": True}
+        assert send_request(cluster, "moves?idempotency_key=k1", "POST", swap, token)[0] == 200
+        cluster.wait_until_published()
+        assert cluster.get_link_bytes() == {("b", "out"): 1200, ("a", "in"): 12_000}
+
+    assert send_request(cluster, "withdrawals?idempotency_key=k2", "POST", body, token)[0] == 200
+    cluster.wait_until_published()
+    cluster.send_file("new.csv", encode_csv([build_record(START + 60, 7, build_key(999), direction="in")]))
+    assert send_request(cluster, "withdrawals?idempotency_key=k2", "POST", body, token)[0] == 200
+    expected = {("b", "out"): 1200, ("a", "in"): 7}
+    cluster.wait_until(lambda: cluster.get_link_bytes() == expected, f"the bytes {expected}")
+
+
 def test_invalid_move_is_refused(cluster):
     publish_halves(cluster)
     for arguments, cause in [

@@ -23,6 +23,8 @@ pub struct MoveOptions {
     pub is_reversed: bool,
     pub reason: String,
     pub is_confirmed: bool,
+    /// All moves with the same value are one request.
+    pub nonce: Option<u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -57,6 +59,7 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
         is_reversed,
         reason,
         is_confirmed,
+        nonce,
     } = options;
     let state = client.fetch_state().await?;
     let taps = [
@@ -133,7 +136,9 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
             };
             async move { Ok(client.call_any(&message, COMMIT_TIMEOUT).await??) }
         };
-        client.run_request(RequestTopic::Withdrawals, send_request).await?;
+        client
+            .run_keyed_request(RequestTopic::Withdrawals, nonce, send_request)
+            .await?;
     }
     Ok(MoveSummary {
         is_moved: is_confirmed,

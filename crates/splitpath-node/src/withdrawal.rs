@@ -73,7 +73,8 @@ pub(crate) async fn fetch_saved_hours(
     Ok(hours.collect())
 }
 
-/// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`.
+/// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`. All calls with the same
+/// `nonce` are one request.
 ///
 /// A request that the cluster refuses fails with a [`Rejection`].
 pub async fn withdraw_records(
@@ -82,6 +83,7 @@ pub async fn withdraw_records(
     time_ms: Range<u64>,
     reason: String,
     is_confirmed: bool,
+    nonce: Option<u64>,
 ) -> Result<WithdrawalSummary> {
     let state = client.fetch_state().await?;
     let tap = state.streams.require_tap(&tap_name)?;
@@ -112,7 +114,9 @@ pub async fn withdraw_records(
             };
             async move { Ok(client.call_any(&request, COMMIT_TIMEOUT).await??) }
         };
-        client.run_request(RequestTopic::Withdrawals, send_request).await?;
+        client
+            .run_keyed_request(RequestTopic::Withdrawals, nonce, send_request)
+            .await?;
     }
     let total_bytes = hours.iter().map(|hour| hour.bytes).sum();
     Ok(WithdrawalSummary {

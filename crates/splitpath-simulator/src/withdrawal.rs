@@ -16,7 +16,7 @@ impl Operator {
             let time_ms = resent_ms.unwrap_or_else(|| choose_intervals(&mut random, self.scenario.trace.settings()));
             let name = &self.scenario.taps[tap_index].name;
             while let Err(error) =
-                withdraw_records(&self.client, name.clone(), time_ms.clone(), "test".into(), true).await
+                withdraw_records(&self.client, name.clone(), time_ms.clone(), "test".into(), true, None).await
             {
                 tracing::debug!("cannot withdraw {time_ms:?}: {error:#}");
                 tokio::time::sleep(Duration::from_secs(1)).await;

@@ -9,11 +9,12 @@ use splitpath_node::withdrawal::{WithdrawalSummary, withdraw_records};
 use splitpath_report::range::parse_utc_time;
 use splitpath_state::Rejection;
 
-use super::parameters::JsonBody;
+use super::conditions::RequestKey;
+use super::parameters::{JsonBody, Query};
 use crate::HttpState;
 use crate::error::ApiError;
 
-#[derive(Deserialize, utoipa::ToSchema)]
+#[derive(Debug, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WithdrawalBody {
     tap: String,
@@ -31,17 +32,19 @@ pub struct WithdrawalBody {
 /// Take back what a tap has saved so far for a range of intervals
 ///
 /// The response is that of `splitpath records withdraw --format json`. This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/withdrawals", request_body = WithdrawalBody,
+#[utoipa::path(post, path = "/api/v1/withdrawals", params(RequestKey), request_body = WithdrawalBody,
     responses((status = OK, body = Object), ApiError))]
 pub async fn post_withdrawal(
     State(state): State<HttpState>,
+    Query(key): Query<RequestKey>,
     JsonBody(body): JsonBody<WithdrawalBody>,
 ) -> Result<Json<WithdrawalSummary>, ApiError> {
+    let nonce = key.compute_nonce(&body);
     let time_ms = parse_utc_time(&body.from)?..parse_utc_time(&body.to)?;
-    create_response(withdraw_records(&state.client, body.tap, time_ms, body.reason, body.confirm).await)
+    create_response(withdraw_records(&state.client, body.tap, time_ms, body.reason, body.confirm, nonce).await)
 }
 
-#[derive(Deserialize, utoipa::ToSchema)]
+#[derive(Debug, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MoveBody {
     /// The tap that has the records.
@@ -68,13 +71,15 @@ pub struct MoveBody {
 /// Move what a tap has saved so far for a range of intervals to another tap
 ///
 /// The response is that of `splitpath records move --format json`. This needs an admin credential.
-#[utoipa::path(post, path = "/api/v1/moves", request_body = MoveBody,
+#[utoipa::path(post, path = "/api/v1/moves", params(RequestKey), request_body = MoveBody,
     responses((status = OK, body = Object), ApiError))]
 pub async fn post_move(
     State(state): State<HttpState>,
+    Query(key): Query<RequestKey>,
     JsonBody(body): JsonBody<MoveBody>,
 ) -> Result<Json<MoveSummary>, ApiError> {
     let options = MoveOptions {
+        nonce: key.compute_nonce(&body),
         tap_names: [body.tap, body.to_tap],
         time_ms: parse_utc_time(&body.from)?..parse_utc_time(&body.to)?,
         is_swap: body.swap,

@@ -186,7 +186,7 @@ impl Backend for ClusterBackend {
 
     async fn withdraw_records(&self, time_ms: Range<u64>) -> Result<()> {
         let client = self.create_operator_client();
-        (withdraw_records(&client, LINK_NAME.into(), time_ms, "test".into(), true).await).map(drop)
+        (withdraw_records(&client, LINK_NAME.into(), time_ms, "test".into(), true, None).await).map(drop)
     }
 
     /// The other seeds of the simulator destroy nodes, and release what they have lost.

@@ -67,8 +67,15 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     match arguments.action {
         Action::Withdraw(range) => {
             let client = range.cluster.connect()?;
-            let summary =
-                withdraw_records(&client, range.tap, range.from..range.to, range.reason, range.confirm).await?;
+            let summary = withdraw_records(
+                &client,
+                range.tap,
+                range.from..range.to,
+                range.reason,
+                range.confirm,
+                None,
+            )
+            .await?;
             print_result(range.format, &summary, print_withdrawal)
         }
         Action::Move {
@@ -78,6 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             reverse_direction,
         } => {
             let options = MoveOptions {
+                nonce: None,
                 tap_names: [range.tap, to_tap],
                 time_ms: range.from..range.to,
                 is_swap: swap,
