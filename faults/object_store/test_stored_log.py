@@ -79,6 +79,7 @@ def parse_time(text):
 
 def wait_for_eviction(cluster, until):
     cluster.wait_until(lambda: parse_time(cluster.query_json("status")["local_from"]) >= until, "the eviction")
+    assert get_store_status(cluster)["uploaded_until_ms"] >= until * 1000
 
 
 def list_rows(cluster):
@@ -471,7 +472,7 @@ def get_store_status(cluster):
 @pytest.mark.slow
 def test_time_that_the_store_has_stays_correctable_after_an_outage_fills_the_disks(cluster):
     """Only the time that was never uploaded leaves retention. A flow of the last hour before it continues into it."""
-    store = create_store(cluster)
+    store = DirectoryStore(cluster)
     settings = {"correction_interval_ms": 100, "checkpoint_bytes": 1}
     start_nodes(cluster, store, settings, {"disk_budget_bytes": 2 << 20})
     hours = list_hours(12, START - 4 * HOUR)

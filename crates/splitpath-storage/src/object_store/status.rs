@@ -34,7 +34,8 @@ impl ObjectStoreStatus {
             |(&stream, &batch_count)| state.get_unstored_sequences(stream).take_before(batch_count).len();
         Some(Self {
             retention_ms,
-            uploaded_until_ms: uploaded.map_or(0, |(time_ms, _)| time_ms),
+            // An evicted checkpoint has no position, and a later one can have read batches of later times.
+            uploaded_until_ms: (uploaded.map_or(0, |(time_ms, _)| time_ms)).max(state.processing.local_floor_ms),
             backlog_batch_count: batch_counts.iter().map(count_backlog).sum(),
             gaps_ms: live.list_gaps().collect(),
             error_count: alarms
