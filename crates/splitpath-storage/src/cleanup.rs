@@ -64,7 +64,7 @@ impl Storage {
                 if compacts_all {
                     compacted_at = Instant::now();
                 }
-                cleaned_version = (result.is_ok() && !manifests.has_unread_manifest).then_some(state.version);
+                cleaned_version = (result.is_ok() && manifests.unread_digests.is_empty()).then_some(state.version);
             }
             self.record_outcome("deleting expired data", &result);
             let has_excess = self.get_disk_usage().get_excess_bytes() > 0;

@@ -1,6 +1,7 @@
 //! Computes the replication status from the inventories of all nodes.
 
 use crate::Storage;
+use crate::manifests::ManifestIndexes;
 use crate::repair::deficits::{Deficit, SavedData, StoredData, find_deficits};
 use crate::repair::inventories::{NodeInventories, fetch_inventories};
 use crate::repair::loss::{BlockingLoss, list_unreadable_nodes};
@@ -79,23 +80,27 @@ impl ReplicationStatus {
 }
 
 impl Storage {
-    async fn collect_deficits(&self) -> Result<(Arc<ClusterState>, SavedData, NodeInventories, Vec<Deficit>)> {
+    async fn collect_deficits(
+        &self,
+    ) -> Result<(
+        Arc<ClusterState>,
+        ManifestIndexes,
+        SavedData,
+        NodeInventories,
+        Vec<Deficit>,
+    )> {
         let state = self.control.fetch_state().await?;
         let manifests = self.wait_for_manifest_indexes(&state).await;
         let saved = SavedData::new(&state, manifests, &fetch_inventories(&self.environment, &state).await);
         let inventories = fetch_inventories(&self.environment, &state).await;
         let state = self.control.fetch_state().await?;
-        let deficits = find_deficits(
-            &state,
-            &self.wait_for_manifest_indexes(&state).await,
-            &saved,
-            &inventories,
-        );
-        Ok((state, saved, inventories, deficits))
+        let manifests = self.wait_for_manifest_indexes(&state).await;
+        let deficits = find_deficits(&state, &manifests, &saved, &inventories);
+        Ok((state, manifests, saved, inventories, deficits))
     }
 
     pub(crate) async fn serve_unavailable_times(self, request: Request<GetUnavailableTimes>) -> Result<SequenceSet> {
-        let (state, _, inventories, deficits) = self.collect_deficits().await?;
+        let (state, _, _, inventories, deficits) = self.collect_deficits().await?;
         let mut times_ms = SequenceSet::default();
         for deficit in deficits.iter().filter(|deficit| deficit.holders.is_empty()) {
             if let StoredData::Batches { stream, sequences } = &deficit.data
@@ -116,9 +121,8 @@ impl Storage {
         self,
         _: Request<GetStorageStatus>,
     ) -> Result<(ReplicationStatus, Option<BlockingLoss>)> {
-        let (state, saved, inventories, deficits) = self.collect_deficits().await?;
+        let (state, manifests, saved, inventories, deficits) = self.collect_deficits().await?;
         let mut status = ReplicationStatus::new(&state, &inventories, &deficits);
-        let manifests = self.get_manifest_indexes(&state);
         let Some(lost) = self
             .find_lost_data(&state, &manifests, &saved, &inventories, &deficits)
             .await?

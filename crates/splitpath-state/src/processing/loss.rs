@@ -10,7 +10,7 @@ use super::retention::advance_floor;
 use super::state::ProcessingState;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::effect::Effect;
-use crate::{ClusterState, Rejection};
+use crate::{ClusterState, Conflict, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{BlobRef, Digest, SavedPrefix, SequenceSet, StreamId, TapId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,10 @@ pub struct LostData {
     /// For each unsealed stream whose last planned batches are lost, a prefix that includes them, with the source
     /// position before them. They are in no sum, so the tap can send their records again.
     pub stream_ends: BTreeMap<StreamId, SavedPrefix>,
+    /// How many manifests the state had accepted when the loss was found, or `None` if one of them was not yet indexed.
+    /// Any other manifest can list a lost blob without being in `blobs`.
+    #[serde(with = "splitpath_record::since_v5")]
+    pub manifest_count: Option<u64>,
 }
 
 /// How processing can continue after a loss.
@@ -242,12 +246,18 @@ pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> 
 }
 
 /// Continues without `lost` from the checkpoint at `start_ms`, for which `notes` describe the effect.
+///
+/// Returns a conflict unless `lost` accounts for every manifest: a checkpoint with another one would seem intact.
 pub(super) fn release_lost_data(
     state: &mut ClusterState,
     lost: &LostData,
     start_ms: u64,
     notes: Vec<ReportedLoss>,
 ) -> Result<(), Rejection> {
+    let manifest_count = state.processing.manifest_count;
+    if manifest_count > 0 && lost.manifest_count != Some(manifest_count) {
+        return Err(Conflict::Revision.into());
+    }
     if lost.plan_recovery(state) != (RecoveryPlan::Release { start_ms }) {
         return Err(Rejection::Invalid(
             "the effect of the loss has changed since it was described".into(),

@@ -1,8 +1,10 @@
-use super::testing::{StateFixture, get_close_ms};
+use super::testing::{STREAM, StateFixture, get_close_ms};
 use super::*;
 use crate::{Conflict, Rejection};
 use splitpath_limits::{Limits, set_thread_limits};
+use splitpath_record::Digest;
 use splitpath_record::time::SLICE_MS;
+use std::collections::BTreeSet;
 
 fn create_fixture(hour_count: u64) -> StateFixture {
     let mut fixture = StateFixture::with_hours(hour_count);
@@ -154,4 +156,44 @@ fn lost_manifest_costs_only_its_checkpoint() {
         .unwrap();
     let times_ms = fixture.state.processing.live.checkpoints.keys().copied();
     assert!(times_ms.eq([0, get_close_ms(2), get_close_ms(3)]));
+}
+
+/// Returns the loss of all batches and of `blobs`.
+fn create_total_loss(fixture: &StateFixture, blobs: BTreeSet<Digest>) -> LostData {
+    let processing = &fixture.state.processing;
+    LostData {
+        revision: processing.live.revision,
+        blobs,
+        batches: [(STREAM, (0..processing.get_planned_batch_count(STREAM)).into())].into(),
+        manifest_count: Some(processing.manifest_count),
+        ..LostData::default()
+    }
+}
+
+fn create_release_command(fixture: &StateFixture, lost: LostData) -> ProcessingCommand {
+    let RecoveryPlan::Release { start_ms } = lost.plan_recovery(&fixture.state) else {
+        panic!("{lost:?} can be recomputed");
+    };
+    let notes = Vec::new();
+    ProcessingCommand::ReleaseLostData { lost, start_ms, notes }
+}
+
+#[test]
+fn release_is_rejected_unless_it_accounts_for_every_manifest() {
+    let mut fixture = create_fixture(3);
+    let mut blobs = BTreeSet::from_iter(fixture.state.list_blobs().map(|blob| blob.digest));
+    let outdated_command = create_release_command(&fixture, create_total_loss(&fixture, blobs.clone()));
+    let manifests = fixture.write_manifests();
+    let unindexed_loss = LostData {
+        manifest_count: None,
+        ..create_total_loss(&fixture, blobs.clone())
+    };
+    for command in [outdated_command, create_release_command(&fixture, unindexed_loss)] {
+        assert_eq!(fixture.apply_processing(command), Err(Conflict::Revision.into()));
+    }
+
+    blobs.extend(manifests.keys());
+    let command = create_release_command(&fixture, create_total_loss(&fixture, blobs.clone()));
+    fixture.apply_processing(command).unwrap();
+    assert!(fixture.state.list_blobs().all(|blob| !blobs.contains(&blob.digest)));
 }

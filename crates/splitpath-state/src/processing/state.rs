@@ -39,7 +39,7 @@ pub struct ProcessingState {
     pub(crate) planned_prefixes: BTreeMap<StreamId, SavedPrefix>,
     /// The number of manifests that were ever added.
     #[serde(with = "splitpath_record::since_v5")]
-    pub(crate) manifest_count: u64,
+    pub manifest_count: u64,
     /// With an object store, nodes have evicted the log before this time. It only rises.
     #[serde(with = "splitpath_record::since_v5")]
     pub local_floor_ms: u64,

@@ -79,7 +79,7 @@ impl ManifestIndex {
 pub(crate) struct ManifestIndexes {
     indexes: BTreeMap<Digest, Arc<ManifestIndex>>,
     /// A manifest without an index may list any blob.
-    pub has_unread_manifest: bool,
+    pub unread_digests: BTreeSet<Digest>,
 }
 
 impl ManifestIndexes {
@@ -92,7 +92,7 @@ impl ManifestIndexes {
         {
             match table.get(&digest) {
                 Some(Some(index)) => drop(result.indexes.insert(digest, index.clone())),
-                _ => result.has_unread_manifest = true,
+                _ => drop(result.unread_digests.insert(digest)),
             }
         }
         result
@@ -110,7 +110,7 @@ impl ManifestIndexes {
     }
 
     pub fn may_list_blob(&self, digest: Digest) -> bool {
-        self.has_unread_manifest || self.find_manifests(digest).next().is_some()
+        !self.unread_digests.is_empty() || self.find_manifests(digest).next().is_some()
     }
 
     /// Returns every reference to the blob `digest`.

@@ -17,7 +17,7 @@ pub(crate) struct SavedData {
     /// Held batches that a writer may have saved just before it stopped, without telling any node.
     tails: BTreeMap<StreamId, SequenceSet>,
     blobs: BTreeSet<(Digest, Vec<NodeId>)>,
-    manifests: ManifestIndexes,
+    pub manifests: ManifestIndexes,
 }
 
 impl SavedData {

@@ -181,11 +181,10 @@ impl Storage {
         {
             return Ok(None);
         }
-        let no_loss = LostData {
-            revision: state.processing.live.revision,
-            ..LostData::default()
-        };
         let mut lost = list_unavailable_data(state, manifests, deficits);
+        let mut unread_digests = manifests.unread_digests.union(&saved.manifests.unread_digests);
+        lost.manifest_count =
+            (unread_digests.all(|digest| lost.blobs.contains(digest))).then_some(state.processing.manifest_count);
         let stored = find_adoptable_objects(state, manifests, deficits);
         lost.blobs.retain(|digest| !stored.manifests.contains(digest));
         lost.batches.retain(|&stream, sequences| {
@@ -202,7 +201,8 @@ impl Storage {
                 lost.stream_ends.insert(stream, SavedPrefix { batch_count, ..prefix });
             }
         }
-        Ok((lost != no_loss).then_some(lost))
+        let is_empty = lost.blobs.is_empty() && lost.batches.is_empty() && lost.stream_ends.is_empty();
+        Ok((!is_empty).then_some(lost))
     }
 
     /// Returns `None` if `lost` can be recomputed.

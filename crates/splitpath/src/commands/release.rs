@@ -1,12 +1,18 @@
 //! `splitpath release-lost-data`: lets reports continue without data whose copies are all destroyed.
 
 use anyhow::{Result, ensure};
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, ControlError};
 use splitpath_deployment::arguments::ClusterArguments;
-use splitpath_state::Command;
 use splitpath_state::processing::ProcessingCommand;
+use splitpath_state::{Command, Rejection};
 use splitpath_storage::{BlockingLoss, LostObjects, fetch_lost_objects, fetch_storage_status};
 use std::io::{self, Write};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// How long the loss is found again while new manifests outdate its description.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(60);
+const CONFLICT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,7 +31,28 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.objects {
         return release_objects(&client, arguments.confirm).await;
     }
-    let (status, loss) = fetch_storage_status(&client).await?;
+    let deadline = Instant::now() + CONFLICT_TIMEOUT;
+    loop {
+        match release_blocking_loss(&client, arguments.confirm).await {
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(ControlError::Rejected(Rejection::Conflict(_)))
+                ) =>
+            {
+                ensure!(
+                    Instant::now() < deadline,
+                    "nothing was released, since the nodes are still writing or reading manifests of checkpoints; try again"
+                );
+                sleep(CONFLICT_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn release_blocking_loss(client: &ControlClient, is_confirmed: bool) -> Result<()> {
+    let (status, loss) = fetch_storage_status(client).await?;
     ensure!(
         status.unreachable_nodes.is_empty(),
         "nodes {:?} may still have the data; restart them, or use `splitpath nodes remove --force`",
@@ -42,20 +69,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             "Nothing to release: no report waits for lost data."
         )?);
     };
-    notes
-        .iter()
-        .try_for_each(|note| writeln!(io::stdout(), "{}", note.text))?;
+    let description = String::from_iter(notes.iter().map(|note| format!("{}\n", note.text)));
+    if is_confirmed {
+        let command = ProcessingCommand::ReleaseLostData { lost, start_ms, notes };
+        client.propose_once(Command::Processing(command)).await?;
+    }
+    write!(io::stdout(), "{description}")?;
     ensure!(
-        arguments.confirm,
+        is_confirmed,
         "nothing was released; add --confirm to publish reports without this data"
     );
-    client
-        .propose_once(Command::Processing(ProcessingCommand::ReleaseLostData {
-            lost,
-            start_ms,
-            notes,
-        }))
-        .await?;
     Ok(writeln!(
         io::stdout(),
         "Released. The reports of the affected hours record the loss."
