@@ -106,6 +106,7 @@ interface TapRow {
   bytes: bigint;
   packets: bigint;
   withdrawn_bytes: bigint;
+  added_bytes: bigint;
   row_bytes: bigint;
   row_packets: bigint;
   outcomes: Outcomes;

@@ -155,6 +155,7 @@ function createReconciliationSection(report, { gaps }) {
     },
     { title: "Input", render: (tap) => (isComplete(tap) ? "complete" : createBadge("incomplete", "warning")) },
     { title: "Withdrawn", render: (tap) => formatCount(tap.withdrawn_bytes) },
+    { title: "Added", render: (tap) => formatCount(tap.added_bytes) },
     ...OUTCOME_COLUMNS,
   ]);
   return createSection("Reconciliation with the tap counters", table, createCaption(OUTCOME_CAPTION));
