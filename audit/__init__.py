@@ -1,4 +1,4 @@
-"""Checks the promises of docs/guarantees.md against what clients sent and received. See README.md."""
+"""Checks the promises of docs/reference/guarantees.md against what clients sent and received. See README.md."""
 
 import sys
 from pathlib import Path
