@@ -56,6 +56,24 @@ as by Prometheus and one open page. All were exact.
 - The queries added 1.5 s, or 0.35% of one core, including the other metrics of each scrape. The two equal clusters differ by 0.9 s. At this low rate that is 2.5% of the total.
   A query reads block descriptions and sums, so its share should fall at higher rates.
 
+The same with 150,000 flows/s for 6 minutes gave 49.6, 49.3 and 50.4 s for the taps, and 37.3, 37.3 and 38.5 s for the nodes. The queries added 1.25 s to the nodes, which is again 0.35% of a core, and 1.4% of the total.
+The third cluster's taps, which no query reaches, were 0.95 s higher too, which shows the noise.
+
+## Adding 99 links under more load
+
+`observe_links.py RATE remap`, on builds with the fixes of this trial. The last three runs are of b4ec695a.
+
+| records/s | result |
+|---|---|
+| 50,000 | The tap fell behind. When it was stopped, 5 s after the export, 82% of the bytes were saved. No interval was measured |
+| 50,000 | The watermarks advanced by 7 s in 25 s. The main thread used a whole core, the process 5.4 GB and the spool 1.2 GB. No datagram was dropped. The run was ended |
+| 50,000, waiting before the stop | 97% were saved when the export ended, and every byte 10 s later, without a defect. The tap took 4.4 GB |
+| 15,000 | The bytes sent and saved are equal, and all 101 samples are measured. The tap took 1 GB and a fifth of a core |
+
+That is N799. The profile of the second run is flat, led by the conversion of rows, the growth of their tables, and page faults. The probable cause is that a link joins the shared decoder only at the end of
+the spool. Until then 99 links each decode all records, which at 50,000 a second is more than these cores could spare, so the lag sustains itself. That was not confirmed. A new link could instead start as a member of the group.
+The builder's run at this rate had passed, on an earlier build and without libfaketime.
+
 ## Files and commands
 
 | input | result |
