@@ -42,12 +42,12 @@ in these cases:
 | replaces one record, and repeats another that was saved with it | a part of a merged file was rounded to minutes |
 | replaces records with 40% of its new ones, or replaces 40% of those that were saved together. If only the bytes differ, they must be at least 16 | the counters of a tunnel were scaled |
 | has no new record that replaces none, or repeats or replaces all records that were saved together | one record of a tunnel was corrected |
-| has only records with the times of saved ones for a key, and replaces any | single rows of a tunnel were corrected |
+| has only records with the keys and times of saved ones, and replaces any | single rows of a tunnel were corrected |
 | has most of a sent file, and one new record for each other one | an address was corrected |
 
 The times of a flow key with several records per second, such as a tunnel, often coincide. Its records therefore replace saved ones
 only if the file has exactly one for each saved record with those times that it lacks. The first two cases ignore them, and the third
-takes twice the share. **Do not append corrected rows of such a key to a file with its new rows:** that is a rotated file with late records.
+takes twice the share. **Do not append corrected rows of such a key to a file with new rows:** that is a rotated file with late records.
 
 ### Running totals
 

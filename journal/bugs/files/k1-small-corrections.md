@@ -22,7 +22,7 @@
 - **Symptom.** One to 20 corrected rows of a tunnel counted as late records, unless the file had all rows of their times.
 - **Cause.** A late record of a key with 1,000 records per second nearly always has the times of a saved one, so a single row is no evidence.
 - **Fix.** The whole file is evidence. A rotated file continues its hot keys, and a backfill has the time of a gap. So a key counts as hot only if
-  the file has a record of it with new times (`patched_keys.rs`). Otherwise one replaced record refuses the file, as for any other key.
+  the file has a record of it with new times. Otherwise one replaced record refuses the file, as for any other key.
 - **Cost.** If a hot key has a replaced record, the file is read once more, up to that key's first record with new times. A file with only
   stragglers of a hot key, all at saved times, needs `--allow-duplicates`. Three tests sent such files, with one time for all rows. Their rows now have different ends.
 - **Test.** `corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file`.
@@ -37,3 +37,19 @@ Two stricter rules were built:
 
 A refusal of every such record would stop each rotated file of a link with a tunnel, although CSV must work without configuration. Its only remedy,
 `--allow-duplicates`, or a declaration with the same meaning, also disables the refusals that are right, so such a link would be less safe than it is.
+
+## A burst whose last rows come in the next file
+
+- **Symptom.** The random load of the promise check had 3 of 24 healthy files refused (seed 4101), which 0.4.0 accepts. Each had thousands of new rows,
+  and 1 to 7 late rows of a hot key whose burst had ended. All of those had the times of saved rows.
+- **Cause.** The premise above, that a rotated file continues its hot keys, is false for a burst.
+- **Rejected.** "Times that several saved records share identify none" accepts two of the files. The third has one row, with the times of exactly one saved row.
+- **Fix.** The evidence is the file, not the key: it is a patch only if *each* of its records has the key and times of a saved one. That also deletes `patched_keys.rs` and the second read.
+- **Cost.** Corrected rows of a hot key now count as late records beside new rows of any key, as in 0.4.0. Before, that needed new rows of the same key.
+  `corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file` had sent such files, and now sends only the patch.
+- **Test.** `rotated_file_with_the_last_records_of_a_hot_key_is_accepted`. Its files are byte for byte those that the other test had required to be refused.
+
+- **Still refused.** With milliseconds, the nodes send only the saved pieces with a late row's end. If a single late row of a hot key has the times of exactly one saved row, the key
+  does not look hot, and the rule for one record refuses the file. A second query for all ends of that key would show it. Not built.
+
+So no rule, mark or refusal can fix the rest of K1: the two inputs are equal, and the healthy one must be accepted. Only the sender knows which it has, and says so by withdrawing first.

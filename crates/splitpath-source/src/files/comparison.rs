@@ -20,7 +20,6 @@ use late_interims::{find_displaced_remainders, find_displaced_times, list_select
 use splitpath_netflow::{Collector, FileFindings};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -391,13 +390,6 @@ pub(super) async fn plan_file(
         matcher.add_to_summary(&mut summary);
         check.end_pass(&mut summary);
     }
-    if !summary.patched_keys.is_empty() {
-        let keys = RefCell::new(&mut summary.patched_keys);
-        FileReader::open(version, options, state, false)?.visit_records(
-            |_| !keys.borrow().is_empty(),
-            |record| keys.borrow_mut().add_record(record),
-        )?;
-    }
     for ContentMatch { entry, .. } in other_matches {
         if entry.summary.is_intact(&ledger) && check.equal_count < entry.summary.record_count {
             check
@@ -428,7 +420,7 @@ fn measure_related_candidates(times: &FileTimes, matcher: &PieceMatcher, ledger_
     let is_small_or_old = times.record_count < get_digest_limit()
         || times.candidates.len() as u64 > times.record_count / 4 * 3
         || matcher.has_most_of_batch();
-    // See `PatchedKeys`.
+    // See `MatchSummary::patched_pieces`.
     let continued_keys = matcher.list_continued_keys(if is_small_or_old { &[] } else { &times.candidates });
     let is_related = |record: &RecordDigest| {
         record.end_ms < ledger_end_ms || matcher.has_related_piece(record, !continued_keys.contains(&record.key_hash))

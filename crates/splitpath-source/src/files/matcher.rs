@@ -29,8 +29,6 @@ struct SavedPiece {
     nearby_count: u8,
     /// Only in the first of the pieces with one key and equal times: the new records that can be versions of those.
     same_time_count: u32,
-    /// The records of the input, new or not, whose last piece has its times. Each counts in one such piece.
-    input_count: u32,
     /// How a new record resembles this piece.
     resemblance: Option<RefusalCause>,
     /// Whether any equal piece of the input has its packet count. `None` until one with a packet count is compared.
@@ -79,7 +77,6 @@ impl PieceMatcher {
                         accepts_copies: false,
                         nearby_count: 0,
                         same_time_count: 0,
-                        input_count: 0,
                         resemblance: None,
                         has_equal_packets: None,
                         has_equal_evidence: None,
@@ -192,6 +189,11 @@ impl PieceMatcher {
             .any(|piece| self.find_equal_piece(&piece).is_some())
     }
 
+    /// Returns whether a saved piece has the key and the times of `piece`.
+    pub fn has_saved_times(&self, piece: &RecordDigest) -> bool {
+        self.find_same_times(piece).is_some()
+    }
+
     /// Returns the keys with saved pieces of which one of `records` has new times.
     pub fn list_continued_keys(&self, records: &[RecordDigest]) -> HashSet<u64> {
         let mut key_hashes = HashSet::new();
@@ -248,10 +250,6 @@ impl PieceMatcher {
             digest,
             result: PieceMatch::New,
         }));
-        let last = &matches[matches.len() - 1];
-        if let Some(index) = last.equal_index.or_else(|| self.find_same_times(&last.digest)) {
-            self.pieces[index].input_count += 1;
-        }
         // Pieces without a tag can be those of other records. A saved record has all its decisive pieces in the log.
         let mut decisive = matches.iter().filter(|piece| self.is_decisive(&piece.digest));
         let copy_count = decisive.try_fold(u32::MAX, |count, piece| {
@@ -703,11 +701,9 @@ impl PieceMatcher {
                     (group.iter()).any(|saved| saved.resemblance == Some(RefusalCause::ChangedRecords))
                         && group.iter().any(|saved| saved.unmatched_count > 0)
                 });
-                summary.patched_keys.add_key(
-                    pieces[0].digest.key_hash,
-                    pieces.iter().map(|saved| u64::from(saved.input_count)).sum(),
-                    replaced.map(|group| group[0].digest.get_start_ms()),
-                );
+                for group in replaced {
+                    (summary.patched_pieces).add_time(RefusalCause::ChangedRecords, group[0].digest.get_start_ms());
+                }
             }
             for group in groups {
                 let new_count = group[0].same_time_count;

@@ -15,7 +15,6 @@ mod matcher;
 mod meter_check;
 mod open_file;
 mod pages;
-mod patched_keys;
 mod piece_cache;
 mod reader;
 mod recent_retractions;

@@ -76,6 +76,8 @@ pub(super) struct RepeatCheck {
     pieces: Vec<MatchedPiece>,
     /// The records that are saved as they are, and the first of those with a new piece.
     pub equal_count: u64,
+    /// The other records whose last piece has the key and the times of a saved one.
+    same_time_count: u64,
     new_records: Vec<RecordDigest>,
     /// The entries, by index, with a digest near that of a new record past retention, the least distance, and the
     /// times of those records.
@@ -122,6 +124,7 @@ impl RepeatCheck {
             tally: RecordTally::default(),
             pieces: Vec::new(),
             equal_count: 0,
+            same_time_count: 0,
             new_records: Vec::new(),
             near_entries: Default::default(),
             all_digests: OnceLock::new(),
@@ -318,8 +321,13 @@ impl RepeatCheck {
             self.add_coincidence(&record, record_index, first_index..self.repeats.next_index);
         }
         let has_other_direction = (self.listed_pieces.iter()).any(|piece| piece.result == PieceMatch::OtherDirection);
-        self.equal_count +=
-            u64::from(!has_other_direction && self.pieces.iter().all(|piece| piece.result == PieceMatch::Equal));
+        let is_equal = !has_other_direction && self.pieces.iter().all(|piece| piece.result == PieceMatch::Equal);
+        let last = self.pieces[self.pieces.len() - 1].digest;
+        let has_saved_times = |matcher: &PieceMatcher| matcher.has_saved_times(&last);
+        self.equal_count += u64::from(is_equal);
+        self.same_time_count += u64::from(
+            !is_equal && (has_saved_times(matcher) || self.list_matcher.as_ref().is_some_and(has_saved_times)),
+        );
         if self.pieces.iter().any(MatchedPiece::is_new) && (self.new_records.len() as u64) < get_digest_limit() {
             self.new_records.push(record);
         }
@@ -458,8 +466,8 @@ impl RepeatCheck {
             && self.statuses.iter().any(|status| status.is_disjoint)
         {
             summary.has_replaced_piece = false;
-        } else {
-            summary.patched_keys.add_to_conflicts(&mut self.conflicts);
+        } else if self.equal_count + self.same_time_count >= times.record_count {
+            self.conflicts.add_conflicts(&summary.patched_pieces);
         }
         // The records that were not read are new.
         let new_count = times.record_count.saturating_sub(self.equal_count);

@@ -2,7 +2,6 @@
 //!
 //! A saved batch has the records of one delivery, so the evidence is kept by batch. See journal/design/repeated-input.md.
 
-use super::patched_keys::PatchedKeys;
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};
 use splitpath_record::BatchPieces;
@@ -79,8 +78,9 @@ pub(super) struct MatchSummary {
     batches: BTreeMap<(u32, u64), BatchEvidence>,
     /// A new record resembles a piece whose key is not hot, and ends within a second of it.
     pub has_replaced_piece: bool,
-    /// Only for a file, whose remaining records must decide on them.
-    pub patched_keys: PatchedKeys,
+    /// The saved pieces of hot keys that a new record with their times can replace. A late record often has such times,
+    /// so they count only if no record of its file has new times. See journal/bugs/files/k1-small-corrections.md.
+    pub patched_pieces: Conflicts,
     /// The saved pieces that the input repeats with another packet count or other evidence.
     pub changed_fields: Conflicts,
     /// The records of which it is unknown whether they are saved.

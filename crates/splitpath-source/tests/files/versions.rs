@@ -284,18 +284,34 @@ fn corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file() {
         let corrected_count = random.choice([1, 2, 20]).unwrap();
         let mut patch = rows[..corrected_count + random.usize(..2) * 10].to_vec();
         patch[..corrected_count].iter_mut().for_each(|row| row.byte_count *= 2);
-        // A file with 100,000 rows is not read up to its last candidate.
-        let new_count = if seed < 4 { 100_000 } else { random.usize(..2) * 300 };
-        let new_rows = generate_rows(&mut random, new_count, HOUR_START_MS + 6 * INTERVAL_MS);
-        let result = fixture.run_batches(
-            &[fixture.write_file("patch", format_rows(&[&new_rows[..], &patch].concat()))],
-            usize::MAX,
-        );
+        let result = fixture.run_batches(&[fixture.write_file("patch", format_rows(&patch))], usize::MAX);
         assert!(
             format!("{result:?}").contains("records withdraw"),
             "seed {seed}: {result:?}"
         );
         assert_saved_bytes(&fixture, &rows, seed);
+    }
+}
+
+#[test]
+fn rotated_file_with_the_last_records_of_a_hot_key_is_accepted() {
+    for seed in 0..40 {
+        let mut random = Rng::with_seed(seed);
+        let mut fixture = FileFixture::new(random.choice([1000, 20_000]).unwrap());
+        let unit_ms = random.choice([1, 1000]).unwrap();
+        let rows = generate_hot_rows(&mut random, 10_000, HOUR_START_MS, unit_ms);
+        fixture.send_file(format_rows(&rows));
+        // With milliseconds, a single row does not show that its key is hot (K1).
+        let late_count = random.choice([if unit_ms == 1 { 2 } else { 1 }, 7]).unwrap();
+        let hot_rows = rows.iter().rev().filter(|row| row.key == 0);
+        let late_rows = hot_rows.step_by(50).take(late_count).map(|row| Row {
+            byte_count: row.byte_count * 2,
+            ..*row
+        });
+        let mut next_rows = generate_rows(&mut random, 300, HOUR_START_MS + 6 * INTERVAL_MS);
+        next_rows.extend(late_rows);
+        fixture.send_file(format_rows(&next_rows));
+        assert_saved_bytes(&fixture, &[rows, next_rows].concat(), seed);
     }
 }
 
