@@ -35,3 +35,10 @@ the old heuristics accepted them, and published hours must not change.
 - Files beside a live tap have no lasting position. Their gaps and assumptions become permanent marks, and their ends mark nothing.
 - A link whose tap does not run again keeps its marks until it does. `tap --until` suffices.
 - The function runs from the start for each batch, on at most those items. That was not timed.
+
+## A false gap at the first takeover
+
+The audit's rolling upgrade gave three links a `gap` without any loss. Their taps had run across `nodes finish-upgrade`, and were then killed. A running tap saved its evidence at version 5,
+but its cursor kept writing positions of version 4. The standby took such a position for that of 0.4.0, and added its last message to the proof a second time, as a run of its own.
+The trace of the saved evidence showed it: the first range after the takeover, 306753..306776, lay inside the last one before it. The cursor now follows the version.
+`takeover_after_the_upgrade_of_a_running_tap_adds_no_message_again` is the test.

@@ -440,6 +440,8 @@ impl Source for SpoolSource {
 
     fn set_cluster_version(&mut self, cluster_version: u8) {
         self.cluster_version = cluster_version;
+        // After a position of version 4, the next process would add its last messages to the proof again.
+        (self.cursor.iter_mut()).for_each(|cursor| cursor.cluster_version = cluster_version);
         let cursor_options = self.cursor.as_mut().map(|cursor| &mut cursor.options);
         for options in cursor_options.into_iter().chain([&mut self.options]) {
             options.decode.link.coverage.lists_unrepeated_ends = cluster_version >= 5;

@@ -228,3 +228,22 @@ async fn links_of_one_decoder_get_the_same_numbers_and_their_own_record_times() 
         assert_eq!(Vec::from_iter(times_ms), vec![start_ms..start_ms + 10; 4]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_after_the_upgrade_of_a_running_tap_adds_no_message_again() {
+    let messages = encode_export(Convention::Standard);
+    let mut fixture = LiveFixture::new();
+    let mut active = TapHost::start(&ManualClockHost::new(0), &fixture);
+    active.source.set_cluster_version(4);
+    active.take_over(&fixture);
+    let mut last_message_counts = Vec::new();
+    for (messages, cluster_version) in [(&messages[..6], 4), (&messages[6..], 5)] {
+        active.source.set_cluster_version(cluster_version);
+        active.receive_messages(0, messages);
+        active.save_after(&mut fixture, 1).await;
+        let mut successor = TapHost::start(&ManualClockHost::new(cluster_version.into()), &fixture);
+        successor.source.resume_from(&fixture.position, 0).unwrap();
+        last_message_counts.push(successor.source.take_last_messages().len());
+    }
+    assert_eq!(last_message_counts, [1, 0]);
+}
