@@ -20,7 +20,7 @@ A *stream* here is one observation domain of one exporter.
 
 At first the tap remembers every half that may continue. From 32,768 halves on, a live exporter without end reasons (element 136) has only its
 long records remembered. Once 1,024 interim TCP records have shown what an exporter repeats, the tap remembers only the halves that need it,
-and a sample of one in 64 of the others. It therefore uses more CPU and memory for one active timeout after the exporter starts or
+those with a record of at least half a known active timeout, and a sample of one in 64 of the others. It therefore uses more CPU and memory for one active timeout after the exporter starts or
 changes a template. If the sample shows a repetition that the tap has missed in other halves, it remembers the affected halves again. It marks
 as estimates the time since the sample last showed none, and at least the surrounding 11 minutes. Running totals are always remembered, so no
 counter depends on this.

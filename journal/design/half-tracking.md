@@ -42,4 +42,18 @@ The records without SYN were added after that count. The tap's peak memory then 
 
 ## Limit
 
-An exporter that repeats the starts of fewer than about 64 short records while they are omitted may go unnoticed, as under partial tracking.
+An exporter that repeats the starts of fewer than about 64 short records while they are omitted may go unnoticed, as under partial tracking (N792).
+
+**With a declared or announced active timeout, every record of at least half that duration is tracked,** and the table is not cleared when the learning ends. A single repeated start is then exact,
+unless its predecessor was shorter. Before, only records beyond 1.5 timeouts were looked up, so a flow's last record of 80 s under a timeout of 60 s kept its repeated start.
+
+Without a known timeout, the same rule would need the longest observed record instead. It was not made the default:
+
+| option | outcome |
+|---|---|
+| track from half of the longest record | 10% of the router style's records (60 s), and 44% of the carrier preset's without a style (15 s), instead of 1.6%. Counted on generated CSV, 235,000 and 328,000 records. At 62,500 flows/s, that is again a table of tens of MB in each snapshot |
+| track from 90% of it | 7% and 34%, since the generator's flows have no pauses |
+| mark a record that outlasts all earlier ones | a raised timeout, or a late scan, would mark healthy input. With the tolerance that avoids the second, most last records pass |
+| a Bloom filter of key and start | about 2 bytes for each long record, but a new part of the state, and of a takeover. Not built |
+
+A repeated start and a longer first record differ only by the earlier record, so any exact rule needs some bits for each record that a timeout can have cut.
