@@ -180,6 +180,15 @@ and 1,200 from 9,500,000 with withdrawals and short retention. Ten of the 4,800 
 | 9401113, 9401733, 9401821, 9401977, 9422791, 9501193 | a standby marked a listening gap, with exact bytes | the simulator's fault. Each host's export ended at its own burst, so a standby could lack the last saved messages, and a backlog had drained times before its process's start, like a clock step. The export to standbys now lasts 60 s, and has no such times. The first four and 600 seeds with standbys then passed. A restart after 60 s can still cause it |
 | 9433693 | late records past retention had the rules of a reclassification that a loss had ended | the reference model expects the earlier rules, but the new ones are in force, and the hour has its note. Left as it is |
 
+## Stricter checks before 0.5.0
+
+| check | before | now |
+|---|---|---|
+| a version that only lifts marks | accepted if any tap of the seed was live | each tap with fewer marks must be live. The simulator evaluates each checkpoint of the proofs again without the rule for open ends, and requires that `silence` was the only cause of all marks lifted in that hour |
+| a derived mark | needed one expected cause, so `export_delay` hid a `gap` | no other cause may cover its interval |
+
+`status` could not supply the first cause: a silence between two bursts can end before the next poll.
+
 ## Exceptions to the checks
 
 [Testing](../../docs/internals/testing.md#checks) lists the checks that these replace.

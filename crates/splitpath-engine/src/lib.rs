@@ -42,6 +42,8 @@ pub use config::EngineConfig;
 #[doc(hidden)]
 pub use coordinator::benchmark::plan_reads;
 pub use coordinator::moves::MoveRecords;
+#[doc(hidden)]
+pub use coordinator::proof::documents::list_pending_proofs;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
 pub use exporters::{GetLinkProof, LinkEvidence};
 pub use interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};

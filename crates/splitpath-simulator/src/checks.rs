@@ -11,6 +11,7 @@ use splitpath_history::{Event, Promise, TimedEvent, Violation, check_history, is
 use splitpath_record::SourceQuality;
 use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_report::HourReport;
+use splitpath_report::range::parse_utc_time;
 use splitpath_tap::TapConfig;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -158,9 +159,9 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
     let reports = get_last_reports(&world.history);
     for (previous, report) in reports.iter().zip(reports.iter().skip(1)) {
         // A router is silent between two bursts. If the watermark passes its last message then, the next one lifts a mark.
-        let lifts_silence = scenario.live_inputs.iter().any(Option::is_some)
-            && report.reason == "coverage changed"
-            && count_marks(previous) > count_marks(report);
+        let lifts_silence = report.reason == "coverage changed"
+            && count_marks(previous) > count_marks(report)
+            && lifts_only_silences(world, scenario, previous, report);
         if previous.rows == report.rows && (count_marks(previous) < count_marks(report) || lifts_silence) {
             let prefix = format!("{} is unexpected", name_version(report));
             violations.retain(|violation| !violation.description.starts_with(&prefix));
@@ -173,6 +174,19 @@ fn check_promises(world: &World, scenario: &Scenario) -> Vec<Violation> {
         }
     }
     violations
+}
+
+/// Whether each tap with fewer marks in `report` than in `previous` is live, and has lost only marks of the cause `silence`.
+fn lifts_only_silences(world: &World, scenario: &Scenario, previous: &HourReport, report: &HourReport) -> bool {
+    let start_ms = parse_utc_time(&report.hour).expect("a valid time");
+    (scenario.taps.iter().zip(&scenario.live_inputs)).all(|(tap, live_input)| {
+        let [previous_count, count] = [previous, report].map(|report| {
+            let row = report.taps.iter().find(|row| row.tap == tap.name);
+            row.map_or(0, |row| row.source_quality.loss_marks)
+        });
+        previous_count <= count
+            || live_input.is_some() && (world.lifted_marks).has_only_silences(&tap.name, start_ms..start_ms + HOUR_MS)
+    })
 }
 
 /// Whether `report` differs from `previous` by records of file taps whose loss `previous` marks, and by no other bytes.

@@ -60,6 +60,7 @@ pub(crate) struct World {
     pub samples: Vec<Vec<splitpath_report::range::SampleRow>>,
     /// Those of the same read.
     pub derived_marks: crate::derived_marks::DerivedMarks,
+    pub lifted_marks: crate::derived_marks::LiftedMarks,
     /// The machines whose nodes never run again. Only a disaster destroys more than one.
     pub destroyed_nodes: BTreeSet<MachineIndex>,
     /// As the operator has last seen them.
@@ -154,6 +155,7 @@ impl World {
             self.count_race(transition);
             self.count_event(transition);
         }
+        self.lifted_marks.record_state(&state);
         self.processing.record_state(state);
         if self
             .state_hashes

@@ -23,7 +23,7 @@ mod overload;
 mod planner;
 mod polling;
 mod prefetch_pace;
-mod proof;
+pub(crate) mod proof;
 mod provisional;
 mod publication_plan;
 mod publisher;

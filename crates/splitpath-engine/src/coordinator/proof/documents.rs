@@ -83,6 +83,14 @@ pub(super) async fn read_links(
     )?)
 }
 
+/// Returns the proofs and marks that the latest checkpoint has changed, unless its document has left `state`.
+pub fn list_pending_proofs(state: &ClusterState) -> Result<Vec<(TapId, LinkProof, SequenceSet)>> {
+    let content = (state.documents.pending).get(&format_links_key(state.proof.checkpoint_number));
+    let links = content.map(|content| decode_with_version::<LinksDocument>(content));
+    let links = links.transpose()?.into_iter().flatten();
+    Ok(links.map(|(tap, link)| (tap, link.proof, link.marks_ms)).collect())
+}
+
 /// Returns the stored ranges of `tap` whose export time is in the day at `day_ms`.
 pub(super) async fn read_ranges(
     services: &Services,

@@ -2,7 +2,7 @@
 //!
 //! One task does all the work. Others ask it for a checkpoint, and read its summary.
 
-mod documents;
+pub(crate) mod documents;
 mod link;
 mod moves;
 mod reader;
