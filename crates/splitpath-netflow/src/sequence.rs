@@ -436,6 +436,17 @@ impl SequenceTracker {
                 .is_some_and(|newest| newest.sequence == message.sequence && newest.counts.flow_count > 0)
     }
 
+    /// Returns whether `message` has the number of flow records that were exported well before it. Under the standard
+    /// numbering only a restart explains that, whose later numbers then continue the old ones.
+    pub fn reuses_number(&self, message: MessageSummary) -> bool {
+        self.declared_numbering == Some(Numbering::Standard)
+            && self.get_newest().is_some_and(|newest| {
+                newest.sequence == message.sequence
+                    && newest.counts.flow_count > 0
+                    && newest.time.unix_ms + MIN_RESTART_SILENCE_MS <= message.time.unix_ms
+            })
+    }
+
     pub fn update_messages(&mut self, update_message: impl FnMut(&mut MessageSummary)) {
         let later = self.spans.iter_mut().flat_map(|span| [&mut span.first, &mut span.last]);
         self.settled.iter_mut().chain(later).for_each(update_message);

@@ -2,9 +2,7 @@
 
 use crate::doubts::{Doubts, align_to_intervals};
 use crate::history::RangeHistory;
-use crate::run::{
-    Ending, MAX_COMPARABLE_COUNT, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, insert_run, may_be_same_domain,
-};
+use crate::run::{Ending, MAX_COMPARABLE_COUNT, MAX_REORDER_MS, Run, insert_run, may_be_same_domain};
 use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, StreamPattern};
 use serde::{Deserialize, Serialize};
@@ -388,15 +386,13 @@ impl LinkProof {
             self.runs
                 .extract_if(.., |run| is_removable(run) && !kept_streams.contains(&run.stream)),
         );
-        // `--until` has not closed a run that has a gap to a later one.
+        // `--until` has not closed a run that has a gap or a restart before a later one.
         for run in self
             .runs
             .iter_mut()
             .filter(|run| matches!(run.ending, Ending::Open | Ending::Closed))
         {
-            let follows_gap = |next: &Run| {
-                next.stream == run.stream && next.first_number > MAX_INITIAL_NUMBER && run.may_precede(next)
-            };
+            let follows_gap = |next: &Run| next.stream == run.stream && run.may_precede(next);
             if runs.iter().any(follows_gap) && run.last_ms < withdrawal.time_ms.start {
                 run.ending = Ending::Unknown;
             }

@@ -335,6 +335,18 @@ fn wholly_withdrawn_router_leaves_no_mark_unless_the_withdrawal_is_cancelled() {
 }
 
 #[test]
+fn withdrawal_of_all_later_messages_keeps_the_marks_before_a_gap_or_restart() {
+    for first_number in [0, 0u32.wrapping_sub(600)] {
+        let mut link = Link::default();
+        link.send_minutes(create_router(0, 1, 0), 0..33);
+        link.send_minutes(create_router(0, 1, first_number), 60..END_MINUTE);
+        assert_eq!(link.close_input(), [(30, 65)]);
+        link.withdraw_minutes(60..END_MINUTE);
+        assert_eq!(link.close_input(), [(30, END_MINUTE)], "{first_number}");
+    }
+}
+
+#[test]
 fn permanent_marks_are_lifted_only_by_a_withdrawal_and_a_resend_without_gaps() {
     let (mut link, router) = (Link::default(), create_router(1, 1, 0));
     link.send_minutes(router, 0..42);

@@ -53,7 +53,7 @@ that of 505346 beside records that the tap finds saved.
 | After a reboot with the clock behind, a message with one options record repeated the last old number. That step of 0 showed that options are not counted, so its range became empty and joined the old run | 906290 | A repeated number after a message out of sequence, or with an earlier export time, is no evidence of the numbering |
 | A live tap saved a delta from its flow's start, and rightly had no mark, since both times were in one interval. A file had it with its true start. The comparison read only the slices of the file's records, missed the saved one, and saved it again | 907585 | Beside live input, a file with repeated starts is compared with its whole intervals, as one with running totals is |
 
-Two of those seeds remain, and are in `tests/input_model_failures.tsv`. The model's checks are unchanged.
+Two of those seeds remained. The second was [fixed later](#the-last-declared-seeds). The model's checks are unchanged.
 
 - **808074: no rule can find its kind.** A lost batch had a router's messages up to 11:44, and its records up to 11:20. The operator withdrew 11:05 to 11:20,
   resent up to 11:09, and gave `--until`. The model checks up to 10 minutes and one maximum age before the last *delivered* message, which only the lost batch had.
@@ -89,8 +89,36 @@ Two seeds began to fail, because they lost a false mark. Declared seed 906876 ha
 a false `silence` had covered the bytes of another stream, which fails before its first record.
 
 Seeds 1,100,000 to 1,103,999 were run after these rules. Four fail, as they do without them: 1100523 depends on the order, and 1100631 and 1102924 are
-piped runs with a tap's mark. **1102043 has a wrong interval, and is not fixed.** A file has a reboot with the clock 400 days behind. The lagging runs are marked at their stated time,
+piped runs with a tap's mark. 1102043 has a wrong interval, and was [fixed later](#the-last-declared-seeds). A file has a reboot with the clock 400 days behind. The lagging runs are marked at their stated time,
 but the runs before and after them form one, so the reboot's true time has no mark.
+
+## The last declared seeds
+
+| cause | seed | rule |
+|---|---|---|
+| The active tap lacked a router from 10:31 on, and the standby listened only from 10:47 on. After a reboot, the next saved message had the expected number | 904317 | A standby that has messages which the active tap lacks also marks the time from the active tap's last message of that exporter to its own first one. That needs no common numbering |
+| After a reboot with the clock 400 days behind, the first message with the right date had only templates, and the number of the last old record. It passed for an overtaken message, and the next saved number was the expected one | 1102043 | Under a declared standard numbering, a message without records that has the number of records from over 30 s earlier is a restart |
+
+808074 stays, for the reason above: the saved state equals that of a router which has ended, and `--until` is the operator's word that it has.
+The proof does not learn the times of a lost batch, so the one rule left would expect messages up to the end of each later withdrawal. That would mark a complete resend after a withdrawal of whole hours.
+
+820 is new, and open. A live tap followed files, and one router had running totals. `compare_records` then treats every record of the batch as a possible total, since a record does not say
+what its counters were. Another router's delta with a repeated start lasted 100 s, which a timeout of 60 s just tolerates, and lost the 281,190 bytes of its saved predecessor.
+The result is an estimate, but not partial. A fix needs the kind of counter for each record of a batch.
+
+The false marks of I3 stay, and are now traced:
+
+| seeds | cause | why it stays |
+|---|---|---|
+| 808249, 1100631, 1102924 | A pipe restarts within minutes of the exporter's first repeated start. `RecentIncreases` lists deltas only once repetition is known, so the overlap's first records seem to precede counted ones | Listing all open deltas until then takes up to 64 MiB in the snapshots of every busy pipe |
+| 807417 | A crashed command, and a file that learns of the repeated starts too late | not traced further |
+| 909157, 1100523 | A restart's mark is longer in one order of the files. Both orders mark the loss | not traced further |
+
+## A restart whose later messages are withdrawn (N793)
+
+A withdrawal that removes the whole run after a gap leaves the end before it open, so that `--until` cannot close it. A run that began at the number 0 or 1 was exempt, and so lifted the marks of a restart.
+The exemption is deleted. `withdrawal_of_all_later_messages_keeps_the_marks_before_a_gap_or_restart` has both cases.
+If the withdrawn file was another router's and nothing follows, the link's last interval now needs `exporters retire`, as it already did for any other first number.
 
 ## Undeclared seeds
 

@@ -8,6 +8,7 @@ use crate::message::ExportMessage;
 use crate::session_table::SessionEntry;
 use crate::{Collector, Defect, DefectKind, Exporter, Output};
 use splitpath_record::SourceQuality;
+use std::ops::Range;
 
 /// Two sessions whose messages alternate for less than this can be one exporter that has restarted.
 const MIN_CONCURRENCY_MS: u64 = 2 * MAX_ARRIVAL_DIFFERENCE_MS;
@@ -125,11 +126,6 @@ fn is_unmatched_session<'a>(
 
 /// Reports the loss of a message that is [`MessageStatus::Unseen`], and that `collector` has decoded.
 pub fn report_unseen_message(collector: &Collector, exporter: Exporter, bytes: &[u8], output: &mut dyn Output) {
-    let quality = SourceQuality {
-        listening_gaps: 1,
-        ..SourceQuality::new_mark()
-    };
-    let cause = format!("messages of {exporter} reached only the standby");
     let time_ms = ExportMessage::parse(bytes).ok().and_then(|message| {
         let entry = &collector.sessions.entries[&collector.sessions.find_session(exporter, &message)?];
         entry
@@ -137,9 +133,34 @@ pub fn report_unseen_message(collector: &Collector, exporter: Exporter, bytes: &
             .profile
             .estimate_event_times(message.time.unix_ms..message.time.unix_ms)
     });
+    report_unseen_time(exporter, time_ms, output);
+}
+
+/// For such a message, returns the event times from the other process's last message of its exporter to the first one
+/// of this copy. Neither has the messages between those, and after a restart the next saved number need not show that.
+pub(super) fn find_uncovered_times<'a>(
+    sessions: impl Iterator<Item = (&'a SenderKey, &'a SessionProgress)>,
+    collector: &Collector,
+    exporter: Exporter,
+    bytes: &[u8],
+) -> Option<Range<u64>> {
+    let message = ExportMessage::parse(bytes).ok()?;
+    let key = SenderKey::new(exporter, &message);
+    let entry = &collector.sessions.entries[&collector.sessions.find_session(exporter, &message)?];
+    let same_origin = sessions.filter(|(other, _)| other.has_same_origin(&key));
+    let last_ms = same_origin.map(|(_, session)| session.get_newest_export_ms()).max()?;
+    let first_ms = entry.identity.first_export_ms;
+    (entry.session.profile.estimate_event_times(last_ms..first_ms)).filter(|_| last_ms < first_ms)
+}
+
+pub(super) fn report_unseen_time(exporter: Exporter, time_ms: Option<Range<u64>>, output: &mut dyn Output) {
+    let quality = SourceQuality {
+        listening_gaps: 1,
+        ..SourceQuality::new_mark()
+    };
     output.report_defect(&Defect {
         kind: DefectKind::Loss(&quality),
-        cause: &cause,
+        cause: &format!("messages of {exporter} reached only the standby"),
         content: &[],
         time_ms,
     });

@@ -1,7 +1,7 @@
 //! How far each exporter's messages are read, in terms that do not depend on one spool.
 
 use super::forwarding::{FillableGaps, list_fillable_gaps};
-use super::message_status::{MessageStatus, find_message_status};
+use super::message_status::{MessageStatus, find_message_status, find_uncovered_times, report_unseen_time};
 use super::pending_data::PendingSummary;
 use super::running_totals::has_totals;
 use super::session_progress::{
@@ -160,6 +160,19 @@ impl ExportProgress {
     /// Judges a message of another copy of the export, whose earlier messages `collector` has decoded.
     pub fn find_message_status(&self, collector: &Collector, message: (Exporter, &[u8], u64)) -> MessageStatus {
         find_message_status(self.sessions.iter(), self.drained_ms, collector, message)
+    }
+
+    /// Reports the time before an unseen message of which neither copy has messages. `collector` has decoded it.
+    pub fn report_uncovered_time(
+        &self,
+        collector: &Collector,
+        exporter: Exporter,
+        bytes: &[u8],
+        output: &mut dyn Output,
+    ) {
+        if let time_ms @ Some(_) = find_uncovered_times(self.sessions.iter(), collector, exporter, bytes) {
+            report_unseen_time(exporter, time_ms, output);
+        }
     }
 
     /// Records that `exporter` has closed its connection. Must precede `Collector::close_exporter`.

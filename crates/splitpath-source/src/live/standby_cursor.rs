@@ -7,7 +7,9 @@ use super::spool_reader::SpoolFrame;
 use crate::Defects;
 use crate::defects::CollectorOutput;
 use anyhow::Result;
-use splitpath_netflow::{ExportProgress, Handover, MessageStatus, MissedMessageFinder, report_unseen_message};
+use splitpath_netflow::{
+    ExportProgress, Exporter, Handover, MessageStatus, MissedMessageFinder, Output, report_unseen_message,
+};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{DatedQuality, Record};
 use std::collections::BTreeSet;
@@ -96,22 +98,32 @@ impl StandbyState {
             decoder.decode_entry(entry, payload, &cursor.options, output)?;
             decoder.filter.findings.discard_counters();
             if let Some(exporter) = unseen_exporter {
-                let defects = &mut Defects::default();
-                let output = &mut CollectorOutput {
-                    records,
-                    defects,
-                    source: &exporter,
-                };
-                report_unseen_message(&decoder.collector, exporter, payload, output);
-                if defects.dated_quality.iter().any(|dated| self.mark_intervals(dated)) {
-                    losses.dated_quality.append(&mut defects.dated_quality);
-                    losses.descriptions.append(&mut defects.descriptions);
-                }
+                let (collector, progress) = (&decoder.collector, &cursor.position.progress);
+                self.add_new_losses(exporter, &mut losses, |output| {
+                    report_unseen_message(collector, exporter, payload, output)
+                });
+                self.add_new_losses(exporter, &mut losses, |output| {
+                    progress.report_uncovered_time(collector, exporter, payload, output)
+                });
             }
         }
         let qualities = std::mem::take(&mut losses.dated_quality);
         cursor.intake.reject_file.record_defects(losses);
         Ok(qualities)
+    }
+
+    /// Adds to `losses` what `report_loss` reports, unless its intervals are already marked.
+    fn add_new_losses(&mut self, exporter: Exporter, losses: &mut Defects, report_loss: impl FnOnce(&mut dyn Output)) {
+        let defects = &mut Defects::default();
+        report_loss(&mut CollectorOutput {
+            records: &mut |_: &Record| {},
+            defects,
+            source: &exporter,
+        });
+        if defects.dated_quality.iter().any(|dated| self.mark_intervals(dated)) {
+            losses.dated_quality.append(&mut defects.dated_quality);
+            losses.descriptions.append(&mut defects.descriptions);
+        }
     }
 
     /// Returns false if all intervals of `loss` are already marked. Each report needs a stream of its own.
