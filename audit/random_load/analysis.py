@@ -55,6 +55,22 @@ def explain_cell(states: list[CellState], byte_count: int) -> list[tuple[float, 
     return matches
 
 
+def explain_pending_cell(states: list[CellState], byte_count: int) -> list[tuple[float, Pieces]]:
+    """Like `explain_cell`, but the earliest pieces of the last delivery may await a correction.
+
+    A pass counts late records only in the slices that it has not processed yet.
+    """
+    matches: list[tuple[float, Pieces]] = []
+    for index, (_, _, added) in enumerate(states):
+        base, order = states[index - 1].pieces, sorted(added, key=lambda piece: piece.record.start)
+        sums = list(itertools.accumulate((piece.record.byte_count for piece in order), initial=0))
+        indexes_by_sum, added_bytes = {total: end for end, total in enumerate(sums)}, byte_count - sum_bytes(base)
+        for start, omitted_bytes in enumerate(sums):
+            if (end := indexes_by_sum.get(omitted_bytes + added_bytes, 0)) > start:
+                matches.append((index - 1 + (end - start) / len(sums), base.union(order[start:end])))
+    return matches
+
+
 class RandomAudit(Observations):
     def __init__(self, history: History) -> None:
         super().__init__(history)
@@ -84,6 +100,14 @@ class RandomAudit(Observations):
     def get_published_until(self, publication: int) -> int:
         hours = (hour for (hour, _), number in self.publications.items() if number <= publication)
         return max(map(parse_time, hours)) + HOUR_MS
+
+    def awaits_correction(self, publication: int, hour: int) -> bool:
+        """Returns whether the version of `hour` that is current at `publication` has that note."""
+        keys = (
+            key for key, number in self.publications.items() if number <= publication and parse_time(key[0]) == hour
+        )
+        key = max(keys, default=None)
+        return key is not None and any("await a correction" in note for note in self.reports[key]["notes"])
 
     def get_clock_close_time(self, hour: int) -> float:
         """Returns the wall time at which a live tap's clock closes `hour`."""

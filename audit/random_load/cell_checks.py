@@ -14,7 +14,7 @@ from functools import cache
 import oracle
 from expected_results import TapRecord, round_down
 
-from audit.random_load.analysis import Pieces, RandomAudit, explain_cell, parse_time, sum_bytes
+from audit.random_load.analysis import Pieces, RandomAudit, explain_cell, explain_pending_cell, parse_time, sum_bytes
 from audit.random_load.records import TAPS, build_rules, format_ms
 from audit.totals import HOUR_MS, INTERVAL_MS, JOIN_WINDOW_MS
 
@@ -88,6 +88,8 @@ def check_cells(audit: RandomAudit) -> Iterator[str]:
                 pieces = frozenset(piece for piece in first_pieces if piece.record.start <= until + JOIN_WINDOW_MS)
             else:
                 minimum, matches = find_required_state(audit, publication, *key), find_matches(key, totals[key])
+                if not matches and audit.awaits_correction(publication, round_down(interval, HOUR_MS)):
+                    matches = explain_pending_cell(states[key], totals[key])
                 allowed = [match for match in matches if match[0] >= max(minimum, old_index)]
                 if not allowed and (key, totals[key]) not in reported:
                     reported.add((key, totals[key]))
