@@ -1,7 +1,7 @@
 # The cost of the remote AS, evidence and reverse link
 
 All figures are from the `quick` profile on a machine with three to four runnable threads per core, which inflates cache misses most. Repeat them on an idle one.
-The code is `7d3e15a4`. The runs of `join_cost` also had a table of sums with prefetched slots, so `7d3e15a4` itself is probably slower than they show.
+The first table is of `7d3e15a4`. The runs of `join_cost` also had a table of sums with prefetched slots, so `7d3e15a4` itself is probably slower than they show.
 
 ## CPU time per flow
 
@@ -35,26 +35,32 @@ The four variants ran at once on four cores of a loaded machine, with the seeds 
 
 With 0, the nodes do the same work as before, so their difference shows the noise.
 
-## The size of a report
+## The whole job, and the size of a report
 
-`scripts/measure_networks.py --runs 1 -- --preset=carrier --taps=8 --rate=1000`, on three nodes. At this rate, the CPU time includes much fixed cost, such as compiling the table on each node.
+`scripts/measure_networks.py --runs 3 -- --preset=carrier --taps=8 --rate=2000 --seed=73` on `2360d612`, with three nodes on four cores. All totals were exact. At this rate, the CPU time
+includes much fixed cost, such as compiling the table on each node.
 
-| Variant | Bytes of the report | ns per flow in nodes | s to import |
-|---|---|---|---|
-| No table | 4,559,950 | 1,667 | |
-| A network for each service | 5,434,230 | 2,998 | 2.8 |
-| A network for each server | 5,105,204 | 3,378 | 2.7 |
+| Variant | ns per flow in taps and nodes | Median against no table | Bytes of the report | s to import |
+|---|---|---|---|---|
+| No table | 2,222, 2,480, 2,242 | | 5,426,224 | |
+| A network for each service | 3,171, 3,089, 2,822 | +38% | 6,492,538 (+20%) | 2.8 to 6.4 |
+| A network for each server | 3,757, 3,694, 3,071 | +65% | 6,104,174 (+12%) | 2.8 to 4.2 |
 
 ## Queries of a month
 
-`measure_planning networks`: 24 links, 100 applications and 2,000 networks. Five runs each.
+`measure_planning networks`: 24 links, 100 applications and 2,000 networks. Each figure is the median of five runs in s, with their range. The target is 2 s.
+The two columns were not measured side by side, and the machine's load differed, so only the large differences count.
 
-| Query | Median (range) in s |
-|---|---|
-| `traffic --group-by remote-as`, with a target of 2 s | 0.45 (0.43–0.54) |
-| `traffic --group-by link,remote-as` | 3.6 (3.3–4.0) |
-| `traffic --group-by label,remote-as` | 32 (27–33) |
-| `savings` of one link | 3.4 (2.8–4.1) |
-| `savings` of all 24 links as a group | 23 (22–30) |
+| Query | A vector of all cells (`7d3e15a4`) | Runs summed while they are decoded |
+|---|---|---|
+| `traffic --group-by remote-as` | 0.45 (0.43–0.54) | 0.86 (0.38–1.06) |
+| `traffic --group-by link,remote-as` | 3.6 (3.3–4.0) | 3.0 (2.6–3.8) |
+| `traffic --group-by label,remote-as` | 32 (27–33) | 16 (13–18) |
+| `savings` of one link | 3.4 (2.8–4.1) | 3.3 (2.7–3.8) |
+| `savings` of all 24 links as a group | 23 (22–30) | 9.4 (8.6–10.4) |
 
-The last three read the finest level of every hour. A level with 5-minute samples and without labels would shorten `savings`.
+The last three read the finest level of every hour, on one thread. A cell was expected to take about 5 ns, which would have met the target; it takes several times that.
+In `savings` of all links, 49% of the CPU time decodes and adds cells, 8% decodes the last cells of each run by the slow path, and 14% reads and digests each section twice, once to read ahead.
+
+Not tried: several hours at once on the query threads; 64-bit sums; ranking from a coarser level, which would halve the query by label; and a level with 5-minute samples and without labels, which
+changes the stored versions.
