@@ -49,7 +49,8 @@ A refusal of every such record would stop each rotated file of a link with a tun
   `corrected_rows_of_a_hot_key_are_refused_without_the_rest_of_their_file` had sent such files, and now sends only the patch.
 - **Test.** `rotated_file_with_the_last_records_of_a_hot_key_is_accepted`. Its files are byte for byte those that the other test had required to be refused.
 
-- **Still refused.** With milliseconds, the nodes send only the saved pieces with a late row's end. If a single late row of a hot key has the times of exactly one saved row, the key
-  does not look hot, and the rule for one record refuses the file. A second query for all ends of that key would show it. Not built.
+- **A second cause** (seed 1 of that load). With milliseconds, the nodes send only the saved pieces with a late row's end. If a single late row of a hot key has the times of exactly one saved row, the key
+  does not look hot, and the rule for one record refused the file. Before such a refusal, a second query now reads all ends of up to 15 keys.
+  If two saved records of a key have equal times, its times identify none, and it counts as hot. Otherwise the file is still refused.
 
 So no rule, mark or refusal can fix the rest of K1: the two inputs are equal, and the healthy one must be accepted. Only the sender knows which it has, and says so by withdrawing first.

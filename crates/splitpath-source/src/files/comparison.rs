@@ -13,13 +13,15 @@ use super::reader::{FileReader, FileVersion, ReadOptions};
 use super::refusal::{Conflicts, RefusalCause};
 use super::repeated_pieces::RepeatedPieces;
 use super::repeats::{RepeatCheck, SentPrefix};
-use super::resemblance::MatchSummary;
+use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
 use crate::tally::get_digest_limit;
 use anyhow::Result;
 use late_interims::{find_displaced_remainders, find_displaced_times, list_selected_records};
 use splitpath_netflow::{Collector, FileFindings};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
-use splitpath_record::{Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter};
+use splitpath_record::{
+    CandidateFilter, Ledger, MAX_TIME_UNIT_MS, PieceFilter, PieceQuery, RecordDigest, SequenceSet, TimeFilter,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -390,6 +392,7 @@ pub(super) async fn plan_file(
         matcher.add_to_summary(&mut summary);
         check.end_pass(&mut summary);
     }
+    discount_coincidences(&mut summary, round).await?;
     for ContentMatch { entry, .. } in other_matches {
         if entry.summary.is_intact(&ledger) && check.equal_count < entry.summary.record_count {
             check
@@ -399,6 +402,28 @@ pub(super) async fn plan_file(
     }
     (plan.repeats, plan.conflicts) = check.finish(summary, times);
     Ok(plan)
+}
+
+/// Treats the few replaced pieces of `summary` as those of hot keys, if other saved records of their keys have coinciding
+/// times. The filter of the candidates selects only their own ends, so it can hide that a key is hot.
+async fn discount_coincidences(summary: &mut MatchSummary, round: &LedgerRound) -> Result<()> {
+    if !(1..MIN_SIMILAR_COUNT).contains(&(summary.replaced_pieces.len() as u64)) {
+        return Ok(());
+    }
+    let candidates = CandidateFilter::new(summary.replaced_pieces.iter().map(|(piece, _)| piece)).with_all_ends(true);
+    let mut next_query = Some(PieceQuery::new(PieceFilter::new(TimeFilter::default(), candidates)));
+    while let Some(query) = next_query {
+        let saved = round.store.read_pieces(query.clone()).await?;
+        next_query = query.continue_after(&saved);
+        let matcher = PieceMatcher::new(saved, SequenceSet::default());
+        let is_coincidence = |(piece, cause): &mut (RecordDigest, RefusalCause)| {
+            *cause == RefusalCause::ChangedRecords && matcher.has_coinciding_times(piece.key_hash)
+        };
+        for (piece, cause) in summary.replaced_pieces.extract_if(.., is_coincidence) {
+            summary.patched_pieces.add_time(cause, piece.get_start_ms());
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether a saved record can end in `ends_ms`. `entries` must include those of that time.

@@ -1,7 +1,7 @@
 //! Matches whole records with the saved pieces of their tap. No I/O.
 
 use super::refusal::{Conflicts, RefusalCause};
-use super::resemblance::MatchSummary;
+use super::resemblance::{MIN_SIMILAR_COUNT, MatchSummary};
 use hashbrown::{HashMap, HashSet};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{
@@ -192,6 +192,18 @@ impl PieceMatcher {
     /// Returns whether a saved piece has the key and the times of `piece`.
     pub fn has_saved_times(&self, piece: &RecordDigest) -> bool {
         self.find_same_times(piece).is_some()
+    }
+
+    /// Returns whether the times of a key identify no record, because two of its whole saved records have the same ones.
+    pub fn has_coinciding_times(&self, key_hash: u64) -> bool {
+        let indexes = self.indexes_by_key.get(&key_hash).cloned().unwrap_or_default();
+        (self.pieces[indexes.start as usize..indexes.end as usize].array_windows()).any(|[first, second]| {
+            let [first, second] = [&first.digest, &second.digest];
+            has_same_times(first, second)
+                && has_same_direction(first, second)
+                && first.record_tag == 0
+                && second.record_tag == 0
+        })
     }
 
     /// Returns the keys with saved pieces of which one of `records` has new times.
@@ -733,7 +745,12 @@ impl PieceMatcher {
                         let evidence = summary.get_evidence(&self.batches[saved.batch_index as usize]);
                         evidence.add_resemblance(cause, start_ms, is_hot);
                         // A periodic flow often differs from its previous record by less than a minute.
-                        summary.has_replaced_piece |= !is_hot && (saved.nearby_count > 0 || new_count > 0);
+                        if !is_hot
+                            && (saved.nearby_count > 0 || new_count > 0)
+                            && (summary.replaced_pieces.len() as u64) < MIN_SIMILAR_COUNT
+                        {
+                            summary.replaced_pieces.push((saved.digest, cause));
+                        }
                     }
                 }
             }

@@ -465,7 +465,7 @@ impl RepeatCheck {
             .all(|status| status.is_disjoint || status.is_resumed())
             && self.statuses.iter().any(|status| status.is_disjoint)
         {
-            summary.has_replaced_piece = false;
+            summary.replaced_pieces.clear();
         } else if self.equal_count + self.same_time_count >= times.record_count {
             self.conflicts.add_conflicts(&summary.patched_pieces);
         }

@@ -4,7 +4,7 @@
 
 use super::refusal::RefusalCause::{ChangedRecords, FurtherCopies, RunningTotals};
 use super::refusal::{Conflicts, RefusalCause};
-use splitpath_record::BatchPieces;
+use splitpath_record::{BatchPieces, RecordDigest};
 use std::collections::BTreeMap;
 
 /// By chance, at most 1/e of the new records have the end of exactly one saved record, whatever their key's rate.
@@ -76,8 +76,9 @@ impl BatchEvidence {
 pub(super) struct MatchSummary {
     /// By the epoch and sequence number of the saved batch.
     batches: BTreeMap<(u32, u64), BatchEvidence>,
-    /// A new record resembles a piece whose key is not hot, and ends within a second of it.
-    pub has_replaced_piece: bool,
+    /// The first `MIN_SIMILAR_COUNT` pieces whose key is not hot, and which a new record resembles that ends within a
+    /// second of them. Each has its difference.
+    pub replaced_pieces: Vec<(RecordDigest, RefusalCause)>,
     /// The saved pieces of hot keys that a new record with their times can replace. A late record often has such times,
     /// so they count only if no record of its file has new times. See journal/bugs/files/k1-small-corrections.md.
     pub patched_pieces: Conflicts,
@@ -110,7 +111,7 @@ impl MatchSummary {
             sum.0 += count;
             sum.1.add_conflicts(found);
         }
-        if self.has_replaced_piece
+        if !self.replaced_pieces.is_empty()
             || all.exceeds_chance(new_count)
             // A patch has no other new records.
             || all.count_pieces(|_, _| true) >= new_count

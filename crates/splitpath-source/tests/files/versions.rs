@@ -301,8 +301,7 @@ fn rotated_file_with_the_last_records_of_a_hot_key_is_accepted() {
         let unit_ms = random.choice([1, 1000]).unwrap();
         let rows = generate_hot_rows(&mut random, 10_000, HOUR_START_MS, unit_ms);
         fixture.send_file(format_rows(&rows));
-        // With milliseconds, a single row does not show that its key is hot (K1).
-        let late_count = random.choice([if unit_ms == 1 { 2 } else { 1 }, 7]).unwrap();
+        let late_count = random.choice([1, 2, 7]).unwrap();
         let hot_rows = rows.iter().rev().filter(|row| row.key == 0);
         let late_rows = hot_rows.step_by(50).take(late_count).map(|row| Row {
             byte_count: row.byte_count * 2,
