@@ -28,12 +28,12 @@ The binary was a quick build of `de49bce6`, with seed 1.
 | `rebalance` | a withdrawal and resend, a drain, a one-way partition at the close, damaged files | exact, after a race of the driver was removed (finding 3) |
 | `zone` | a site cut off for 30 s, and destroyed 3 s before the close | exact |
 | random loads 4101 and 4102 | 17 and 18 faults of nodes, taps and the network | **refused files** (finding 2). No wrong cell, stale read or wrong bill. The host was overloaded, so neither load sent all its input |
-| random loads 1 and 2, on a build with the fixes of findings 1 and 2 | 13 and 18 faults | one refused file in the first. The second passed after a correction of the checker, which is described below |
+| random loads 1 to 3, on builds with the first fixes | 13 and 18 faults in the first two | one refused file in the first. The second passed after a correction of the checker, which is described below. The third passed |
 
 | | finding | outcome |
 |---|---|---|
 | 1 | If a standby takes over 25 s after `nodes finish-upgrade`, its link's open interval has the cause `gap`, although it lacks nothing | Fixed: a tap now writes positions of version 5 once the upgrade is finished. `upgrade` then passed |
-| 2 | A file with only new records is refused as a corrected copy, if its few late rows of a hot key have the times of saved rows. That hit 3 of 24 files without any fault. 0.4.0 accepts them | Fixed for those files. One file of seed 1 was still refused after that fix: see K1 and `faults/files/test_late_rows_of_hot_keys.py` |
+| 2 | A file with only new records is refused as a corrected copy, if its few late rows of a hot key have the times of saved rows. That hit 3 of 24 files without any fault. 0.4.0 accepts them | Fixed in two steps, because one file of seed 1 was still refused after the first. `faults/files/test_late_rows_of_hot_keys.py` has that file. K1 lists the refusals that remain |
 | 3 | On saturated cores, `records withdraw` was refused five times in 50 s, because a watched directory sent a file every 3 s during its preview. On idle cores it took 0.3 s | No violation: the error is clear, and nothing changes. The driver now resends the files only after the withdrawal |
 
 ## Promises, and how they were checked
