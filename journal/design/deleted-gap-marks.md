@@ -17,7 +17,7 @@ Deleted: `live_gaps`, `input_transitions`, `address_change`, the restarts and al
 resumptions and listening gaps, and the detection of two routers in files. `removed_marks.rs` has the frozen types, so the state of 0.4.0 opens. Its open marks stay.
 The design had estimated 3,400 lines for both sides of stage 3. The table under "What stays" has the difference.
 
-With the later rules and the work on speed, the crates have 25,131 and 22,491 lines, and `splitpath-proof` has 4,508. So the input side has grown by a fifth since 0.4.0.
+With the later rules and the work on speed, the crates of 0.5.0 have 25,581 and 22,522 lines, and `splitpath-proof` has 4,535. So the input side has grown by a fifth since 0.4.0.
 
 ## The counters
 

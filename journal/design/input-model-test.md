@@ -38,8 +38,10 @@ Before the coverage function, both levels gave the same verdicts on seeds 0 to 7
 | with the rules for those seeds | declared | the same 10,000 | 1 | 2 |
 | the same | declared | 4,000 new | 1 | 3 |
 | the same | undeclared | the same 4,000 | 43 (1.1%) | 58 |
+| [0.5.0](#the-run-for-050) | declared | 10,000 new | 1 | 5 |
+| the same | undeclared | 4,000 new | 46 (1.2%) | 63 |
 
-**The goal of 10,000 passing seeds is not met: 3,996 of 4,000 new ones pass.** Before the rules for resent series, 9,858 of 10,000 did. Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
+**The goal of 10,000 passing seeds is not met: 9,994 new ones pass.** Before the rules for resent series, 9,858 of 10,000 did. Of the rest, 99 have a false refusal, 27 a false mark, 7 a partial interval that
 is not exact, and 10 marks that depend on the order. Four seeds pass with `--real-nodes`.
 
 - The refusals (I3): the state of resent files skips an earlier file that is intact or has no records, and has one unknown time for all
@@ -63,6 +65,28 @@ Two thirds of the seeds have faults, so these are no rates of real links.
 
 Without one rule, this many passing declared seeds fail: open end 686, withdrawal 319, declared start 267, maximum age 162, gap 122,
 declared order 63, cold 32, assumption 2 (214 undeclared), duplicate 1.
+
+## The run for 0.5.0
+
+Both kinds began at seed 5,000,000. The code lacked only the second query for a late row of a hot key, which precedes a refusal.
+
+| declared seed | failure | input |
+|---|---|---|
+| 5007101 | a measured interval is wrong | a reboot with the clock 3 hours behind, a lost batch, a withdrawal and a crashed command. Not traced |
+| 5002570 | a false `cold` | repeated starts in files, a crashed command and a withdrawal |
+| 5003718 | a false `overlap` | a shared domain id, a wrap, and text after a withdrawal. Not traced |
+| 5007559 | a tap's false mark | piped runs with repeated starts |
+| 5002836, 5009386 | the order changes a mark | not traced |
+
+6 further seeds have a restart at the expected number. Each rule is needed: without it, this many passing declared seeds fail: gap 1,808, maximum age 875, open end 825, withdrawal 524,
+declared start 287, cold 42, declared order 13, duplicate 5, clock behind 4. The rule for assumptions is needed by 211 undeclared seeds.
+
+Of the undeclared seeds, 46 have a wrong interval, 34 a false refusal, 17 a false mark, 12 marks that depend on the order, and 6 healthy input that is not exact; some have two of these.
+The 46 were classified only by their features: 27 have a withdrawal, 20 a failed router, 10 a clock behind, 9 totals in delta elements, 8 a shared domain id, 7 a rate change, and 6 unlabelled copies.
+That fits the [causes traced earlier](../bugs/input/model-seeds.md#undeclared-seeds). Counted apart are the blind spots: an unannounced rate in 96 seeds, a late or missing stream in 86, a shared domain id in 16, and a restart at the expected number in 2.
+
+Real exporters: the 20 cases of `faults/formats/test_real_probes.py` give only measured intervals for softflowd without a declaration, and for pmacct with one (`export_delay`, since it replays a capture).
+`bench --input ipfix --preset carrier --taps 1 --nodes 2 --rate 1000 --duration 90s --seed 977` was exact, and had no partial interval, with each of the three exporter styles.
 
 ## What it found and was fixed
 

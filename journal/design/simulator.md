@@ -189,6 +189,8 @@ and 1,200 from 9,500,000 with withdrawals and short retention. Ten of the 4,800 
 
 `status` could not supply the first cause: a silence between two bursts can end before the next poll.
 
+Seeds 0 to 469, and the 54 others of `cargo test`, pass with both checks, which found nothing. The planned 1,000 were not run, and no planted bug has tested either check.
+
 ## Exceptions to the checks
 
 [Testing](../../docs/internals/testing.md#checks) lists the checks that these replace.
