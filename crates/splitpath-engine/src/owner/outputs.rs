@@ -39,11 +39,12 @@ pub(super) fn needs_compression(services: &Services, size_bytes: usize) -> bool 
 }
 
 /// Stores `contents` on two nodes and commits them with the stored `parts`. Returns once the commit is accepted or rejected, or at the
-/// first error of `contents`.
+/// first error of `contents`. With `may_wait`, it first gives way to a report that is due.
 pub(super) async fn commit_output(
     services: Arc<Services>,
     revision: Revision,
     output: OwnerOutput,
+    mut may_wait: bool,
     mut parts: Vec<Part>,
     mut contents: impl Iterator<Item = Result<(PartitionSet, Bytes), JoinError>> + Send + 'static,
 ) -> Result<(), JoinError> {
@@ -54,7 +55,6 @@ pub(super) async fn commit_output(
     };
     let created_at = Instant::now();
     let mut transfer_time = Duration::ZERO;
-    let mut may_wait = output.kind == OutputKind::LiveFlows;
     loop {
         if may_wait && is_report_due(&services.control.get_state()) {
             may_wait = false;
