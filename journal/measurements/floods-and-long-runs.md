@@ -58,6 +58,9 @@ A `quick` build, which has no debug assertions, ran the seeds from 7,000,000 on 
 `cargo run --release -- demo` selects all crates of the workspace, so tokio gets the simulator's feature `test-util`. The README's next command, the install, then compiled
 most crates again. With `-p splitpath` both share a build. With part of the dependencies already compiled, that build took 52 CPU-minutes, of which over 20 were the last crate and its link.
 
+On 81510808, which differs from de49bce6 in documents, the demo was ready after 41 s on two cores, served its dashboard and ended on Ctrl-C. The programs from `cargo install --path`,
+from the release archive and from a `file://` git URL each ran the manual's local cluster, `replay` and an exact `bench` of live IPFIX. All three reused the demo's build, so the git checkout itself was not compiled.
+
 `scripts/check-changes` failed if a changed fault test had only slow or timed cases, because pytest then selected none. With that fixed, a change of one fault test and
 of `splitpath-schema` took 67 s with warm builds, on six shared cores. A change of a product crate was not timed. It runs most Rust tests, which take 290 to 390 s in the CI,
 after the builds and before up to 170 s of fault cases, so it can exceed 10 minutes.
