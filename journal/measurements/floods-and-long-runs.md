@@ -45,13 +45,14 @@ Up to minute 74, the nodes had 44 or 54 file descriptors and the taps 20, no pro
 
 ## New simulator seeds
 
-A `quick` build, which has no debug assertions, ran the seeds from 7,000,000 on at about 2.4 CPU-s each. Three of the first 2,758 failed, and none had wrong bytes.
+A `quick` build, which has no debug assertions, ran the seeds from 7,000,000 on at about 2.5 CPU-s each. It was stopped after 135 CPU-minutes and a little over 3,069 seeds. Four failed, none with wrong bytes.
 
 | seed | failure | state |
 |---|---|---|
 | 7001622 | a timeout on full disks | [fixed](../bugs/cluster/divided-checkpoint-waits.md) |
 | 7002184 | a timeout from pauses of 5 s | [K41](../bugs/cluster/k41-chunk-reservations.md) |
 | 7002757 | files: 255 ms after version 1, version 2 has equal rows and 11 instead of 12 loss marks | I3. Whether the mark or the simulator's expectation is wrong is not known |
+| 7003068 | two of three disks stay full, and no watermark advances for 167 s | K42. The cause is not known. The seed passes on later code, probably with another history |
 
 ## A fresh clone
 
