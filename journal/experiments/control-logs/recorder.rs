@@ -1,4 +1,4 @@
-// Records the transitions in samples/COMMIT/control-logs.tar.gz. In a checkout of that release, rename
+// Records the transitions in samples/RELEASE/control-logs.tar.gz. In a checkout of that release, rename
 // `EncodedCommand::apply_to` to `apply_unrecorded`, append this file to crates/splitpath-control/src/raft/mod.rs, and run
 // `CONTROL_LOG=seed-N splitpath-simulator --seed N` for each seed.
 

@@ -75,3 +75,8 @@ fn commands_of_cluster_version_3_keep_their_effects() {
 fn commands_of_cluster_version_4_keep_their_effects() {
     check_release("fb20cf84");
 }
+
+#[test]
+fn commands_of_cluster_version_5_keep_their_effects() {
+    check_release("0.5.0");
+}

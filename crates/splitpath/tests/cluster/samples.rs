@@ -11,8 +11,8 @@ use tempfile::TempDir;
 
 const UPGRADE_TIME: &str = "2027-01-04T02:20:00Z";
 const CLOSE_TIME: &str = "2027-01-04T03:00:30Z";
-/// The commits of 0.1.0 to 0.4.0.
-pub const RELEASES: [&str; 4] = ["a523f5e", "437620a", "d1f992e", "fb20cf84"];
+/// The directories in samples/. The first four are named by the commits of 0.1.0 to 0.4.0.
+pub const RELEASES: [&str; 5] = ["a523f5e", "437620a", "d1f992e", "fb20cf84", "0.5.0"];
 /// The last two options were the only behaviour of 0.1.0.
 const FIRST_STATEMENT_ARGUMENTS: &str = "statement --from 2027-01-04 --to 2027-01-04T02:00 --as-of 3 --links-version 2 \
     --missing zero --undirected third-direction";
@@ -218,6 +218,7 @@ impl SampleSite {
         let expected = match self.release {
             "a523f5e" => [12, 0, 1],
             "437620a" => [2, 1, 2],
+            "0.5.0" => [1, 0, 2],
             _ => [1, 0, 1],
         };
         let actual = [
