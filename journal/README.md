@@ -76,6 +76,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path
 - [object-storage](design/object-storage.md): Object storage
 - [oldest-peer](design/oldest-peer.md): A rolling upgrade starts from 0.4.0
+- [one-promise-audit](design/one-promise-audit.md): One driver and checker for the promises
 - [operator-confirmed-recovery](design/operator-confirmed-recovery.md): Recovery asks the operator
 - [overload](design/overload.md): Overload slows a cluster, and never collapses it
 - [overloaded-and-distant-nodes](design/overloaded-and-distant-nodes.md): Overloaded nodes, failures at the close, and three sites
@@ -96,6 +97,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [shedding](design/shedding.md): Shedding classification
 - [silent-exporters](design/silent-exporters.md): Losses that no sequence number shows
 - [simulator](design/simulator.md): The simulator and what it found
+- [sparse-cell-groups](design/sparse-cell-groups.md): Sparse cells in groups
 - [spool-speed](design/spool-speed.md): The live tap outside its decoder
 - [stale-edits](design/stale-edits.md): Edits from an old view, and changes without a response
 - [stalls](design/stalls.md): Stalls, and numbers after a restore
@@ -124,14 +126,20 @@ time. [The manual](../docs/README.md) describes today's.
 - [completeness-proof-cost](measurements/completeness-proof-cost.md): The cost of the completeness proof
 - [correction-runs](measurements/correction-runs.md): Runs with late taps, late records, overload and retention
 - [fault-runs](measurements/fault-runs.md): Faults on separate machines
+- [figures-of-0.3.0](measurements/figures-of-0.3.0.md): The manual's figures of 0.3.0 and earlier
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes
+- [floods-and-long-runs](measurements/floods-and-long-runs.md): Floods, a long run, new seeds and a fresh clone
 - [full-load](measurements/full-load.md): Proving the full load, and ten times it
+- [live-features-trial](measurements/live-features-trial.md): A trial of interface counters, live traffic and link files
 - [live-ipfix-after-runs-and-sorted-blocks](measurements/live-ipfix-after-runs-and-sorted-blocks.md): Live IPFIX after message runs, longer batches and sorted blocks
 - [live-ipfix-five-minutes](measurements/live-ipfix-five-minutes.md): Live IPFIX in runs of 300 s, with the socket guard
 - [live-ipfix-until-0.3.0](measurements/live-ipfix-until-0.3.0.md): Live IPFIX of 0.1.0 to 0.3.0, and nfcapd
 - [networks](measurements/networks.md): The cost of the remote AS, evidence and reverse link
+- [object-storage-trial](measurements/object-storage-trial.md): A trial of object storage and of moves
 - [promise-audit](measurements/promise-audit.md): Promise audit
+- [promise-check-0.5.0](measurements/promise-check-0.5.0.md): The promise check of 0.5.0
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
+- [speed-of-0.5.0](measurements/speed-of-0.5.0.md): 0.5.0 against 0.4.0
 - [traffic-mixes](measurements/traffic-mixes.md): The cost of unusual traffic
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at 6M flows/s

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import struct
+from contextlib import suppress
 
 import pytest
 
@@ -14,6 +15,15 @@ from test_upgraded_history import start_release, upgrade_nodes
 
 LINK_INTERFACE = 11
 OWN_AS = 65000
+
+
+def contains_bytes(directory, content):
+    """Skips the files that a running tap renames or deletes meanwhile."""
+    for path in directory.rglob("*"):
+        with suppress(FileNotFoundError):
+            if path.is_file() and content in path.read_bytes():
+                return True
+    return False
 
 
 def encode_half(exporter, index, direction, remote_as, start, has_template=True):
@@ -91,10 +101,7 @@ def test_as_numbers_of_split_flows_survive_restarts_and_corrections(cluster, ver
     cluster.stop_nodes()
     send_datagrams(sender, requests[4:8], tap)
     last_record = pack_address(build_key(7).src_ip) + pack_address(build_key(7).dst_ip)
-    spool = cluster.directory / "spool-a"
-    cluster.wait_until(
-        lambda: any(last_record in path.read_bytes() for path in spool.rglob("*") if path.is_file()), "the spool"
-    )
+    cluster.wait_until(lambda: contains_bytes(cluster.directory / "spool-a", last_record), "the spool")
     tap.stop_process(signal.SIGKILL)
     cluster.start_nodes()
     tap = cluster.start_listener(*options, port=tap.port)
