@@ -6,8 +6,8 @@ use crate::frame_writer::FrameWriter;
 use crate::packed_frame::{NAME_INDEX_BYTES, SegmentHeader};
 use bytes::Bytes;
 use splitpath_record::{
-    BlockError, BlockReader, EntryPages, LocatedPage, Page, PageContext, PagePart, PageReader, PartitionSet,
-    RowAttributes, RowColumns, RowPart, UnitMask,
+    Attributes, BlockError, BlockReader, EntryPages, LocatedPage, Page, PageContext, PagePart, PageReader,
+    PartitionSet, RowAttributes, RowColumns, RowPart, UnitMask,
 };
 use std::ops::Range;
 
@@ -45,12 +45,23 @@ fn estimate_entry_bytes(page: &Page, row_count: usize) -> u32 {
 
 impl ForwardedBlock {
     /// Returns whether every frame with the block's rows would be mostly those.
-    pub fn is_worthwhile(reader: &BlockReader, pages: &EntryPages, min_record_count: usize) -> bool {
+    pub fn is_worthwhile(
+        reader: &BlockReader,
+        pages: &EntryPages,
+        min_record_count: usize,
+        owner_count: usize,
+    ) -> bool {
         /// Each owner gets all attributes. At `min_record_count`, a block may have this many.
         const MAX_ATTRIBUTES_COUNT: usize = 96;
+        // Attributes without text are smaller than entries, so they may be as many as one owner's entries.
+        let has_text = |value: &Attributes| !value.app_protocol.is_empty() || !value.content_type.is_empty();
+        let attribute_weight = match reader.attributes().iter().any(has_text) {
+            true => min_record_count,
+            false => min_record_count.min(owner_count.saturating_mul(MAX_ATTRIBUTES_COUNT)),
+        };
         reader.record_count() >= min_record_count.max(1)
             && pages.get_name_index_bytes() <= NAME_INDEX_BYTES
-            && reader.attributes().len().saturating_mul(min_record_count) <= MAX_ATTRIBUTES_COUNT * reader.entry_count()
+            && reader.attributes().len().saturating_mul(attribute_weight) <= MAX_ATTRIBUTES_COUNT * reader.entry_count()
     }
 
     /// `pages` are those of `reader`, which borrows from `block`. `translation` has all of its values.
@@ -101,7 +112,8 @@ impl ForwardedBlock {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.encoded.len() + size_of_val(&self.pages[..]) + size_of_val(&self.name_indexes[..])
+        let attributes_bytes = size_of_val(&self.attributes_indexes[..]) + size_of_val(&self.attributes[..]);
+        self.encoded.len() + attributes_bytes + size_of_val(&self.pages[..]) + size_of_val(&self.name_indexes[..])
     }
 
     /// Stops forwarding the units that can have rows of `partitions`, and calls `visit_rows` with them. Their

@@ -161,9 +161,9 @@ impl SparseCounter {
     /// Returns the remote AS of a record from `side` of `key`, or `UNKNOWN_VALUE`.
     pub fn find_network(&self, key: FlowKey, side: usize, origin: &Origin) -> u32 {
         if self.has_stated_networks {
-            return origin.attributes.remote_as;
+            return origin.remote_as;
         }
-        let direction = origin.attributes.direction;
+        let (_, direction) = origin.get_link();
         let networks = self.context.rules.as_ref().and_then(|rules| rules.get_networks());
         (networks.filter(|_| direction != Direction::Unknown)).map_or(UNKNOWN_VALUE, |networks| {
             networks.find_network(get_remote_address(key, side, direction))
@@ -177,7 +177,7 @@ impl SparseCounter {
         if link.1 != Direction::Unknown {
             let group = self.context.groups.indexes[label.class_index()];
             self.unresolved
-                .push((create_key(link, group, origin.attributes.remote_as), addend));
+                .push((create_key(link, group, origin.remote_as), addend));
             self.addresses.push(get_remote_address(key, side, link.1));
             if self.addresses.len() == BURST_LENGTH {
                 self.resolve_addresses();

@@ -1,10 +1,12 @@
 //! Blocks that a holder forwards give the same totals as blocks that it decodes.
 
-use crate::harness::{END_MS, HASH_SEED, POLICY, START_MS, TapBlock, TestRecord, build_blocks, fetch_input};
+use crate::harness::{
+    END_MS, HASH_SEED, PLAIN_POLICY, POLICY, START_MS, TapBlock, TestRecord, build_blocks, fetch_input,
+};
 use crate::memory_store::MemorySettings;
 use fastrand::Rng;
 use splitpath_join::reference_model::compute_totals;
-use splitpath_join::{JoinError, JoinInput, Joiner, KeyFilter, Scatter, list_block_keys};
+use splitpath_join::{JoinError, JoinInput, Joiner, KeyFilter, Scatter, SlicePolicy, list_block_keys};
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, SourceProgress};
 use splitpath_report::Totals;
@@ -204,4 +206,33 @@ fn a_damaged_frame_of_many_pages_gives_an_error_or_totals() {
         }
     }
     assert!(error_count > 500, "{error_count} errors");
+}
+
+#[test]
+fn a_block_with_many_networks_is_forwarded_only_to_few_owners() {
+    let mut random = Rng::with_seed(0);
+    let mut records = generate_flows(&mut random, 5000, 0);
+    for (tap, record) in &mut records {
+        (*tap, record.as_numbers) = (0, [random.u32(1..300); 2]);
+    }
+    let (tap, block) = build_block(HASH_SEED, &records, false);
+    let policy = SlicePolicy {
+        dimensions_from_ms: 0,
+        ..PLAIN_POLICY.clone()
+    };
+    let [(forwarded_version, actual), (decoded_version, expected)] = [2, 32].map(|owner_count| {
+        let scatter = Scatter::new(HASH_SEED).forward_blocks(3072);
+        let mut scatter = scatter.with_owner_count(owner_count);
+        scatter.add_block(tap, &block).unwrap();
+        let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
+        let frame_version = frames[0];
+        let mut input = JoinInput::default();
+        input.add_frames(HASH_SEED, START_MS, frames.into()).unwrap();
+        let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS);
+        owner.process_input(input, END_MS, &policy).unwrap();
+        (frame_version, owner.take_totals())
+    });
+    assert_eq!((forwarded_version, decoded_version), (3, 2));
+    assert!(actual.count_sparse_bytes() > 1000);
+    assert!(actual == expected);
 }

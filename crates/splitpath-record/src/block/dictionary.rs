@@ -1,7 +1,7 @@
 //! Dictionaries of byte strings, each stored as a length byte and its content.
 
 use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use std::hash::BuildHasher;
 
 /// Numbers distinct values in order of first appearance, so the random hash seed does not affect the encoding.
@@ -9,6 +9,8 @@ use std::hash::BuildHasher;
 pub(super) struct Dictionary {
     hasher: DefaultHashBuilder,
     slots: HashTable<Slot>,
+    /// The indexes of the values of 8 bytes, such as attributes with a remote AS. A look-up does not read `encoded`.
+    word_indexes: HashMap<u64, u32>,
     encoded: Vec<u8>,
 }
 
@@ -36,13 +38,30 @@ pub(super) fn is_same_text(left: &[u8], right: &[u8]) -> bool {
     }
 }
 
+#[inline(always)]
+fn append_value(encoded: &mut Vec<u8>, value: &[u8]) {
+    encoded.push(value.len() as u8);
+    encoded.extend_from_slice(value);
+}
+
 impl Dictionary {
     /// Returns the index of the first 255 bytes of `value`, and adds them if they are new.
     #[inline]
     pub fn intern_value(&mut self, value: &[u8]) -> u32 {
         let value = &value[..value.len().min(u8::MAX.into())];
-        let Self { hasher, slots, encoded } = self;
-        let index = slots.len() as u32;
+        let index = self.value_count();
+        let Self {
+            hasher,
+            slots,
+            word_indexes,
+            encoded,
+        } = self;
+        if let Ok(word) = value.try_into() {
+            return *word_indexes.entry(u64::from_le_bytes(word)).or_insert_with(|| {
+                append_value(encoded, value);
+                index
+            });
+        }
         let is_match = |slot: &Slot| is_same_text(slot.get_value(encoded), value);
         match slots.entry(hasher.hash_one(value), is_match, |slot| {
             hasher.hash_one(slot.get_value(encoded))
@@ -53,15 +72,14 @@ impl Dictionary {
                     offset: encoded.len() as u32,
                     index,
                 });
-                encoded.push(value.len() as u8);
-                encoded.extend_from_slice(value);
+                append_value(encoded, value);
                 index
             }
         }
     }
 
     pub fn value_count(&self) -> u32 {
-        self.slots.len() as u32
+        (self.slots.len() + self.word_indexes.len()) as u32
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -70,6 +88,7 @@ impl Dictionary {
 
     pub fn clear(&mut self) {
         self.slots.clear();
+        self.word_indexes.clear();
         self.encoded.clear();
     }
 }

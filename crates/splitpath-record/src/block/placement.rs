@@ -4,6 +4,7 @@ use super::AttributesKey;
 use super::pairing::HASH_MULTIPLIER;
 use super::staging::StagedAttributes;
 use super::writer::BlockWriter;
+use crate::prefetch_element;
 use crate::time::{INTERVAL_MS, SLICE_MS, align_down};
 use fearless_simd::prelude::*;
 use fearless_simd::u64x8;
@@ -79,6 +80,11 @@ pub(super) fn compute_slot_indexes<S: Simd>(block_keys: u64x8<S>, attributes_key
 }
 
 impl PlacementCache {
+    #[inline(always)]
+    pub fn prefetch_slot(&self, slot_index: u64) {
+        prefetch_element(&self.slots[..], slot_index as usize);
+    }
+
     /// Returns the slot at `slot_index` if it has these keys. `block_key` must not be 0.
     #[inline(always)]
     pub fn match_slot(&mut self, slot_index: u64, block_key: u64, attributes_key: u64) -> Option<&mut CachedPlacement> {

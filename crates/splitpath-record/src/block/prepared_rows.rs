@@ -260,6 +260,11 @@ impl PreparedRows {
             .store_group(group_index, starts_ms + (durations_ms << DURATION_SHIFT | sides));
     }
 
+    #[inline(always)]
+    pub(super) fn get_slot_index(&self, row: SelectedRow) -> u64 {
+        self.slot_indexes.get_word(row.index())
+    }
+
     /// Returns `None` if `row` is prepared in another direction.
     pub fn find_attributes_key(&self, row: SelectedRow) -> Option<AttributesKey> {
         (self.directions[row.index()] == row.direction)
