@@ -35,6 +35,46 @@ The four variants ran at once on four cores of a loaded machine, with the seeds 
 
 With 0, the nodes do the same work as before, so their difference shows the noise.
 
+### Profile
+
+The same command for 40 s under `perf record -e cpu-clock -F 1999`, with seed 81, on `5e4007e8` and after the changes below. Each cell has the samples with 0, 300 and 5,000 networks. The nodes and taps
+took about 17,000 samples with 0. The added time is per flow and per dictionary entry, mostly in cache misses. No function that sorts, encodes or merges sparse cells is among the 50 that grew most.
+
+| Function | Cause | Change | Before | After |
+|---|---|---|---|---|
+| `stage_rows` (tap) | The placement cache of 256 KiB is used whole | Prefetch a run's slots | 324, 660, 1,051 | 265, 338, 455, and up to 39 to prefetch |
+| `Dictionary::intern_value` (tap) | Three dependent misses after each placement miss | Keep values of 8 bytes in the table | 0, 142, 715 | 0, 132, 587 |
+| `Scatter::add_burst` (holder) | Blocks with many attributes were decoded | Limit the attributes by the number of owners, instead of assuming 32 | 0, 557, 783 | Not among the 40 that grew most; owners unpack the pages instead |
+| `Interner::intern_value` (holder) | Three dependent misses for each attribute | Use `intern_values`, which prefetches | 0, 66, 569 | 0, 27, 95 |
+| `count_sparse_cells` (owner) | The direction and AS were in an origin's second cache line | Copy them into the first | 13, 280, 454 | 13, 101, 102 |
+| `try_classify_all` (owner) | The first read of an origin | Prefetch it in `resolve_fields` | 166, 282, 518 | 98, 125, 174 |
+| `resolve_addresses` (owner) | The table of sums | None | 0, 230, 376 | 0, 204, 309 |
+
+### Gain
+
+The variants of a row ran at once on four cores of a loaded machine, for 40 s. All reports were exact. CPU time of taps and nodes is in ns per flow. Only the forwarding rule was timed separately.
+
+| Networks | Nodes | Seed | `5e4007e8` | All changes but the forwarding rule | All changes | `5e4007e8` with 0 networks |
+|---|---|---|---|---|---|---|
+| 0 | 2 | 85 | 1,548 | | 1,556 | |
+| 0 | 2 | 89 | 1,602 | | 1,560 | |
+| 300 | 2 | 82 | 1,851 | 1,768 | 1,755 | |
+| 300 | 2 | 89 | 1,905 | 1,837 | 1,748 | 1,602 |
+| 300 | 2 | 91 | 1,856 | | 1,759 | 1,419 |
+| 300 | 8 | 92 | 2,479 | | 2,276 | |
+| 5,000 | 2 | 82 | 2,344 | 2,222 | 2,132 | 1,550 |
+| 5,000 | 2 | 85 | 2,320 | 2,151 | 2,104 | 1,548 |
+| 5,000 | 2 | 91 | 2,293 | | 2,115 | 1,419 |
+| 5,000 | 8 | 92 | 2,952 | | 2,811 | |
+
+That is 5 to 9% of the whole job. The further cost fell from 19–31% to 9–24% with 300 networks, and from 50–62% to 36–49% with 5,000. **The target of 2 to 10% is still missed.**
+With an imported table, which was not profiled again, four runs of `measure_networks.py` show no difference beyond the noise.
+
+- **Gained little:** the table of 8-byte values. It still has two dependent misses, and cannot be prefetched.
+- **Narrowed:** the forwarding rule first covered all attributes. Each response repeats a forwarded block's dictionary, which is large if it has text, so those blocks keep the old limit.
+- **What stands in the way:** the AS is a part of the attributes, so every stage that was cheap per dictionary entry now runs for a large share of the records: the tap's single-row path (about 1,100 samples
+  with 5,000 networks), and the owner's `OriginTable` and reads of origins (about 1,300). A column in the pages would remove both, and changes the block and frame formats.
+
 ## The whole job, and the size of a report
 
 `scripts/measure_networks.py --runs 3 -- --preset=carrier --taps=8 --rate=2000 --seed=73` on `2360d612`, with three nodes on four cores. All totals were exact. At this rate, the CPU time
