@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from cluster_driver import find_values, is_port_bound, poll_until
+from cluster_driver import contains_bytes, find_values, is_port_bound, poll_until
 from flow_encoding import (
     HOUR,
     INTERVAL,
@@ -270,8 +270,8 @@ def test_polled_counters_raise_alarm_before_report_and_block_bill(cluster, secre
     assert (row["counter_bytes"], row["difference_percent"]) == (12 * COUNTER_BYTES, percent - 100)
     assert row["framing_bytes"] == 12 * 18 * PACKET_COUNT * percent // 100
     assert bool(issue_bill(cluster, check=False).returncode) == (percent < 100)
-    stored_files = (path for path in cluster.data_directory.rglob("*") if path.is_file())
-    assert not any(b"secret-" in path.read_bytes() for path in [*stored_files, cluster.tap_log_path])
+    assert not contains_bytes(cluster.data_directory, b"secret-")
+    assert b"secret-" not in cluster.tap_log_path.read_bytes()
 
 
 @pytest.mark.parametrize(("fault", "interval_count"), [("wrap", 12), ("reset", 11), ("no-answer", 10)])

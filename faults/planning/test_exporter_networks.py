@@ -3,11 +3,10 @@
 import shutil
 import signal
 import struct
-from contextlib import suppress
 
 import pytest
 
-from cluster_driver import send_datagrams
+from cluster_driver import contains_bytes, send_datagrams
 from flow_encoding import HOUR, START, Exporter, build_data_set, build_flow, build_key, pack_address
 from network_support import encode_table
 from test_networks import RANGE, check_grouping
@@ -15,15 +14,6 @@ from test_upgraded_history import start_release, upgrade_nodes
 
 LINK_INTERFACE = 11
 OWN_AS = 65000
-
-
-def contains_bytes(directory, content):
-    """Skips the files that a running tap renames or deletes meanwhile."""
-    for path in directory.rglob("*"):
-        with suppress(FileNotFoundError):
-            if path.is_file() and content in path.read_bytes():
-                return True
-    return False
 
 
 def encode_half(exporter, index, direction, remote_as, start, has_template=True):

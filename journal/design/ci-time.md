@@ -7,7 +7,7 @@ The CI of 0.4.0 took 42 minutes on 32 cores. Most of its steps used few cores, a
 | The earlier releases are kept in `~/.cache/splitpath` | A machine's first run still builds all four |
 | nextest, with the Rust, browser and documentation tests side by side | `cargo test` runs one test binary at a time |
 | Lints and planted bugs start first, at the lowest priority | No test waits for them, and the simulator has its own clock |
-| The cases that assert a delay get 12 cores of their own, beside the Rust tests | They failed under the load of the other cases |
+| The cases that assert a delay run alone | They failed under the load of the other cases. With 12 cores of their own beside the Rust tests the run was shorter, but a case of 21 s took 37 s when an outside build shared those cores, and the remaining margin was unknown |
 | The other fault cases get two workers per core, in the order of a hash of their names | A case mostly waits: 64 workers use 9 to 14 cores on average. With the slow cases first, and each file's cases together, eight billing cases published six months at once, and one exceeded its timeout |
 
 No test was dropped or retried, and no timeout or seed changed. Expected failures are strict, except those that
