@@ -16,6 +16,8 @@ pub(crate) struct ProcessingLog {
     pub state: Arc<ClusterState>,
     /// The text of the rules in force from each event time on.
     pub schedule: BTreeMap<u64, Arc<str>>,
+    /// Like `schedule`, but with the accepted rules in `unreclassified_ms`. It labels the records past retention.
+    pub accepted_schedule: BTreeMap<u64, Arc<str>>,
     /// Every text that the operator has proposed.
     rule_texts: BTreeMap<Digest, Arc<str>>,
     /// The start times of the flows that keep their labels because a loss has ended their reclassification.
@@ -80,12 +82,14 @@ impl ProcessingLog {
         let rules = &state.processing.rules;
         let kept_from_ms = self.get_floor_ms().saturating_sub(HOUR_MS);
         if let Some((_, first_digest)) = rules.schedule.range(..=kept_from_ms).next_back() {
-            self.schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
             let periods = [(&kept_from_ms, first_digest)]
                 .into_iter()
-                .chain(rules.schedule.range(kept_from_ms..));
-            self.schedule
-                .extend(periods.map(|(time_ms, digest)| (*time_ms, self.rule_texts[digest].clone())));
+                .chain(rules.schedule.range(kept_from_ms..))
+                .map(|(time_ms, digest)| (*time_ms, self.rule_texts[digest].clone()));
+            for schedule in [&mut self.schedule, &mut self.accepted_schedule] {
+                schedule.retain(|time_ms, _| *time_ms < kept_from_ms);
+                schedule.extend(periods.clone());
+            }
         }
         // `state` has dropped the rules before `kept_from_ms`.
         let floor_ms = self.get_floor_ms();

@@ -84,6 +84,8 @@ struct Reference<'a> {
     world: &'a World,
     blocks: Vec<ReferenceBlock>,
     schedule: BTreeMap<u64, Arc<RuleSet>>,
+    /// For the blocks past retention.
+    accepted_schedule: BTreeMap<u64, Arc<RuleSet>>,
 }
 
 /// Describes each wrong row of `reports`, which are all versions, sorted by hour and version.
@@ -204,16 +206,18 @@ impl<'a> Reference<'a> {
             }
         }
         let parse_rules = |text: &str| Arc::new(RuleSet::parse(text).expect("the operator's rules are valid"));
-        let schedule = world
-            .processing
-            .schedule
-            .iter()
-            .map(|(time_ms, text)| (*time_ms, parse_rules(text)))
-            .collect();
+        let [schedule, accepted_schedule] =
+            [&world.processing.schedule, &world.processing.accepted_schedule].map(|texts| {
+                texts
+                    .iter()
+                    .map(|(time_ms, text)| (*time_ms, parse_rules(text)))
+                    .collect()
+            });
         Self {
             world,
             blocks,
             schedule,
+            accepted_schedule,
         }
     }
 
@@ -284,7 +288,8 @@ impl<'a> Reference<'a> {
                 .filter_map(|block| Some(block.list_records(block.apply_withdrawals(earlier_withdrawals)?)))
                 .flatten()
                 .collect();
-            let mut totals = compute_scheduled_totals(&records, &processing.state.settings.join, &self.schedule);
+            let schedule = group.map_or(&self.schedule, |_| &self.accepted_schedule);
+            let mut totals = compute_scheduled_totals(&records, &processing.state.settings.join, schedule);
             for mask in &processing.withdrawals.entries[group.map_or(0, |_| earlier_withdrawals.entries.len())..] {
                 totals.remove_cells(|(interval, tap)| {
                     *tap == mask.request.tap && mask.get_mask_ms().contains(&interval.start_ms())

@@ -122,6 +122,11 @@ fn reordered_first_datagrams_leave_no_gap() {
 }
 
 #[test]
+fn records_past_retention_get_the_rules_of_an_unfinished_reclassification() {
+    assert!(check_seeds(8_001_667..8_001_668).contains("unjoined versions"));
+}
+
+#[test]
 fn a_seed_determines_the_history() {
     let outcomes: Vec<_> = (100..106).map(run_seed).collect();
     assert_eq!(outcomes, (100..106).map(run_seed).collect::<Vec<_>>());

@@ -13,3 +13,5 @@
 - **Suspected cause, not verified.** The seed's cache has 6,250 bytes and an entry is charged at least 128 KiB, so a holder reserves one chunk at a time.
   Owners that request the chunks of two streams in different orders then wait for each other. A budget of 512 MiB holds four full chunks.
 - **Fix.** None. The seed depends on the commit, so it is no expected failure.
+- **Another seed.** On 15f4ba95, seed 8001991 misses its 180 s too. After 30 s, 115 fetches on five owners take over a second, and the last 40 all take about 5, 10 or 15 s.
+  It has no memory budget, but a scatter cache of 4,000 bytes. The steps still advance at the end. That the timeout is the same one is inferred from these durations.
