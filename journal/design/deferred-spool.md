@@ -111,7 +111,7 @@ While input is deferred, a snapshot of up to 5 MiB is now followed by the next a
 | after | 0 | 3 | 0 | 12 | 43 | 0 |
 
 These are single runs, one after the other, at load averages of 180 to 490 and of 110. A late save also makes the tap write, so they are only an indication.
-[speed-of-0.5.0.md](../measurements/speed-of-0.5.0.md) has a run on an idle machine.
+[speed-of-0.5.0.md](../measurements/speed-of-0.5.0.md#thirteen-minutes) has a run of 13 minutes on another machine.
 
 | alternative | why not |
 |---|---|
