@@ -21,6 +21,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [breakdown](design/breakdown.md): Top servers of a label
 - [capacity-trend](design/capacity-trend.md): Capacity trend
 - [checkpoint-spacing](design/checkpoint-spacing.md): Distance between checkpoints
+- [ci-flaky-tests](design/ci-flaky-tests.md): Flaky tests: measure each wait's margin, and fix the cause's whole kind
 - [ci-time](design/ci-time.md): CI time: run the steps side by side, and build each release once
 - [closing-step](design/closing-step.md): From the last watermark to the report
 - [cluster-clock](design/cluster-clock.md): The cluster's clock, and files beside a live tap

@@ -128,7 +128,7 @@ class Splitpath:
         """Returns whether the result is exact, and the CPU seconds of the nodes."""
         watermark_ms = max(self.export.sum_counters())[0] + HOUR_MS + JOIN_WINDOW_MS
         for tap in self.export.taps:
-            run_command(self.binary, "tap", self.client, f"--name={tap}", f"--until={watermark_ms}")
+            run_command(self.binary, "tap", self.client, f"--name={tap}", f"--until={watermark_ms}", "--allow-future")
         deadline = time.monotonic() + timeout_s
         while not (is_exact := self.is_report_exact()) and time.monotonic() < deadline:
             time.sleep(0.5)

@@ -21,6 +21,7 @@ from measure_flood import get_time_ms, start_process
 from measure_live import START_DELAY_MS, Export, Json, Splitpath, find_free_ports, read_cpu_seconds, run_command
 
 NODE_COUNT = 3
+MIN_MINUTES = 12
 SAMPLE_INTERVAL_S = 60
 ENGINE_SETTINGS = "retention_ms = 480000\ncheckpoint_interval_ms = 120000\n"
 # A resource is flat if its level grows by no more than the larger of a share and an absolute amount.
@@ -120,6 +121,8 @@ def main() -> None:
     parser.add_argument("--summarize", action="store_true", help="only print the verdict of an earlier run")
     parser.add_argument("traffic", nargs="*", metavar="BENCH_OPTION")
     arguments = parser.parse_args()
+    if arguments.minutes < MIN_MINUTES:
+        parser.error(f"--minutes is {arguments.minutes}, but the compared periods need at least {MIN_MINUTES}")
     os.environ.setdefault("SPLITPATH_LOG", "warn")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if not arguments.summarize:

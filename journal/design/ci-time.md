@@ -31,3 +31,6 @@ a0f4ed50 shared the machine, and failed a lint and four tests, two of them after
 | 30 timed fault cases | in the next row | 192 | 228 |
 | other fault cases | 1,375 (2,587 cases) | 666 | 638 (3,162 cases) |
 | total | 2,227 | 1,066 | 931 |
+
+On 5dc832a6, with 973 Rust tests and 3,394 fault cases, a run with warm builds took 25.5 minutes beside other jobs: 398 s for the tests, lints and planted bugs, 190 s for the
+timed cases, and about 940 s for the others. A first run on another machine took 28 minutes for de49bce6. **The target of 20 minutes is missed.** The fault cases take over half of the time.

@@ -41,7 +41,9 @@ The third test failed twice, because it read a temporary file that a node had ju
 | 54 | 228, 249, 231 | 50 to 60 |
 | 72 | 239, 262, 237 | 50 to 60 |
 
-Up to minute 74, the nodes had 44 or 54 file descriptors and the taps 20, no process's CPU rate rose, and no datagram was dropped.
+The run lasted 120 minutes. Between the first and the last 20 minutes of its second hour, the nodes' RSS went from 238, 259 and 237 MiB to 241, 256 and 239, and that of the taps stayed equal.
+The nodes had 44 or 54 file descriptors and the taps 20 in both periods, and no process's CPU rate rose by more than 1%.
+**Its reports were not checked:** the script closed the open hour without `--allow-future`, which the tap refused. The script is corrected.
 
 ## New simulator seeds
 
@@ -53,6 +55,18 @@ A `quick` build, which has no debug assertions, ran the seeds from 7,000,000 on 
 | 7002184 | a timeout from pauses of 5 s | [K41](../bugs/cluster/k41-chunk-reservations.md) |
 | 7002757 | files: 255 ms after version 1, version 2 has equal rows and 11 instead of 12 loss marks | I3. Whether the mark or the simulator's expectation is wrong is not known |
 | 7003068 | two of three disks stay full, and no watermark advances for 167 s | K42. The cause is not known. The seed passes on later code, probably with another history |
+
+On 15f4ba95, the seeds from 8,000,000 on ran for 96 CPU-minutes, to about 8,003,300. Ten failed, so **the target of 10,000 passing seeds is missed** in both number and result.
+That commit has two stricter checks of marks. No seed had a wrong total.
+
+| seeds | failure | state |
+|---|---|---|
+| 8001667 | three flows with an unexpected label | the reference model was wrong, and is fixed |
+| 8000351 | a version that lifts the marks of a transient gap | the check is too strict, by reading |
+| 8000645, 8002185, 8002213 | false or misnamed marks of reordered datagrams | I11 |
+| 8003192, 8003237 | version 2 lifts a mark of files | I3 |
+| 8001991 | a timeout from pauses of 5 s | K41 |
+| 8002653, 8003095 | the control state exceeds its budget by 31 bytes; totals are missing after 198 s | N800, not examined |
 
 ## A fresh clone
 

@@ -9,7 +9,9 @@ python3 -m audit run-local --binary BINARY --previous-binary "$(.ci/build-releas
 
 ## The last run
 
-This run must follow the release's last fix. It is not recorded yet.
+`python3 -m audit run-local --binary BINARY --previous-binary BINARY_OF_0.4.0 --output-dir DIR --jobs 6` ran on a quick build with the product code of `5dc832a6`, which is that of the release.
+**All 11 runs passed:** the eight scenarios below and the random loads 1 to 3. They took 14 minutes on 16 cores, beside the fault cases of the CI.
+The variant that sheds labels, `--rate-per-node 12000 corrections`, was not repeated.
 
 ## Runs before the last fixes
 
@@ -85,5 +87,5 @@ The binary was a quick build of `de49bce6`, with seed 1.
 - **The simulator's checker subtracted `added_bytes` without asking for a move.** They now need an earlier move to that tap, there and here.
 - **`check_cells` was widened after it failed** on seed 2. It expected a partly counted delivery to be a prefix. Version 1 had the last four of five records that
   were sent 9 s after the close, with the note that late records await a correction, and version 3 had all. Only a version with that note may now omit a delivery's earliest
-  pieces. The labels are still compared for exactly those pieces. No second reviewer has checked this.
+  pieces. The labels are still compared for exactly those pieces. A second reviewer found that it accepts any contiguous part of a delivery in such a version, which is more than needed.
 - **The first provisional check was wrong**: it expected exact minutes in an hour whose input `restore` destroys on purpose.

@@ -27,8 +27,9 @@ The comparison with nfcapd does not count marks, and neither does 0.4.0.
 
 - The ratio of the medians is 1.42 over the three styles, and 1.33 without a style. The last run's rates are within 3% of [those of e78c300b](live-ipfix-five-minutes.md) on a quiet host,
   where the ratios were 1.32 and 1.21. **Either way, the targets of 2 and 1.6 are missed.**
-- **Exact runs of the probe and without a style had loss marks,** and e78c300b had none with another seed. The benchmark does not print their cause, and it was not examined.
-  One candidate is the [sample of halves](../design/half-tracking.md), whose rate limit was undone in between.
+- **Exact runs of the probe and without a style had loss marks,** and e78c300b had none with another seed. The first guess was the [sample of halves](../design/half-tracking.md), whose rate limit was undone in between. That was wrong:
+  with 5dc832a6, `status` gave the cause `meter` for the first interval of three of the probe's four links, within 15 s of the start (I12). Runs of 25 s had the same marks with de49bce6 and 5dc832a6:
+  3 with this seed, and 2 with 48611. Probably equal records of the hot keys look like the copies of a second meter while few records have been seen. The run without a style was not examined.
 - Saves were slow in the last run, although its CPU times were usual. The host's disk is the likely cause, but no run separated it from the code.
 
 | the last run of each: 0.4.0; 0.5.0 | bytes written per flow by taps | by nodes, with two checkpoints | log bytes per flow and copy | tap's peak MiB | node's peak MiB |
