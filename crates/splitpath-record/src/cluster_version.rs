@@ -8,7 +8,7 @@ pub type ClusterVersion = u8;
 pub const OLDEST_STORED_VERSION: ClusterVersion = 2;
 /// The first leader raises older stored data to this version, before any other role starts.
 pub const OLDEST_PEER_VERSION: ClusterVersion = 4;
-pub const NEWEST_CLUSTER_VERSION: ClusterVersion = 5;
+pub const NEWEST_CLUSTER_VERSION: ClusterVersion = 6;
 /// The versions at which this program can take part in a cluster.
 pub const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = OLDEST_PEER_VERSION..=NEWEST_CLUSTER_VERSION;
 

@@ -57,6 +57,7 @@ macro_rules! define_field_module {
 define_field_module!(since_v3, 3);
 define_field_module!(since_v4, 4);
 define_field_module!(since_v5, 5);
+define_field_module!(since_v6, 6);
 
 /// Replaces a field of type `T` that cluster version 5 has removed. Earlier versions get `T::default()`, and their
 /// value is discarded.
