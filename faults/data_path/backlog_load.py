@@ -1,4 +1,4 @@
-"""Prints the peak memory and the slowest fetches of a backlog, a takeover, a drain and a reclassification (K41, K44, K46).
+"""Prints the peak memory and slowest fetches of a backlog, takeover, drain and reclassification (K41, K44, K46).
 
 Usage: SPLITPATH_BINARY=... unshare --net python3 backlog_load.py NODE_COUNT TAP_COUNT BUDGET_MIB GENERATOR_OPTION...
 """
@@ -65,7 +65,8 @@ def run_phases(cluster, node_count, tap_count, budget_mib, options):
             Path(f"/proc/{process.pid}/clear_refs").write_text("5")
         fetches = sorted(map(float, re.findall(r"fetched a step.*elapsed=([\d.]+)s", log.read())))
         log_event(
-            f"{name}: {time.monotonic() - started_at:.1f} s, peak anonymous MiB {peaks}, {len(fetches)} fetches over 1 s: {[round(value, 1) for value in fetches[-12:]]}"
+            f"{name}: {time.monotonic() - started_at:.1f} s, peak anonymous MiB {peaks}, "
+            f"{len(fetches)} fetches over 1 s: {[round(value, 1) for value in fetches[-12:]]}"
         )
 
     for tap in taps:

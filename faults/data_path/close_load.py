@@ -149,7 +149,8 @@ class CloseLoad:
                 if name not in ("kill_two", "cut_all_power", "wipe_disk", "damage_files", "drain_node")
             ]
         log_event(
-            f"seed {seed}: {len(self.indexes)} nodes, {self.zones}, rate {self.rate}, late {self.late_share}, {storage}, {engine}"
+            f"seed {seed}: {len(self.indexes)} nodes, {self.zones}, rate {self.rate}, late {self.late_share}, "
+            f"{storage}, {engine}"
         )
         cluster.run_command("generate", "--output-dir", "trace", "--rate", 1, "--duration", "1s")
         rules = (cluster.directory / "trace/rules.toml").read_bytes()
@@ -388,7 +389,10 @@ class CloseLoad:
         self.wait_until_replicated(14)
 
     def lose_blobs(self, _):
-        """Deletes every copy of some totals, checkpoint parts, patches and manifests. Ledger pages start with a letter."""
+        """Deletes every copy of some totals, checkpoint parts, patches and manifests.
+
+        Ledger pages start with a letter.
+        """
         paths = [
             path
             for index in self.indexes
@@ -502,7 +506,11 @@ class CloseLoad:
         if late_tap:
             # A late record with the key, times and bytes of a saved one would be repeated input.
             is_unique = "$8 > 1e6 && $8 < 1e9" if EXTREME_GENERATOR else "$3 != 47"
-            program = f'NR == 1 {{ print > "a"; print > "b"; next }} {{ print > ({is_unique} && $1 < {(hour_end - 20) * 1000} && rand() < {self.late_share} ? "b" : "a") }}'
+            program = (
+                'NR == 1 { print > "a"; print > "b"; next } '
+                f"{{ print > ({is_unique} && $1 < {(hour_end - 20) * 1000} && rand() < {self.late_share} "
+                '? "b" : "a") }'
+            )
             subprocess.run(["awk", "-F,", program, f"{late_tap}.csv"], cwd=trace, check=True)
             (trace / "a").rename(trace / f"{late_tap}.csv")
             self.late_files.append((late_tap, (trace / "b").rename(cluster.directory / f"late-{number}.csv")))
@@ -606,7 +614,7 @@ class CloseLoad:
                 "json",
             ]
 
-            def has_equal_rows():
+            def has_equal_rows(options=options):
                 rows = [
                     json.loads(target.run_command(*options, check=False, timeout=120).stdout or "{}").get("rows")
                     for target in (self.cluster, self.reference)
