@@ -35,6 +35,7 @@ mod rules;
 mod services;
 mod shared_results;
 mod spill_files;
+mod spill_threads;
 mod status;
 
 pub use breakdown::BreakdownQuery;

@@ -1,12 +1,14 @@
 //! The files that hold the flows and frames that exceed the memory budget.
 //!
 //! They are never synced and belong to one process. Buffers are appended, and a file is deleted with its last buffer.
+//! A disk that hangs counts as a failed one until it responds again.
 
+use crate::spill_threads::SpillThreads;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use splitpath_join::{SpillBuffer, SpillLifetime, SpillStore};
 use splitpath_runtime::{Environment, File, OpenMode, WorkClass, get_limits};
-use splitpath_storage::Storage;
+use splitpath_storage::{AccessKind, Storage};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -19,6 +21,8 @@ use tokio::time::Instant;
 
 /// A failed read costs a replay, so a disk that accepts writes and fails reads must not be used again at once.
 const READ_FAILURE_PAUSE: Duration = Duration::from_secs(600);
+/// The same for a read that has timed out. The disk monitor extends this pause for as long as the disk hangs.
+const READ_TIMEOUT_PAUSE: Duration = Duration::from_secs(60);
 
 pub(crate) struct SpillFiles {
     environment: Environment,
@@ -29,9 +33,22 @@ pub(crate) struct SpillFiles {
     /// The file to which buffers are appended.
     open_files: Mutex<BTreeMap<SpillLifetime, Weak<SpillFile>>>,
     has_write_failed: AtomicBool,
-    read_failed_at: Arc<Mutex<Option<Instant>>>,
-    /// Takes the path and the length of each unused file. Its last owner may be a thread that must not block.
-    deletions: mpsc::UnboundedSender<(PathBuf, u64)>,
+    shared: Arc<SharedState>,
+}
+
+/// What the store shares with its files.
+struct SharedState {
+    threads: SpillThreads,
+    /// After a failed read, nothing is written before this time.
+    paused_until: Mutex<Option<Instant>>,
+    /// Takes each unused file. Its last owner may be a thread that must not block.
+    deletions: mpsc::UnboundedSender<UnusedFile>,
+}
+
+struct UnusedFile {
+    handle: Option<Arc<dyn File>>,
+    path: PathBuf,
+    length: u64,
 }
 
 struct SpillFile {
@@ -39,8 +56,7 @@ struct SpillFile {
     handle: Option<Arc<dyn File>>,
     path: PathBuf,
     length: AtomicU64,
-    read_failed_at: Arc<Mutex<Option<Instant>>>,
-    deletions: mpsc::UnboundedSender<(PathBuf, u64)>,
+    shared: Arc<SharedState>,
 }
 
 struct FileBuffer {
@@ -52,6 +68,11 @@ impl SpillFiles {
     /// Also returns the task that deletes files.
     pub fn start(environment: Environment, storage: Storage) -> (Arc<Self>, impl Future<Output = ()>) {
         let (deletions, receiver) = mpsc::unbounded_channel();
+        let shared = Arc::new(SharedState {
+            threads: SpillThreads::new(environment.host.clone(), storage.get_disk_monitor().clone()),
+            paused_until: Mutex::default(),
+            deletions,
+        });
         let files = Arc::new(Self {
             name_prefix: format!("{:016x}-", environment.host.generate_random()),
             environment,
@@ -59,31 +80,38 @@ impl SpillFiles {
             file_count: AtomicU64::new(0),
             open_files: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
-            read_failed_at: Arc::default(),
-            deletions,
+            shared,
         });
         (files.clone(), files.delete_unused_files(receiver))
     }
 
     /// Whether the next write can be expected to succeed.
     pub fn is_available(&self) -> bool {
-        !self.has_write_failed.load(Ordering::Relaxed) && !self.has_read_failed()
+        !self.has_write_failed.load(Ordering::Relaxed) && !self.has_read_failed() && !self.is_disk_hung()
     }
 
     fn has_read_failed(&self) -> bool {
-        let failed_at = *self.read_failed_at.lock();
-        failed_at.is_some_and(|failed_at| failed_at.elapsed() < READ_FAILURE_PAUSE)
+        (self.shared.paused_until.lock()).is_some_and(|paused_until| Instant::now() < paused_until)
     }
 
-    async fn delete_unused_files(self: Arc<Self>, mut deletions: mpsc::UnboundedReceiver<(PathBuf, u64)>) {
+    fn is_disk_hung(&self) -> bool {
+        self.storage.get_disk_monitor().is_hung()
+    }
+
+    async fn delete_unused_files(self: Arc<Self>, mut deletions: mpsc::UnboundedReceiver<UnusedFile>) {
         let files = self.clone();
         let delete_earlier_files = move || files.delete_earlier_files();
         if let Err(error) = self.environment.run_blocking(WorkClass::Io, delete_earlier_files).await {
             tracing::warn!(%error, "cannot delete the spill files of an earlier process");
         }
-        while let Some((path, length)) = deletions.recv().await {
+        while let Some(UnusedFile { handle, path, length }) = deletions.recv().await {
             let disk = self.environment.disk.clone();
-            let remove_file = move || disk.remove_file(&path);
+            let monitor = self.storage.get_disk_monitor().clone();
+            let remove_file = move || {
+                let _access = monitor.start_access(AccessKind::Write);
+                drop(handle);
+                disk.remove_file(&path)
+            };
             if let Err(error) = self.environment.run_blocking(WorkClass::Io, remove_file).await {
                 tracing::warn!(%error, "cannot delete a spill file");
             }
@@ -108,29 +136,35 @@ impl SpillFiles {
         if let Some(file) = open_file.filter(|file| file.length.load(Ordering::Relaxed) < max_length) {
             return Ok(file);
         }
-        let disk = &self.environment.disk;
+        let disk = self.environment.disk.clone();
         let directory = self.storage.get_spill_directory();
-        disk.create_directory(&directory)?;
         let file_index = self.file_count.fetch_add(1, Ordering::Relaxed);
         let path = directory.join(format!("{}{file_index}", self.name_prefix));
-        let file = Arc::new(SpillFile {
-            handle: Some(disk.open_file(&path, OpenMode::Create)?),
-            path,
-            length: AtomicU64::new(0),
-            read_failed_at: self.read_failed_at.clone(),
-            deletions: self.deletions.clone(),
-        });
+        let shared = self.shared.clone();
+        let create_file = move || {
+            disk.create_directory(&directory)?;
+            Ok(Arc::new(SpillFile {
+                handle: Some(disk.open_file(&path, OpenMode::Create)?),
+                path,
+                length: AtomicU64::new(0),
+                shared,
+            }))
+        };
+        let file = self.shared.threads.run_access(AccessKind::Write, create_file)?;
         self.open_files.lock().insert(lifetime, Arc::downgrade(&file));
         Ok(file)
     }
 
     fn append_buffer(&self, content: &[u8], lifetime: SpillLifetime) -> Result<FileBuffer> {
         ensure!(!self.has_read_failed(), "a read has failed recently");
+        self.storage.get_disk_monitor().check_responsive()?;
         let length = content.len() as u64;
         self.storage.reserve_spill_space(length)?;
         let file = (self.get_or_create_file(lifetime)).inspect_err(|_| self.storage.release_spill_space(length))?;
         let offset = file.length.fetch_add(length, Ordering::Relaxed);
-        let written = file.get_handle().write_at(offset, content);
+        let (written_file, content) = (file.clone(), content.to_vec());
+        let write_content = move || written_file.get_handle().write_at(offset, &content);
+        let written = self.shared.threads.run_access(AccessKind::Write, write_content);
         written.with_context(|| format!("cannot write {}", file.path.display()))?;
         Ok(FileBuffer { file, offset })
     }
@@ -139,6 +173,10 @@ impl SpillFiles {
 impl SpillStore for SpillFiles {
     fn write_buffer(&self, content: &[u8], lifetime: SpillLifetime) -> Option<Arc<dyn SpillBuffer>> {
         let result = self.append_buffer(content, lifetime);
+        // These end without a further write, and so must leave no failure behind.
+        if result.is_err() && (self.is_disk_hung() || self.has_read_failed()) {
+            return None;
+        }
         let had_failed = self.has_write_failed.swap(result.is_err(), Ordering::Relaxed);
         match result {
             Ok(buffer) => return Some(Arc::new(buffer)),
@@ -154,35 +192,43 @@ impl SpillFile {
         self.handle.as_deref().expect("the file is not being dropped")
     }
 
-    fn record_read_failure(&self) {
-        *self.read_failed_at.lock() = Some(Instant::now());
+    fn pause_writes(&self, duration: Duration) {
+        let mut paused_until = self.shared.paused_until.lock();
+        *paused_until = (*paused_until).max(Some(Instant::now() + duration));
     }
 }
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        // If the file were closed after its removal, this thread would free its pages.
-        self.handle = None;
-        // After a shutdown, the next process deletes the file.
-        _ = self
-            .deletions
-            .send((std::mem::take(&mut self.path), *self.length.get_mut()));
+        // Closing can block too. After a shutdown, the next process deletes the file.
+        _ = self.shared.deletions.send(UnusedFile {
+            handle: self.handle.take(),
+            path: std::mem::take(&mut self.path),
+            length: *self.length.get_mut(),
+        });
     }
 }
 
 impl SpillBuffer for FileBuffer {
     fn read_range(&self, range: Range<usize>) -> Result<Vec<u8>, String> {
-        let content = self
-            .file
-            .get_handle()
-            .read_at(self.offset + range.start as u64, range.len());
+        let offset = self.offset + range.start as u64;
+        // Waking another thread costs more than reading a page from the cache.
+        if let Some(content) = self.file.get_handle().read_cached_at(offset, range.len()) {
+            return Ok(content);
+        }
+        let file = self.file.clone();
+        let read_content = move || file.get_handle().read_at(offset, range.len());
+        let content = self.file.shared.threads.run_access(AccessKind::Read, read_content);
         content.map_err(|error| {
-            self.file.record_read_failure();
+            self.file.pause_writes(match error.kind() {
+                ErrorKind::TimedOut => READ_TIMEOUT_PAUSE,
+                _ => READ_FAILURE_PAUSE,
+            });
             format!("{}: {error}", self.file.path.display())
         })
     }
 
     fn report_corruption(&self) {
-        self.file.record_read_failure();
+        self.file.pause_writes(READ_FAILURE_PAUSE);
     }
 }

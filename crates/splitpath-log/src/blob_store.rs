@@ -1,5 +1,6 @@
 //! Immutable files named by the BLAKE3 digest of their content.
 
+use crate::disk_monitor::{AccessKind, DiskAccess, DiskMonitor, create_hang_error};
 use crate::expiry::remove_file_if_present;
 use crate::reader::read_extent;
 use anyhow::{Context, Result};
@@ -12,8 +13,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+const OPEN_SEMAPHORE: &str = "the semaphore is never closed";
 const TEMPORARY_SUFFIX: &str = ".tmp";
 /// Half of the I/O threads of an event loop. Blobs on a hung disk leave the others for the reports.
 const MAX_CONCURRENT_ACCESS_COUNT: usize = 16;
@@ -30,6 +32,7 @@ pub struct BlobStore {
     /// Held during a rename or a removal, so that a removal never takes a newer write of the same blob.
     name_lock: Arc<Mutex<()>>,
     io_permits: Arc<Semaphore>,
+    monitor: DiskMonitor,
 }
 
 /// A synced blob.
@@ -51,10 +54,18 @@ impl BlobStore {
             disk_bytes: Arc::default(),
             name_lock: Arc::default(),
             io_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_ACCESS_COUNT)),
+            monitor: DiskMonitor::default(),
         };
-        let result = store.run_blocking(Self::load_directory).await;
+        let result = store
+            .run_blocking(AccessKind::Read, |store, _| store.load_directory())
+            .await;
         result.with_context(|| format!("cannot open the blobs in {}", store.directory.display()))?;
         Ok(store)
+    }
+
+    /// Returns the monitor of the store's disk, with which the other users of that disk register their accesses.
+    pub fn get_disk_monitor(&self) -> &DiskMonitor {
+        &self.monitor
     }
 
     fn load_directory(&self) -> io::Result<()> {
@@ -80,7 +91,7 @@ impl BlobStore {
 
     /// Durably stores `content`, whose digest the caller has computed.
     pub async fn write_blob(&self, digest: Digest, content: Bytes) -> Result<()> {
-        let result = self.run_blocking(move |store| {
+        let result = self.run_blocking(AccessKind::Write, move |store, _| {
             let disk = &store.environment.disk;
             let temporary_name = format!("{:016x}{TEMPORARY_SUFFIX}", store.environment.host.generate_random());
             let temporary_path = store.directory.join(temporary_name);
@@ -113,7 +124,9 @@ impl BlobStore {
     /// succeeds.
     pub async fn read_blob(&self, digest: Digest) -> Result<Bytes> {
         anyhow::ensure!(self.files.lock().contains_key(&digest), "the node has no copy");
-        let result = self.run_blocking(move |store| {
+        // A read that a hung disk keeps from starting says nothing about this blob.
+        let permit = self.acquire_permit().await?;
+        let result = self.run_with_permit(permit, AccessKind::Read, move |store, _| {
             let file = store
                 .environment
                 .disk
@@ -157,14 +170,17 @@ impl BlobStore {
     /// Opens the readable blobs until that succeeds. The others are no longer listed as readable.
     pub async fn probe_blobs(&self) {
         for (digest, _) in self.list_blobs().into_iter().filter(|(_, is_readable)| *is_readable) {
-            let open_file = move |store: &Self| {
+            let open_file = move |store: &Self, _: &DiskAccess| {
                 store
                     .environment
                     .disk
                     .open_file(&store.get_path(digest), OpenMode::Existing)
                     .map(drop)
             };
-            if self.run_blocking(open_file).await.is_ok() || self.read_blob(digest).await.is_ok() {
+            // The probe waits for a hung disk, since its duration tells whether the copies count.
+            let permit = self.io_permits.clone().acquire_owned().await;
+            let result = self.run_with_permit(permit.expect(OPEN_SEMAPHORE), AccessKind::Read, open_file);
+            if result.await.is_ok() || self.read_blob(digest).await.is_ok() {
                 return;
             }
         }
@@ -192,12 +208,13 @@ impl BlobStore {
         digests: Vec<Digest>,
         is_unused: impl Fn(Digest) -> bool + Send + 'static,
     ) -> Result<()> {
-        let result = self.run_blocking(move |store| {
+        let result = self.run_blocking(AccessKind::Write, move |store, access| {
             for digest in digests {
                 let _names = store.name_lock.lock();
                 if is_unused(digest) {
                     remove_file_if_present(&*store.environment.disk, &store.get_path(digest))?;
                     store.set_file(digest, None);
+                    access.record_progress();
                 }
             }
             store.environment.disk.sync_directory(&store.directory)
@@ -211,16 +228,35 @@ impl BlobStore {
         self.directory.join(digest.to_string())
     }
 
+    /// Fails instead of waiting while the disk hangs, so that no content queues for it.
+    async fn acquire_permit(&self) -> io::Result<OwnedSemaphorePermit> {
+        tokio::select! {
+            biased;
+            permit = self.io_permits.clone().acquire_owned() => Ok(permit.expect(OPEN_SEMAPHORE)),
+            () = self.monitor.wait_until_hung() => Err(create_hang_error()),
+        }
+    }
+
     async fn run_blocking<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+        kind: AccessKind,
+        work: impl FnOnce(&Self, &DiskAccess) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.monitor.check_responsive()?;
+        self.run_with_permit(self.acquire_permit().await?, kind, work).await
+    }
+
+    async fn run_with_permit<T: Send + 'static>(
+        &self,
+        permit: OwnedSemaphorePermit,
+        kind: AccessKind,
+        work: impl FnOnce(&Self, &DiskAccess) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let store = self.clone();
-        let permit = self.io_permits.clone().acquire_owned().await;
         let run_work = move || {
             // The thread keeps the permit, because a caller abandons an access that hangs.
             let _permit = permit;
-            work(&store)
+            work(&store, &store.monitor.start_access(kind))
         };
         self.environment.run_blocking(WorkClass::Io, run_work).await
     }

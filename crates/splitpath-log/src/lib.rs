@@ -9,6 +9,7 @@ mod blob_store;
 mod block_expiry;
 mod catalog;
 mod damage;
+mod disk_monitor;
 mod expiry;
 mod frame;
 mod index;
@@ -26,6 +27,9 @@ mod writer;
 
 pub use blob_store::BlobStore;
 pub use block_expiry::BlockExpiry;
+pub use disk_monitor::{
+    AccessKind, DISK_HANG_TIMEOUT, DiskAccess, DiskMonitor, HANG_CHECK_INTERVAL, create_hang_error,
+};
 pub use frame::validate_batch;
 pub use inventory::StreamInventory;
 pub use log::Log;

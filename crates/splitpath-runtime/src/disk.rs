@@ -78,6 +78,10 @@ fn write_temporary_file(
 pub trait File: Send + Sync {
     /// Reads exactly `length` bytes, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    /// Like `read_at`, but never waits for the medium. Returns `None` unless the page cache has all the bytes.
+    fn read_cached_at(&self, _offset: u64, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
     /// Writes all of `content`.
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()>;
     /// Like `read_at`, but reads the medium instead of the page cache. No other call on this handle may overlap it.

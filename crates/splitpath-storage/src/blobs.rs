@@ -72,9 +72,10 @@ impl Storage {
         let digest = self.compute_digest(content.clone()).await;
         let own_id = self.control.node_id();
         let dedicated_voters = self.control.get_state().membership.dedicated_voters.clone();
+        let is_disk_hung = self.get_disk_monitor().is_hung();
         let candidates = self.rank_members(digest, |node, member| {
             (
-                !member.is_up(),
+                !member.is_up() || node == own_id && is_disk_hung,
                 member.is_draining,
                 preferred_nodes
                     .iter()
@@ -145,7 +146,10 @@ impl Storage {
         let first_nodes = nodes.extract_if(.., |node| *node == own_id || blob.holders.contains(node));
         // `None` stands for all other members. They are preferred to a first holder that is down.
         let mut sources = Vec::from_iter(first_nodes.map(Some).chain([None]));
-        let is_down = |node| node != own_id && !self.control.get_state().membership.is_up(node);
+        let is_down = |node| match node == own_id {
+            true => self.get_disk_monitor().is_hung(),
+            false => !self.control.get_state().membership.is_up(node),
+        };
         sources.sort_by_cached_key(|source| source.is_some_and(is_down));
         let other_nodes = &nodes;
         let read_source = |source| async move {
@@ -191,6 +195,7 @@ impl Storage {
 
     pub(crate) async fn write_copy(&self, request: WriteBlob, content: Bytes) -> Result<NodeId> {
         if request.node == self.control.node_id() {
+            self.get_disk_monitor().check_responsive()?;
             self.blob_purposes
                 .lock()
                 .entry(request.digest)
@@ -205,6 +210,7 @@ impl Storage {
     }
 
     pub(crate) async fn write_local_blob(&self, digest: Digest, content: Bytes, priority: WritePriority) -> Result<()> {
+        self.get_disk_monitor().check_responsive()?;
         self.admit_write(priority, content.len() as u64)?;
         self.monitor_write("writing a blob", self.blob_store.write_blob(digest, content))
             .await

@@ -27,6 +27,15 @@ impl Storage {
         }
     }
 
+    /// Returns the alarm for a disk that takes no blobs and no spilled flows because it hangs.
+    pub(crate) fn describe_hang(&self) -> Option<String> {
+        let error = self.get_disk_monitor().check_responsive().err()?;
+        Some(format!(
+            "{error}, so this node stores no results and spills no flows; \
+             repair the disk, or move the node's work with `splitpath nodes drain`"
+        ))
+    }
+
     /// Returns the alarm for the stored data that this node cannot read, if there is any.
     pub(crate) fn describe_read_failure(&self) -> Option<String> {
         if self.is_disk_hung.load(Ordering::Relaxed) {

@@ -34,7 +34,9 @@ pub use object_store::{LostObjects, ObjectStoreStatus, fetch_lost_objects};
 pub use repair::benchmark::prepare_repair_round;
 pub use repair::loss::BlockingLoss;
 pub use saved_prefixes::fetch_saved_prefix;
-pub use splitpath_log::{StoredBlock, StreamInventory};
+pub use splitpath_log::{
+    AccessKind, DISK_HANG_TIMEOUT, DiskMonitor, HANG_CHECK_INTERVAL, StoredBlock, StreamInventory, create_hang_error,
+};
 pub use status::ReplicationStatus;
 pub use status_service::{fetch_replication_status, fetch_storage_status, fetch_unavailable_times};
 pub use storage::{Inventory, Storage, StorageCounters};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_control::Control;
-use splitpath_log::{Append, BlobStore, DiskDurations, Log, StreamInventory, validate_batch};
+use splitpath_log::{Append, BlobStore, DiskDurations, DiskMonitor, Log, StreamInventory, validate_batch};
 use splitpath_objects::{EncryptedStore, Prefixes};
 use splitpath_record::{Digest, NodeId, StreamId};
 use splitpath_runtime::{Environment, Rpc};
@@ -181,6 +181,7 @@ impl Storage {
             .iter()
             .map(|(activity, error)| format!("{activity}: {error}"))
             .chain(self.describe_read_failure())
+            .chain(self.describe_hang())
             .chain(self.get_disk_usage().list_alarms())
             .chain(self.list_store_alarms())
             .collect()
@@ -270,6 +271,11 @@ impl Storage {
     /// See [`Log::subscribe`].
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.log.subscribe()
+    }
+
+    /// Returns the monitor that tells whether this node's disk hangs. It then takes no blobs and no spilled flows.
+    pub fn get_disk_monitor(&self) -> &DiskMonitor {
+        self.blob_store.get_disk_monitor()
     }
 
     /// See [`Log::get_read_delay`].

@@ -71,6 +71,14 @@ impl File for fs::File {
         Ok(content)
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_cached_at(&self, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let mut content = vec![0; length];
+        let buffers = &mut [io::IoSliceMut::new(&mut content)];
+        let result = rustix::io::preadv2(self, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT);
+        (result == Ok(length)).then_some(content)
+    }
+
     fn write_at(&self, offset: u64, content: &[u8]) -> io::Result<()> {
         self.write_all_at(content, offset)
     }

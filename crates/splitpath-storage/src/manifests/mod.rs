@@ -123,7 +123,8 @@ impl Storage {
 
     /// Returns the manifest `blob`, and stores it on this node if there is space.
     async fn copy_manifest(&self, blob: &BlobRef) -> Result<Manifest> {
-        if let Ok(content) = self.read_local_blob(blob.digest).await {
+        let local_read = tokio::time::timeout(splitpath_log::DISK_HANG_TIMEOUT, self.read_local_blob(blob.digest));
+        if let Ok(Ok(content)) = local_read.await {
             return Ok(Manifest::decode(&content)?);
         }
         let content = self.get_broadcast_blob(blob).await?;
