@@ -97,6 +97,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<crate::FeedQuery>(archive, router);
     register_query::<DiffQuery>(archive, router);
     register_query::<crate::StoredVersionQuery>(archive, router);
+    register_query::<crate::export::VersionPageQuery>(archive, router);
     register_query::<TrafficQuery>(archive, router);
     register_query::<ReconciliationQuery>(archive, router);
 }

@@ -41,7 +41,7 @@ mod transfer;
 pub use archive::Archive;
 pub use client::{fetch_repair_alarms, fetch_reports, fetch_result, find_responsive_node};
 pub use copies::{count_missing_archive_copies, is_archive_replicated};
-pub use export::{StoredVersion, StoredVersionQuery};
+pub use export::{StoredVersion, StoredVersionQuery, fetch_first_page};
 pub use handlers::register_query;
 pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionListQuery};
 pub use hour_changes::HourChange;

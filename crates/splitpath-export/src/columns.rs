@@ -71,18 +71,22 @@ fn write_values<D: DataType, T: Copy>(
     Ok(())
 }
 
-/// `columns` have equal lengths.
-pub fn encode_file(columns: &[(&str, Column)]) -> Result<Vec<u8>> {
+/// Each of `row_groups` has the same columns, of equal lengths. There is at least one. Only one is in memory at a time.
+pub fn encode_file<'a>(row_groups: impl IntoIterator<Item = Vec<(&'static str, Column<'a>)>>) -> Result<Vec<u8>> {
+    let mut row_groups = row_groups.into_iter().peekable();
+    let columns = row_groups.peek().context("the file has no row group")?;
     let fields = String::from_iter(columns.iter().map(|(name, column)| column.format_field(name)));
     let schema = parse_message_type(&format!("message splitpath {{ {fields} }}"))?;
     let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.build().into())?;
-    let mut row_group = file.next_row_group()?;
-    for (name, column) in columns {
-        let mut writer = row_group.next_column()?.context("the schema has every column")?;
-        column.write_to(&mut writer).with_context(|| format!("column {name}"))?;
-        writer.close()?;
+    for columns in row_groups {
+        let mut row_group = file.next_row_group()?;
+        for (name, column) in columns {
+            let mut writer = row_group.next_column()?.context("the schema has every column")?;
+            column.write_to(&mut writer).with_context(|| format!("column {name}"))?;
+            writer.close()?;
+        }
+        row_group.close()?;
     }
-    row_group.close()?;
     Ok(file.into_inner()?)
 }

@@ -16,6 +16,9 @@ use std::collections::BTreeMap;
 /// The directory of the table with one row for each version. A version is exported once it has a file there.
 pub const VERSIONS_DIRECTORY: &str = "versions";
 
+/// The columns of a row group take about 300 bytes per row in memory.
+const MAX_ROW_GROUP_LENGTH: usize = 1 << 18;
+
 /// A cell, its class, and its value of a sparse dimension.
 type Row<'a> = (CellKey, &'a ClassName, u32, Counters);
 
@@ -30,26 +33,9 @@ pub struct VersionExport<'a> {
 impl VersionExport<'_> {
     /// Returns the directory and the content of each table's file. That of [`VERSIONS_DIRECTORY`] is the last.
     pub fn encode_files(&self) -> Result<Vec<(&'static str, Vec<u8>)>> {
-        let content = self.version.read_content()?;
-        let cells = content.totals.iter_traffic();
-        let mut rows = Vec::from_iter(cells.map(|(key, class, counters)| (key, class, UNKNOWN_VALUE, counters)));
-        sort_rows(&mut rows);
-        let total = rows.iter().map(|row| row.3).sum();
-        let partial_intervals = self.version.read_partial_intervals()?;
-        let is_partial = |&(key, ..): &Row| Some(partial_intervals.contains(&(key.interval, key.tap)));
-        let columns = vec![
-            (
-                "label",
-                Column::Text(rows.iter().map(|row| Some(&*row.1.label)).collect()),
-            ),
-            (
-                "application",
-                Column::Text(rows.iter().map(|row| Some(&*row.1.application)).collect()),
-            ),
-            ("is_partial", Column::Flag(rows.iter().map(is_partial).collect())),
-        ];
+        let (traffic_file, total) = self.encode_traffic_table()?;
         Ok(vec![
-            ("", self.encode_rows(&rows, columns)?),
+            ("", traffic_file),
             ("remote-as", self.encode_sparse_table(SparseDimension::RemoteAs)?),
             ("evidence", self.encode_sparse_table(SparseDimension::Evidence)?),
             ("reverse-link", self.encode_sparse_table(SparseDimension::ReverseLink)?),
@@ -57,19 +43,52 @@ impl VersionExport<'_> {
         ])
     }
 
+    /// Also returns the sum of the rows.
+    fn encode_traffic_table(&self) -> Result<(Vec<u8>, Counters)> {
+        let content = self.version.read_content()?;
+        let cells = content.totals.iter_traffic();
+        let mut rows = Vec::from_iter(cells.map(|(key, class, counters)| (key, class, UNKNOWN_VALUE, counters)));
+        sort_rows(&mut rows);
+        let partial_intervals = self.version.read_partial_intervals()?;
+        let is_partial = |&(key, ..): &Row| Some(partial_intervals.contains(&(key.interval, key.tap)));
+        let file = self.encode_rows(&rows, |rows| {
+            vec![
+                (
+                    "label",
+                    Column::Text(rows.iter().map(|row| Some(&*row.1.label)).collect()),
+                ),
+                (
+                    "application",
+                    Column::Text(rows.iter().map(|row| Some(&*row.1.application)).collect()),
+                ),
+                ("is_partial", Column::Flag(rows.iter().map(is_partial).collect())),
+            ]
+        })?;
+        Ok((file, rows.iter().map(|row| row.3).sum()))
+    }
+
     fn encode_sparse_table(&self, dimension: SparseDimension) -> Result<Vec<u8>> {
         let table = read_sparse_table(self.version, dimension, dimension.get_finest_dimensions(), Some)?;
         let create_row = |&(key, value, counters): &(CellKey, _, _)| (key, table.get_class(key), value, counters);
         let mut rows = Vec::from_iter(table.cells.iter().map(create_row));
         sort_rows(&mut rows);
+        let evidence_names =
+            Vec::from_iter((0..=Evidence::None as u32).map(|value| format_variant(&Evidence::from_value(value))));
+        self.encode_rows(&rows, |rows| self.list_sparse_columns(dimension, rows, &evidence_names))
+    }
+
+    fn list_sparse_columns<'a>(
+        &'a self,
+        dimension: SparseDimension,
+        rows: &[Row<'a>],
+        evidence_names: &'a [String],
+    ) -> Vec<(&'static str, Column<'a>)> {
         let values = || rows.iter().map(|row| row.2);
         let label = (
             "label",
             Column::Text(rows.iter().map(|row| Some(&*row.1.label)).collect()),
         );
-        let evidence_names =
-            Vec::from_iter((0..=Evidence::None as u32).map(|value| format_variant(&Evidence::from_value(value))));
-        let columns = match dimension {
+        match dimension {
             SparseDimension::RemoteAs => {
                 let get_number = |value| match RemoteAs::from_value(value) {
                     RemoteAs::Number(number) => Some(number.into()),
@@ -94,8 +113,7 @@ impl VersionExport<'_> {
                 let get_name = |value: u32| self.find_link_name(value.checked_sub(1)?.try_into().ok()?);
                 vec![("reverse_link", Column::Text(values().map(get_name).collect()))]
             }
-        };
-        self.encode_rows(&rows, columns)
+        }
     }
 
     fn find_link_name(&self, tap: TapId) -> Option<&str> {
@@ -110,8 +128,22 @@ impl VersionExport<'_> {
         ]
     }
 
-    fn encode_rows(&self, rows: &[Row], own_columns: Vec<(&str, Column)>) -> Result<Vec<u8>> {
+    fn encode_rows<'a>(
+        &self,
+        rows: &'a [Row<'a>],
+        list_own_columns: impl Fn(&'a [Row<'a>]) -> Vec<(&'static str, Column<'a>)>,
+    ) -> Result<Vec<u8>> {
         let direction_names = [Direction::Unknown, Direction::In, Direction::Out].map(|value| format_variant(&value));
+        let row_groups = rows.chunks(MAX_ROW_GROUP_LENGTH).chain(rows.is_empty().then_some(rows));
+        encode_file(row_groups.map(|rows| self.list_columns(rows, list_own_columns(rows), &direction_names)))
+    }
+
+    fn list_columns<'a>(
+        &'a self,
+        rows: &[Row],
+        own_columns: Vec<(&'static str, Column<'a>)>,
+        direction_names: &'a [String],
+    ) -> Vec<(&'static str, Column<'a>)> {
         let keys = || rows.iter().map(|row| row.0);
         let list_counters = |get_counter: fn(Counters) -> i128| {
             Column::Counter(rows.iter().map(|row| Some(get_counter(row.3))).collect())
@@ -141,7 +173,7 @@ impl VersionExport<'_> {
             ("packets", list_counters(|counters| counters.packets)),
             ("flows", list_counters(|counters| counters.flows)),
         ]);
-        encode_file(&columns)
+        columns
     }
 
     fn encode_version_row(&self, total: Counters) -> Result<Vec<u8>> {
@@ -162,7 +194,7 @@ impl VersionExport<'_> {
             ("total_packets", Column::Counter(vec![Some(total.packets)])),
             ("total_flows", Column::Counter(vec![Some(total.flows)])),
         ]);
-        encode_file(&columns)
+        encode_file([columns])
     }
 }
 

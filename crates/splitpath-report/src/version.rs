@@ -65,6 +65,12 @@ pub trait SectionReader {
         }
     }
 
+    /// Returns the AS numbers that have cells for each interval.
+    fn list_networks(&self) -> Result<Vec<u32>, Self::Error> {
+        let dimension = SparseDimension::RemoteAs;
+        Ok(read_sparse_table(self, dimension, dimension.get_finest_dimensions(), |_| None)?.listed_values)
+    }
+
     /// Reads everything that the version was made from, apart from its interface counters and their marks.
     fn read_content(&self) -> Result<HourContent, Self::Error> {
         let summary: HourSummary = decode_section(self, SectionKind::Summary)?;
@@ -252,12 +258,6 @@ impl ReportVersion {
             && is_equal(SectionKind::CounterChecks)
             && (is_equal(SectionKind::TapCounters)
                 || compute_legacy_counter_digest(content) == find_digest(other, SectionKind::TapCounters))
-    }
-
-    /// Returns the AS numbers that have cells for each interval.
-    pub fn list_networks(&self) -> Result<Vec<u32>, DecodeError> {
-        let dimension = SparseDimension::RemoteAs;
-        Ok(read_sparse_table(self, dimension, dimension.get_finest_dimensions(), |_| None)?.listed_values)
     }
 
     /// Whether this version sums networks that [`HourContent::restore_networks`] could tell apart.

@@ -2,18 +2,22 @@
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use splitpath_archive::{FeedQuery, StoredVersionQuery, fetch_result};
+use splitpath_archive::{FeedQuery, StoredVersionQuery, fetch_first_page, fetch_result};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_export::VersionExport;
 use splitpath_report::VersionInfo;
 use splitpath_report::range::parse_utc_time;
+use splitpath_runtime::ClusterVersion;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use tokio::sync::Semaphore;
 
 /// Versions that are fetched and encoded at once.
 const CONCURRENT_VERSION_COUNT: usize = 4;
+/// The stored size of the versions that are encoded at once. A larger version is encoded alone.
+const MAX_CONCURRENT_BODY_BYTES: u32 = 32 << 20;
 
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
 enum ExportFormat {
@@ -41,12 +45,21 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     let ExportFormat::Parquet = arguments.format;
     let client = arguments.cluster.connect()?;
     super::range::require_cluster_version_5(&client, "export").await?;
+    let cluster_version = client.fetch_state().await?.cluster_version;
+    let body_budget = Semaphore::new(MAX_CONCURRENT_BODY_BYTES as usize);
     let (mut since, mut version_count) = (arguments.since, 0);
     loop {
         let feed = fetch_result(&client, FeedQuery { since }).await?;
         version_count += feed.versions.len();
-        let exports =
-            stream::iter(feed.versions).map(|info| export_version(&client, info, arguments.output_dir.clone()));
+        let exports = stream::iter(feed.versions).map(|info| {
+            export_version(
+                &client,
+                cluster_version,
+                &body_budget,
+                info,
+                arguments.output_dir.clone(),
+            )
+        });
         exports.buffered(CONCURRENT_VERSION_COUNT).try_collect::<()>().await?;
         since = feed.next_since;
         if !feed.has_more {
@@ -61,15 +74,24 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-async fn export_version(client: &ControlClient, info: VersionInfo, output_directory: PathBuf) -> Result<()> {
+async fn export_version(
+    client: &ControlClient,
+    cluster_version: ClusterVersion,
+    body_budget: &Semaphore,
+    info: VersionInfo,
+    output_directory: PathBuf,
+) -> Result<()> {
     let query = StoredVersionQuery {
         hour_start_ms: parse_utc_time(&info.hour)?,
         version: info.version,
     };
-    let stored = fetch_result(client, query).await?;
+    let stored = fetch_first_page(client, cluster_version, query).await?;
+    let permit_count = stored.get_body_length().min(MAX_CONCURRENT_BODY_BYTES.into()) as u32;
+    let _permit = body_budget.acquire_many(permit_count).await?;
+    let version = stored.fetch_report_version(client).await?;
     let write_files = move || {
         let export = VersionExport {
-            version: &stored.to_report_version(),
+            version: &version,
             info: &info,
             link_names: &stored.link_names,
             network_names: &stored.network_names,
