@@ -92,6 +92,7 @@ pub fn register_handlers(archive: &Archive, router: &Router) {
     register_query::<crate::links::LinksQuery>(archive, router);
     register_query::<crate::links::ExportersQuery>(archive, router);
     register_query::<crate::links::LinkInputsQuery>(archive, router);
+    register_query::<crate::links::LinksVersionQuery>(archive, router);
     register_query::<HourQuery>(archive, router);
     register_query::<VersionListQuery>(archive, router);
     register_query::<crate::FeedQuery>(archive, router);

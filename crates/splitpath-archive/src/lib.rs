@@ -47,7 +47,7 @@ pub use history::{DiffQuery, FeedQuery, Verification, VerifyArchive, VersionList
 pub use hour_changes::HourChange;
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use interface_counters::{CounterDocument, merge_counters, select_counters};
-pub use links::{fetch_exporters, fetch_link_inputs, fetch_links};
+pub use links::{fetch_exporters, fetch_link_inputs, fetch_links, fetch_links_version};
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
 pub use query::{ArchiveQuery, StalledReadError};

@@ -28,6 +28,27 @@ pub async fn fetch_links(client: &ControlClient) -> Result<Arc<LinkSettings>> {
     }
 }
 
+/// Has a version of the link settings. Requires cluster version 6.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LinksVersionQuery(u32);
+
+crate::define_query!(
+    LinksVersionQuery => Option<Arc<LinkSettings>>, read_links_version,
+    method = 1051, timeout_seconds = 30, access = Read, size = Small
+);
+
+async fn read_links_version(
+    archive: &Archive,
+    LinksVersionQuery(version): LinksVersionQuery,
+) -> Result<Option<Arc<LinkSettings>>> {
+    Ok(archive.find_links(&*archive.synchronize_catalog().await?, version))
+}
+
+/// Returns `None` if the link settings have no such version.
+pub async fn fetch_links_version(client: &ControlClient, version: u32) -> Result<Option<Arc<LinkSettings>>> {
+    fetch_result(client, LinksVersionQuery(version)).await
+}
+
 /// Has the name of a link. Requires cluster version 5.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportersQuery(String);

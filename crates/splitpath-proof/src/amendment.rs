@@ -1,13 +1,12 @@
 //! Changes single keys of the profile that describes a stream, and keeps all other declarations.
 
-use crate::profile_keys::Setting;
+use crate::profile_edit::edit_timeline;
+use crate::profile_keys::{Setting, list_values};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{
-    ALL_TIME_MS, EffectiveDates, ExportStream, ExporterProfile, ExporterProfiles, SequenceSet, Timeline, select_profile,
-};
+use splitpath_record::{EffectiveDates, ExportStream, ExporterProfile, ExporterProfiles, Timeline, select_profile};
 use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -63,81 +62,106 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    /// Returns the export times that it has changed. Without a start date, the first value of a key covers the past.
-    pub fn apply_to_timeline(
-        &self,
-        timeline: &mut Timeline<ExporterProfiles>,
-        dates: EffectiveDates,
-    ) -> Result<Range<u64>> {
-        let time_ms = dates.resolve_period(self.has_earlier_value(timeline))?;
-        let mut periods = Vec::from_iter(
-            (timeline.iter_periods(time_ms.clone())).map(|(period_ms, profiles)| (period_ms, profiles.clone())),
-        );
-        let declared_ms = SequenceSet::from_iter(periods.iter().map(|(period_ms, _)| period_ms.clone()));
-        let undeclared_ms = SequenceSet::from(time_ms.clone()).difference(&declared_ms);
-        periods.extend((undeclared_ms.ranges().iter()).map(|period_ms| (period_ms.clone(), ExporterProfiles::new())));
-        for (period_ms, mut profiles) in periods {
-            self.apply_to_profiles(&mut profiles)?;
-            timeline.set_value(period_ms, profiles);
+    /// Without a start date, the first value of a key covers the past.
+    pub fn apply_to_timeline(&self, timeline: &mut Timeline<ExporterProfiles>, dates: EffectiveDates) -> Result<()> {
+        let (mut first, mut later) = (self.clone(), self.clone());
+        (later.settings, first.settings) = self.settings.iter().cloned().partition(|setting| {
+            let amendment = Self {
+                streams: self.streams,
+                settings: vec![setting.clone()],
+            };
+            dates.from_ms.is_some() || amendment.replaces_value(timeline, 0..dates.now_ms + 1)
+        });
+        let later_ms = dates.resolve_period(!later.settings.is_empty())?;
+        if !first.settings.is_empty() {
+            edit_timeline(timeline, 0..later_ms.start, dates, |profiles| {
+                first.apply_to_profiles(profiles)
+            })?;
         }
-        Ok(time_ms)
+        edit_timeline(timeline, later_ms, dates, |profiles| self.apply_to_profiles(profiles))
     }
 
-    /// Whether it replaces a value at any time.
-    pub(crate) fn has_earlier_value(&self, timeline: &Timeline<ExporterProfiles>) -> bool {
-        (timeline.iter_periods(ALL_TIME_MS))
-            .filter_map(|(_, profiles)| select_profile(profiles, self.streams.address, self.streams.domain))
-            .any(|(_, profile)| self.replaces_value(profile))
+    /// Whether it gives a declared key of its streams another value within `time_ms`.
+    pub(crate) fn replaces_value(&self, timeline: &Timeline<ExporterProfiles>, time_ms: Range<u64>) -> bool {
+        timeline.iter_periods(time_ms).any(|(_, profiles)| {
+            let mut profiles = profiles.clone();
+            self.add_copies(&mut profiles);
+            profiles
+                .into_values()
+                .filter(|profile| self.is_selected(profile))
+                .any(|mut profile| {
+                    let old_values = list_values(&profile);
+                    let is_valid = (self.settings.iter()).all(|setting| setting.apply_to(&mut profile).is_ok());
+                    let new_values = list_values(&profile);
+                    is_valid && old_values.iter().any(|(key, value)| new_values.get(key) != Some(value))
+                })
+        })
     }
 
-    /// Whether a setting gives a key of `profile` another value.
-    fn replaces_value(&self, profile: &ExporterProfile) -> bool {
-        // The keys of `meter` are compared one by one, and the others are unique.
-        let list_values = |profile: &ExporterProfile| {
-            let meters = Default::default();
-            crate::profile_keys::list_settings(&ExporterProfile {
-                meters,
-                ..profile.clone()
-            })
-        };
-        let mut changed = profile.clone();
-        let is_valid = self
-            .settings
-            .iter()
-            .all(|setting| setting.apply_to(&mut changed).is_ok());
-        let mut meters = profile.meters.as_flattened().iter().zip(changed.meters.as_flattened());
-        let new_values = list_values(&changed);
-        is_valid
-            && (meters.any(|(old, new)| old.is_some() && old != new)
-                || list_values(profile).iter().any(|old| !new_values.contains(old)))
-    }
-
-    /// A profile that also describes other exporters stays as it is, and `streams` get a changed copy.
-    pub(crate) fn apply_to_profiles(&self, profiles: &mut ExporterProfiles) -> Result<()> {
+    /// Whether `profile` describes only streams of the pattern.
+    fn is_selected(&self, profile: &ExporterProfile) -> bool {
         let StreamPattern { address, domain } = self.streams;
-        let is_selected = |profile: &ExporterProfile| {
-            address.is_none_or(|address| profile.addresses.contains(&address))
-                && domain.is_none_or(|domain| profile.domains.contains(&domain))
-        };
+        address.is_none_or(|address| profile.addresses.iter().eq([&address]))
+            && domain.is_none_or(|domain| profile.domains.iter().eq([&domain]))
+    }
+
+    /// Returns `profile` for only the streams of the pattern.
+    fn narrow_profile(&self, profile: &ExporterProfile) -> ExporterProfile {
+        let StreamPattern { address, domain } = self.streams;
+        ExporterProfile {
+            addresses: address.map_or_else(|| profile.addresses.clone(), |address| [address].into()),
+            domains: domain.map_or_else(|| profile.domains.clone(), |domain| [domain].into()),
+            ..profile.clone()
+        }
+    }
+
+    /// Adds a narrower copy of each profile that applies both to streams of the pattern and to others.
+    fn add_copies(&self, profiles: &mut ExporterProfiles) {
+        /// A set without items describes any value, for which `unlisted` stands.
+        fn list_items<T: Copy>(items: impl IntoIterator<Item = T>, unlisted: T) -> Vec<T> {
+            Some(Vec::from_iter(items))
+                .filter(|items| !items.is_empty())
+                .unwrap_or(vec![unlisted])
+        }
+        let mut copies = Vec::new();
+        for (name, profile) in profiles.iter().filter(|(_, profile)| !self.is_selected(profile)) {
+            let copy = self.narrow_profile(profile);
+            let domains = list_items(copy.domains.clone(), u32::MAX);
+            let is_applied = list_items(copy.addresses.clone(), Ipv4Addr::UNSPECIFIED.into())
+                .into_iter()
+                .any(|address| {
+                    let mut selected =
+                        (domains.iter()).filter_map(|&domain| select_profile(profiles, Some(address), Some(domain)));
+                    selected.any(|(selected_name, _)| selected_name == name)
+                });
+            copies.extend(is_applied.then_some(copy));
+        }
         // Input that names no exporter needs a profile that is not ambiguous for it.
         let is_ambiguous = self.streams == StreamPattern::default() && select_profile(profiles, None, None).is_none();
-        if is_ambiguous || !profiles.values().any(is_selected) {
-            let mut profile =
-                select_profile(profiles, address, domain).map_or_else(Default::default, |found| found.1.clone());
-            if let Some(address) = address {
-                profile.addresses = [address].into();
-            }
-            if let Some(domain) = domain {
-                profile.domains = [domain].into();
-            }
-            let name = Some(self.streams.to_string()).filter(|name| !name.is_empty());
-            let mut name = name.unwrap_or_else(|| "any".to_owned());
-            while profiles.contains_key(&name) {
-                name.push('_');
-            }
-            profiles.insert(name, profile);
+        if is_ambiguous || copies.is_empty() && !profiles.values().any(|profile| self.is_selected(profile)) {
+            copies.push(self.narrow_profile(&ExporterProfile::default()));
         }
-        let mut selected = profiles.values_mut().filter(|profile| is_selected(profile));
+        for copy in copies {
+            if (profiles.values()).all(|other| (&other.addresses, &other.domains) != (&copy.addresses, &copy.domains)) {
+                let pattern = StreamPattern {
+                    address: copy.addresses.first().copied().filter(|_| copy.addresses.len() == 1),
+                    ..self.streams
+                };
+                let mut name = Some(pattern.to_string())
+                    .filter(|name| !name.is_empty())
+                    .unwrap_or("any".to_owned());
+                while profiles.contains_key(&name) {
+                    name.push('_');
+                }
+                profiles.insert(name, copy);
+            }
+        }
+    }
+
+    /// A profile that also describes other streams stays as it is, and `streams` get a changed copy.
+    pub(crate) fn apply_to_profiles(&self, profiles: &mut ExporterProfiles) -> Result<()> {
+        self.add_copies(profiles);
+        let mut selected = profiles.values_mut().filter(|profile| self.is_selected(profile));
         selected.try_for_each(|profile| self.settings.iter().try_for_each(|setting| setting.apply_to(profile)))
     }
 }
@@ -146,11 +170,12 @@ impl Amendment {
 mod tests {
     use super::*;
     use crate::parse_profiles;
+    use splitpath_record::ALL_TIME_MS;
     use splitpath_record::time::{HOUR_MS, MIN_TIME_MS};
 
     const NOW_MS: u64 = MIN_TIME_MS + 100 * HOUR_MS;
 
-    fn amend_timeline(timeline: &mut Timeline<ExporterProfiles>, streams: &str, setting: &str) -> Range<u64> {
+    fn amend_timeline(timeline: &mut Timeline<ExporterProfiles>, streams: &str, setting: &str) {
         let amendment = Amendment {
             streams: streams.parse().unwrap(),
             settings: vec![setting.parse().unwrap()],
@@ -169,24 +194,56 @@ mod tests {
             NOW_MS..u64::MAX,
             parse_profiles("[exporter.all]\ncounters = 'totals'").unwrap(),
         );
-        assert_eq!(
-            amend_timeline(&mut timeline, "192.0.2.1", "meter_in=egress"),
-            ALL_TIME_MS
-        );
-        assert_eq!(
-            amend_timeline(&mut timeline, "192.0.2.1", "meter_out=both"),
-            ALL_TIME_MS
-        );
-        assert_eq!(
-            amend_timeline(&mut timeline, "192.0.2.1", "meter=ingress"),
-            NOW_MS..u64::MAX
-        );
+        for setting in ["meter_in=egress", "meter_out=both", "meter=ingress"] {
+            amend_timeline(&mut timeline, "192.0.2.1", setting);
+        }
         let exporter = "[exporter.'192.0.2.1']\naddresses = ['192.0.2.1']\n";
         let expected = [
             format!("{exporter}meter_in = 'egress'\nmeter_out = 'both'"),
             format!("{exporter}meter = 'ingress'\ncounters = 'totals'\n[exporter.all]\ncounters = 'totals'"),
         ];
-        let actual = Vec::from_iter(timeline.iter_periods(ALL_TIME_MS).map(|(_, profiles)| profiles.clone()));
-        assert_eq!(actual, expected.map(|text| parse_profiles(&text).unwrap()));
+        let periods_ms = [0..NOW_MS, NOW_MS..u64::MAX].into_iter();
+        let expected = Vec::from_iter(periods_ms.zip(expected.map(|text| parse_profiles(&text).unwrap())));
+        assert_eq!(timeline.list_all_periods(ALL_TIME_MS), expected);
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(55),
+            ..<_>::default()
+        })]
+
+        /// The octet and the domain 0 stand for any.
+        #[test]
+        fn value_changes_exactly_the_described_streams_of_its_pattern(
+            file_index in 0..4usize,
+            patterns in proptest::collection::vec((0..3u8, 0..3u32), 1..6),
+        ) {
+            let files = [
+                "[exporter.a]",
+                "[exporter.a]\ndomains = [1, 2]",
+                "[exporter.a]\naddresses = ['192.0.2.1', '192.0.2.2']",
+                "[exporter.a]\naddresses = ['192.0.2.1', '192.0.2.2']\ndomains = [1, 2]",
+            ];
+            let mut profiles = parse_profiles(files[file_index]).unwrap();
+            let mut expected = [[None; 2]; 2];
+            for (interval, (octet, domain)) in (1u32..).zip(patterns) {
+                let streams = StreamPattern {
+                    address: (octet > 0).then(|| [192, 0, 2, octet].into()),
+                    domain: (domain > 0).then_some(domain),
+                };
+                let settings = vec![Setting::new("sampling_interval", interval)];
+                Amendment { streams, settings }.apply_to_profiles(&mut profiles).unwrap();
+                crate::profile_file::check_profiles(&profiles).unwrap();
+                for (stream_octet, stream_domain) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+                    let value = &mut expected[usize::from(stream_octet) - 1][stream_domain as usize - 1];
+                    if [0, stream_octet].contains(&octet) && [0, stream_domain].contains(&domain) {
+                        *value = Some(interval);
+                    }
+                    let selected = select_profile(&profiles, Some([192, 0, 2, stream_octet].into()), Some(stream_domain));
+                    assert_eq!(selected.unwrap().1.sampling_interval, *value, "{profiles:?}");
+                }
+            }
+        }
     }
 }

@@ -135,7 +135,7 @@ impl<'a> Evaluation<'a> {
     /// Returns the longest time from the start of a record of the run `index` to its export.
     fn get_max_age_ms(&self, index: usize) -> u64 {
         let declared_ms = self.matching.profiles[index].and_then(|profile| profile.get_max_age_ms());
-        (declared_ms.or_else(|| self.find_observed_age_ms(self.matching.runs[index].stream)))
+        (declared_ms.max(self.find_observed_age_ms(self.matching.runs[index].stream)))
             .filter(|_| !self.conditions.disabled_rules.contains(&Rule::MaxAge))
             .unwrap_or(0)
     }
@@ -311,7 +311,8 @@ impl<'a> Evaluation<'a> {
         let exporters = self.conditions.exporters;
         let mut declared_ms = BTreeMap::<_, SequenceSet>::new();
         for (period_ms, profiles) in exporters.profiles.iter_periods(ALL_TIME_MS) {
-            for profile in profiles.values() {
+            let is_enclosed = |inner: &&_| profiles.values().any(|outer| outer.encloses_profile(inner));
+            for profile in profiles.values().filter(|profile| !is_enclosed(profile)) {
                 for &domain in &profile.domains {
                     let key = (&profile.addresses, domain);
                     declared_ms.entry(key).or_default().insert_range(period_ms.clone());

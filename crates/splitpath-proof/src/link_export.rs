@@ -23,6 +23,7 @@ pub fn format_link_file(settings: &LinkSettings, time_ms: u64) -> String {
         let mut described = links.iter().filter(is_described).peekable();
         if described.peek().is_some()
             && described.all(|link| find_profiles(link).and_then(|profiles| profiles.get(name)) == Some(profile))
+            && !shared.contains_key(name)
             && check_profile(name, profile, &shared).is_ok()
         {
             shared.entry(name.clone()).or_insert_with(|| profile.clone());

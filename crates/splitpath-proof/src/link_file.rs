@@ -1,6 +1,7 @@
 //! The TOML file of `splitpath links apply`: interfaces, exporter profiles, capacities and groups.
 
-use crate::profile_file::{Table, check_profile, describe_line, parse_profile_tables, parse_toml};
+use crate::profile_file::{Table, describe_line, parse_profile_tables, parse_toml};
+use crate::{FileMode, ValueChange, apply_profile_file, list_value_changes};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use splitpath_record::time::format_time;
@@ -47,6 +48,7 @@ struct GroupTable {
 }
 
 /// What a file is checked against, beside the link settings.
+#[derive(Clone)]
 pub struct LinkFileContext {
     pub dates: EffectiveDates,
     /// Each registered link, with the name of the live tap process that may be feeding it.
@@ -61,8 +63,7 @@ pub struct LinkFileContext {
 pub struct LinkFileEffect {
     /// The links that must be registered.
     pub new_links: Vec<String>,
-    /// Each changed value, such as `the capacity of link "a"`, with the times at which it applies.
-    pub changes: Vec<(String, Range<u64>)>,
+    pub changes: Vec<ValueChange>,
 }
 
 struct FileApplication<'a> {
@@ -88,6 +89,7 @@ pub fn apply_link_file(text: &str, settings: &mut LinkSettings, context: &LinkFi
     let mut unused_offsets =
         BTreeMap::from_iter(exporter.keys().map(|name| (name.get_ref().clone(), name.span().start)));
     let shared = parse_profile_tables(text, exporter)?;
+    let previous = settings.clone();
     let mut application = FileApplication {
         text,
         settings,
@@ -112,7 +114,10 @@ pub fn apply_link_file(text: &str, settings: &mut LinkSettings, context: &LinkFi
     for (name, table) in group {
         application.apply_group(&name, table)?;
     }
-    Ok(application.effect)
+    Ok(LinkFileEffect {
+        changes: list_value_changes(&previous, application.settings),
+        ..application.effect
+    })
 }
 
 /// The interfaces of a link, each with its offset in the file.
@@ -127,19 +132,18 @@ impl FileApplication<'_> {
         self.context.registered_links.contains_key(name) || self.effect.new_links.contains(name)
     }
 
-    /// Notes `subject` if `apply_change` changes the value that `get_value` returns.
-    fn track_change<T: PartialEq>(
+    /// Applies `change`, which sets a value in `timeline`, up to the next scheduled one.
+    fn apply_dated_change<T: Clone + Default + PartialEq>(
         &mut self,
-        subject: String,
-        get_value: impl Fn(&LinkSettings) -> T,
-        apply_change: impl FnOnce(&mut LinkSettings, EffectiveDates) -> Result<Range<u64>>,
+        change: &LinkChange,
+        timeline: Option<Timeline<T>>,
     ) -> Result<()> {
-        let previous = get_value(self.settings);
-        let time_ms = apply_change(self.settings, self.context.dates)?;
-        if get_value(self.settings) != previous {
-            self.effect.changes.push((subject, time_ms));
+        let mut dates = self.context.dates;
+        if let Some(timeline) = timeline {
+            let time_ms = dates.end_at_scheduled_change(dates.resolve_period(true)?, &timeline);
+            dates.to_ms = Some(time_ms.end).filter(|&end_ms| end_ms < u64::MAX);
         }
-        Ok(())
+        self.settings.apply_change(change, dates).map(drop)
     }
 
     /// Returns the names of the `shared` profiles that concern the link, and its interfaces if `table` lists them.
@@ -150,7 +154,6 @@ impl FileApplication<'_> {
         shared: &ExporterProfiles,
     ) -> Result<(BTreeSet<String>, Option<InterfaceOffsets>)> {
         let (name, line) = (spanned_name.get_ref(), self.describe_line(spanned_name));
-        let has_profile_table = table.exporter.is_some();
         let mut profiles = parse_profile_tables(self.text, table.exporter.unwrap_or_default())?;
         let (mut used_names, mut offsets) = (BTreeSet::new(), None);
         if let Some(tables) = table.interfaces {
@@ -170,10 +173,7 @@ impl FileApplication<'_> {
                 .filter(|(_, profile)| describes_interfaces(profile, &interfaces))
             {
                 used_names.insert(exporter.clone());
-                if !profiles.contains_key(exporter) {
-                    check_profile(exporter, profile, &profiles).with_context(|| line.clone())?;
-                    profiles.insert(exporter.clone(), profile.clone());
-                }
+                profiles.entry(exporter.clone()).or_insert_with(|| profile.clone());
             }
             self.set_input(name, LinkInput { tap, interfaces })
                 .with_context(|| line.clone())?;
@@ -188,12 +188,10 @@ impl FileApplication<'_> {
                 "{line}: link {name:?} is not registered, and has no interfaces"
             );
         }
-        if has_profile_table || !profiles.is_empty() {
-            self.track_change(
-                format!("the exporter profiles of link {name:?}"),
-                |settings| settings.exporters.get(name).cloned(),
-                |settings, dates| settings.set_profiles(name, profiles, dates),
-            )?;
+        if !profiles.is_empty() {
+            let merge_profiles =
+                |timeline: &mut _| apply_profile_file(timeline, &profiles, FileMode::Merge, self.context.dates);
+            (self.settings.edit_profiles(name, merge_profiles)).with_context(|| format!("{line}: link {name:?}"))?;
         }
         if let Some(capacity) = table.capacity {
             let text = (capacity.get_ref().as_str()).map_or_else(|| capacity.get_ref().to_string(), str::to_owned);
@@ -203,11 +201,7 @@ impl FileApplication<'_> {
                 bits_per_second: (self.context.parse_rate)(&text)
                     .map_err(|error| anyhow!("{line}: invalid capacity: {error}"))?,
             };
-            self.track_change(
-                format!("the capacity of link {name:?}"),
-                |settings| settings.capacities.get(name).cloned(),
-                |settings, dates| Ok(settings.apply_change(&change, dates)?.remove(0).1),
-            )?;
+            self.apply_dated_change(&change, self.settings.capacities.get(name).cloned())?;
         }
         Ok((used_names, offsets))
     }
@@ -306,7 +300,7 @@ impl FileApplication<'_> {
             );
         }
         let mut timeline: Timeline<_> = self.settings.inputs.get(link).cloned().unwrap_or_default();
-        timeline.set_value(time_ms.clone(), input);
+        timeline.set_value(dates.end_at_scheduled_change(time_ms, &timeline), input);
         if self.settings.inputs.get(link) != Some(&timeline) {
             let from_ms = dates.resolve_period(true)?.start;
             ensure!(
@@ -316,7 +310,6 @@ impl FileApplication<'_> {
                 format_time(from_ms)
             );
             self.settings.inputs.insert(link.clone(), timeline);
-            (self.effect.changes).push((format!("the interfaces of link {link:?}"), time_ms));
         }
         Ok(())
     }
@@ -338,7 +331,8 @@ impl FileApplication<'_> {
         {
             bail!("{line}: the tap {tap:?} is itself a link of the tap {other:?}");
         }
-        let time_ms = self.get_mapping_period();
+        let own_timeline = &self.settings.inputs[name.get_ref()];
+        let time_ms = (self.context.dates).end_at_scheduled_change(self.get_mapping_period(), own_timeline);
         for (link, timeline) in self.settings.inputs.iter().filter(|(link, _)| *link != name.get_ref()) {
             let inputs = timeline
                 .iter_periods(time_ms.clone())
@@ -372,11 +366,7 @@ impl FileApplication<'_> {
                 links: links.into_iter().map(Spanned::into_inner).collect(),
             },
         };
-        self.track_change(
-            format!("the members of group {name:?}"),
-            |settings| settings.groups.get(name).cloned(),
-            |settings, dates| Ok(settings.apply_change(&change, dates)?.remove(0).1),
-        )
+        self.apply_dated_change(&change, self.settings.groups.get(name).cloned())
     }
 }
 
@@ -412,7 +402,7 @@ mod tests {
     fn exported_file_gives_the_same_settings_and_changes_nothing() {
         let mut settings = LinkSettings::default();
         let effect = apply_text(FILE, &mut settings, None).unwrap();
-        assert_eq!((effect.new_links, effect.changes.len()), (vec!["b c".to_owned()], 7));
+        assert_eq!((effect.new_links, effect.changes.len()), (vec!["b c".to_owned()], 11));
         let interfaces = &settings.inputs["a"].get_value(NOW_MS).unwrap().interfaces;
         let create_key = |octet| (Some([192, 0, 2, octet].into()), 11, None);
         assert_eq!(
@@ -433,10 +423,35 @@ mod tests {
         assert!(format!("{error:#}").starts_with("line 4: the interfaces of link \"a\" cannot change"));
         apply_text(FILE, &mut settings, None).unwrap();
         let effect = apply_text(&FILE.replace("= 100", "= 400"), &mut settings, past_ms).unwrap();
-        assert_eq!(
-            effect.changes,
-            [("the capacity of link \"a\"".into(), past_ms.unwrap()..u64::MAX)]
-        );
+        let expected = ValueChange {
+            subject: "the capacity of link \"a\"".into(),
+            time_ms: past_ms.unwrap()..u64::MAX,
+            old_value: "100 bit/s".into(),
+            new_value: "400 bit/s".into(),
+        };
+        assert_eq!(effect.changes, [expected]);
+    }
+
+    #[test]
+    fn file_keeps_scheduled_values() {
+        let (mut settings, later_ms) = (LinkSettings::default(), MIN_TIME_MS + 2000 * HOUR_MS);
+        apply_text(FILE, &mut settings, None).unwrap();
+        let replacements = [
+            ("= 100", "= 400"),
+            ("index = 12", "index = 13"),
+            ("'a', 'b c'", "'a'"),
+            ("60s", "30s"),
+        ];
+        let later_text = (replacements.iter()).fold(FILE.to_owned(), |text, (old, new)| text.replace(old, new));
+        apply_text(&later_text, &mut settings, Some(later_ms)).unwrap();
+        assert_eq!(apply_text(FILE, &mut settings, None).unwrap().changes, []);
+        let scheduled = format_link_file(&settings, later_ms);
+        let changed_text = FILE
+            .replace("= 100", "= 200")
+            .replace("index = 12", "index = 14")
+            .replace("60s", "45s");
+        assert_eq!(apply_text(&changed_text, &mut settings, None).unwrap().changes.len(), 3);
+        assert_eq!(format_link_file(&settings, later_ms), scheduled);
     }
 
     #[test]

@@ -48,7 +48,13 @@ impl<'a> Matching<'a> {
             })
         }));
         let declared = runs.iter().zip(&selected).map(|(run, selected)| {
-            let (name, profile) = (*selected)?;
+            let (mut name, mut profile) = (*selected)?;
+            // An enclosed profile only overrides keys, and its streams belong to the exporter of the outermost one.
+            for outer in exporters.profiles.get_value(run.last_ms).into_iter().flatten() {
+                if outer.1.encloses_profile(profile) {
+                    (name, profile) = outer;
+                }
+            }
             (profile.domains.contains(&run.stream.domain)).then_some((name.as_str(), run.stream.domain))
         });
         let mut matching = Self {

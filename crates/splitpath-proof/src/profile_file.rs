@@ -41,35 +41,57 @@ pub fn parse_profiles(text: &str) -> Result<ExporterProfiles> {
 
 /// `tables` are a part of `text`.
 pub(crate) fn parse_profile_tables(text: &str, tables: Table<Table<Value>>) -> Result<ExporterProfiles> {
-    let mut profiles = ExporterProfiles::new();
+    let (mut profiles, mut offsets) = (ExporterProfiles::new(), Vec::new());
     for (name, values) in tables {
         let mut profile = ExporterProfile::default();
         for (key, value) in values {
             (Setting::new(key.get_ref(), value).apply_to(&mut profile))
                 .with_context(|| describe_line(text, key.span().start))?;
         }
-        check_profile(name.get_ref(), &profile, &profiles).with_context(|| describe_line(text, name.span().start))?;
+        offsets.push(name.span().start);
         profiles.insert(name.into_inner(), profile);
+    }
+    for ((name, profile), offset) in profiles.iter().zip(offsets).rev() {
+        check_profile(name, profile, &profiles).with_context(|| describe_line(text, offset))?;
     }
     Ok(profiles)
 }
 
-/// Fails if `name` is invalid, or if `profile` and one of `others` are equally specific for some stream.
-pub(crate) fn check_profile(name: &str, profile: &ExporterProfile, others: &ExporterProfiles) -> Result<()> {
-    fn is_ambiguous<T: Ord>(first: &BTreeSet<T>, second: &BTreeSet<T>) -> bool {
-        first.is_empty() && second.is_empty() || !first.is_disjoint(second)
+/// Fails if `name` is invalid, or if `profile` and another of `profiles` are the most specific ones for some stream.
+pub(crate) fn check_profile(name: &str, profile: &ExporterProfile, profiles: &ExporterProfiles) -> Result<()> {
+    /// Returns the common items, unless only one set is empty or they have none.
+    fn intersect_sets<T: Ord + Copy>(first: &BTreeSet<T>, second: &BTreeSet<T>) -> Option<BTreeSet<T>> {
+        Some(first & second).filter(|common| !common.is_empty() || first.is_empty() && second.is_empty())
     }
     ensure!(
         (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
         "the exporter name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no control character"
     );
-    for (other_name, other) in others {
+    for (other_name, other) in profiles.iter().filter(|(other_name, _)| *other_name != name) {
+        let Some((addresses, domains)) =
+            intersect_sets(&profile.addresses, &other.addresses).zip(intersect_sets(&profile.domains, &other.domains))
+        else {
+            continue;
+        };
+        let is_intersection = |inner: &ExporterProfile| inner.addresses == addresses && inner.domains == domains;
         ensure!(
-            !(is_ambiguous(&profile.addresses, &other.addresses) && is_ambiguous(&profile.domains, &other.domains)),
+            match [profile, other].map(is_intersection) {
+                [false, false] => profiles.values().any(is_intersection),
+                [is_inner, is_other_inner] => is_inner != is_other_inner,
+            },
             "the exporters {other_name:?} and {name:?} describe the same stream; give them different addresses or domains"
         );
     }
     Ok(())
+}
+
+pub(crate) fn check_profiles(profiles: &ExporterProfiles) -> Result<()> {
+    (profiles.iter()).try_for_each(|(name, profile)| check_profile(name, profile, profiles))
+}
+
+/// Whether one of `profiles` encloses another. 0.5.0 applies neither of them to their common streams.
+pub fn has_enclosed_profile(profiles: &ExporterProfiles) -> bool {
+    (profiles.values()).any(|outer| profiles.values().any(|inner| outer.encloses_profile(inner)))
 }
 
 /// Returns the table `[{path_prefix}exporter.NAME]`.

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use splitpath_record::time::parse_duration_ms;
 use splitpath_record::{ExporterProfile, MAX_RECORD_DURATION_MS};
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::net::IpAddr;
 use std::str::FromStr;
@@ -118,6 +119,33 @@ pub(crate) fn list_settings(profile: &ExporterProfile) -> Vec<Setting> {
     (values.into_iter())
         .filter_map(|(key, value)| Some(Setting::new(key, value?)))
         .collect()
+}
+
+/// The declared keys of a profile, with one for each of its meters.
+pub(crate) type ProfileValues = BTreeMap<String, Value>;
+
+/// Whether `key` says which streams a profile describes.
+pub(crate) fn is_selector_key(key: &str) -> bool {
+    matches!(key, "addresses" | "domains")
+}
+
+pub(crate) fn list_values(profile: &ExporterProfile) -> ProfileValues {
+    let mut values = ProfileValues::from_iter(
+        list_settings(profile)
+            .into_iter()
+            .map(|Setting { key, value }| (key, value)),
+    );
+    if let Some(value) = values.remove("meter") {
+        values.extend((METER_KEYS.as_flattened().iter()).map(|&key| (key.to_owned(), value.clone())));
+    }
+    values
+}
+
+/// Inverse of [`list_values`].
+pub(crate) fn build_profile(values: ProfileValues) -> Result<ExporterProfile> {
+    let mut profile = ExporterProfile::default();
+    (values.into_iter()).try_for_each(|(key, value)| Setting { key, value }.apply_to(&mut profile))?;
+    Ok(profile)
 }
 
 pub(crate) fn format_duration(duration_ms: u64) -> Value {

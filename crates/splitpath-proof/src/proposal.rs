@@ -1,12 +1,13 @@
 //! Derives declarations from what a link has saved, for an operator to check.
 
-use crate::remedy::find_settings;
+use crate::remedy::{find_settings, is_minimum};
 use crate::run::{Ending, MAX_REORDER_MS, Run};
 use crate::{Amendment, Cause, Finding, LinkProof, StreamPattern};
 use anyhow::{Result, ensure};
 use splitpath_record::time::format_time;
 use splitpath_record::{
-    Assumption, ExportStream, ExporterProfile, ExporterProfiles, LinkExporters, Retirement, select_profile,
+    ALL_TIME_MS, Assumption, ExportStream, ExporterProfile, ExporterProfiles, LinkExporters, Retirement, Timeline,
+    select_profile,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -33,9 +34,11 @@ impl LinkProof {
     /// Adds to the `declared` profiles. A stream that `findings` show as silent, or that has ended, gets no domain.
     pub fn propose_profiles(&self, declared: ExporterProfiles, findings: &[Finding]) -> Result<Proposal> {
         let mut proposal = Proposal {
-            profiles: declared,
+            profiles: declared.clone(),
             comments: BTreeMap::new(),
         };
+        let declared = Timeline::new_constant(declared);
+        let link_last_ms = self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0);
         let streams = self
             .runs
             .iter()
@@ -67,7 +70,13 @@ impl LinkProof {
                 .filter(|(_, assumption)| *assumption != Assumption::Cold)
             {
                 accepted.push(assumption);
-                if find_settings(&accepted).is_none() {
+                // A declared value stays, and a rate of the past would override the one that is announced now.
+                let is_declared_otherwise = find_settings(&[assumption]).is_some_and(|settings| {
+                    let streams = StreamPattern { address, domain: None };
+                    !is_minimum(assumption) && Amendment { streams, settings }.replaces_value(&declared, ALL_TIME_MS)
+                });
+                let has_ended = matches!(assumption, Assumption::SamplingInterval(_)) && end_ms <= link_last_ms;
+                if is_declared_otherwise || has_ended || find_settings(&accepted).is_none() {
                     accepted.pop();
                     let settings = find_settings(&[assumption]).unwrap_or_default();
                     let time = format_time(end_ms);
@@ -82,7 +91,10 @@ impl LinkProof {
                 streams: StreamPattern { address, domain: None },
                 settings: find_settings(&accepted).unwrap_or_default(),
             };
-            amendment.apply_to_profiles(&mut proposal.profiles)?;
+            // A profile of several addresses gets no copy that would equal it.
+            if !amendment.settings.is_empty() || select_profile(&proposal.profiles, address, None).is_none() {
+                amendment.apply_to_profiles(&mut proposal.profiles)?;
+            }
             let runs = Vec::from_iter(self.runs.iter().filter(|run| is_selected(run.stream.exporter)));
             if let Some((name, _)) = select_profile(&proposal.profiles, address, None) {
                 let name = name.clone();

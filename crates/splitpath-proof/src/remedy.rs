@@ -2,11 +2,12 @@
 
 use crate::doubts::get_domain;
 use crate::profile_keys::{METER_KEYS, format_duration};
+use crate::run::{Ending, Run};
 use crate::{Amendment, Cause, Finding, LinkProof, Setting, StreamPattern};
 use serde::{Deserialize, Serialize};
 use splitpath_record::BOUNDARY_TOLERANCE_MS;
-use splitpath_record::time::{MAX_TIME_MS, MIN_TIME_MS, format_time};
-use splitpath_record::{Assumption, LinkExporters, Meter, Numbering};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
+use splitpath_record::{ALL_TIME_MS, Assumption, CounterKind, ExportStream, LinkExporters, Meter, Numbering};
 use std::ops::Range;
 
 /// One cause of partial intervals, as `status` shows it.
@@ -103,6 +104,14 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
     (name, text.to_owned())
 }
 
+/// Whether every greater value confirms `assumption` too.
+pub(crate) fn is_minimum(assumption: Assumption) -> bool {
+    matches!(
+        assumption,
+        Assumption::MinActiveTimeout { .. } | Assumption::MinExportDelay { .. }
+    )
+}
+
 /// Returns settings that confirm all `assumptions`, or `None` if two of them contradict each other.
 pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> {
     let choose_meter = |compatible: u8| {
@@ -173,11 +182,22 @@ fn format_seconds(seconds: u32) -> toml::Value {
     format_duration(u64::from(seconds.max(1)) * 1000)
 }
 
+/// A command that confirms an assumption.
+enum Confirmation {
+    /// It also applies to later input.
+    Lasting(String),
+    /// It applies only to the time of the assumption.
+    Limited(String),
+    /// None is safe until the current interval has ended.
+    Premature,
+}
+
 /// Writes the commands for the findings of one link.
 struct CommandWriter<'a> {
     link: String,
     exporters: &'a LinkExporters,
     findings: &'a [Finding],
+    runs: &'a [Run],
     /// The export time of the link's last message or row.
     last_ms: u64,
 }
@@ -208,54 +228,115 @@ impl CommandWriter<'_> {
         )
     }
 
-    /// A declared rate overrides the announced ones, so it is limited to the time of its doubt.
-    fn has_ended(&self, finding: &Finding) -> bool {
-        matches!(finding.cause, Cause::Assumption(Assumption::SamplingInterval(_)))
-            && finding.export_time_ms.end + BOUNDARY_TOLERANCE_MS < self.last_ms
+    /// Returns a pattern that selects `stream`. With `is_exact`, it selects no other stream of the link.
+    fn find_pattern(&self, stream: ExportStream, is_exact: bool) -> StreamPattern {
+        let pattern = StreamPattern {
+            address: stream.exporter,
+            domain: None,
+        };
+        let streams = (self
+            .runs
+            .iter()
+            .filter(|run| run.record_time_ms.is_some())
+            .map(|run| run.stream))
+        .chain(self.findings.iter().map(|finding| finding.stream));
+        let has_other_domain = (streams.filter(|other| other.version != 0))
+            .any(|other| pattern.matches_stream(other) && other.domain != stream.domain);
+        // The profiles of an address can all be those of other domains.
+        let is_unlisted = self.exporters.profiles.iter_periods(ALL_TIME_MS).any(|(_, profiles)| {
+            let has_profile = |domain| {
+                profiles
+                    .values()
+                    .any(|profile| profile.may_describe(stream.exporter, domain))
+            };
+            has_profile(None) && !has_profile(get_domain(stream))
+        });
+        StreamPattern {
+            domain: get_domain(stream).filter(|_| is_exact && has_other_domain || is_unlisted),
+            ..pattern
+        }
     }
 
-    /// Returns one command for all assumptions about the exporter of `finding`, or else one for `finding` alone.
-    fn format_confirmation(&self, finding: &Finding) -> Option<String> {
-        let get_assumption = |finding: &Finding| match finding.cause {
-            Cause::Assumption(assumption) if assumption != Assumption::Cold => Some(assumption),
-            _ => None,
+    /// Whether the assumption of `finding` can be declared without an end: later input is then read as it would be anyway.
+    fn is_lasting(&self, finding: &Finding) -> bool {
+        let Cause::Assumption(assumption) = finding.cause else {
+            return false;
         };
-        get_assumption(finding)?;
-        let address = finding.stream.exporter;
-        let of_exporter = self.findings.iter().filter(|other| other.stream.exporter == address);
-        let group =
-            Vec::from_iter(of_exporter.filter(|other| get_assumption(other).is_some() && !self.has_ended(other)));
-        let assumptions = Vec::from_iter(group.iter().filter_map(|other| get_assumption(other)));
-        if let Some(settings) = find_settings(&assumptions).filter(|_| !self.has_ended(finding)) {
-            let streams = StreamPattern { address, domain: None };
-            let amendment = Amendment { streams, settings };
-            let is_dated = amendment.has_earlier_value(&self.exporters.profiles)
-                || (assumptions.iter()).any(|assumption| matches!(assumption, Assumption::SamplingInterval(_)));
-            let from_ms = group
-                .iter()
-                .map(|other| other.export_time_ms.start)
-                .min()
-                .filter(|_| is_dated);
-            return Some(self.format_set(&amendment, from_ms.unwrap_or(0)..u64::MAX));
-        }
-        let has_other_domain = (group.iter()).any(|other| other.stream.domain != finding.stream.domain);
-        let amendment = Amendment {
-            streams: StreamPattern {
-                address,
-                domain: get_domain(finding.stream).filter(|_| has_other_domain),
-            },
-            settings: find_settings(&[get_assumption(finding)?])?,
+        let Some(settings) = find_settings(&[assumption]) else {
+            return false;
         };
         let Range { start, end } = finding.export_time_ms;
-        let is_replaced = (group.iter()).any(|other| other.stream == finding.stream && other.export_time_ms.end > end);
-        Some(self.format_set(
-            &amendment,
-            start..if self.has_ended(finding) || is_replaced {
-                end
-            } else {
-                u64::MAX
-            },
-        ))
+        let is_default = match assumption {
+            // A declared rate overrides the announced ones. Only rows announce none.
+            Assumption::SamplingInterval(_) => {
+                finding.stream.version == 0 && self.last_ms <= end + BOUNDARY_TOLERANCE_MS
+            }
+            Assumption::Counters(kind) => kind == CounterKind::Deltas,
+            _ => true,
+        };
+        let is_replaced = self.findings.iter().any(|other| {
+            matches!(other.cause, Cause::Assumption(later) if later != Assumption::Cold && find_settings(&[assumption, later]).is_none())
+                && other.stream == finding.stream
+                && other.export_time_ms.end > end
+        });
+        let streams = StreamPattern::from(finding.stream);
+        let is_contradicted = Amendment { streams, settings }.replaces_value(&self.exporters.profiles, start..u64::MAX);
+        is_minimum(assumption) || is_default && !is_replaced && !is_contradicted
+    }
+
+    /// Returns one command for all lasting assumptions about the exporter of `finding`, unless it would replace a value.
+    fn format_common_confirmation(&self, finding: &Finding) -> Option<String> {
+        let of_exporter = (self.findings.iter()).filter(|other| other.stream.exporter == finding.stream.exporter);
+        let group = Vec::from_iter(of_exporter.filter(|other| self.is_lasting(other)));
+        let assumptions = Vec::from_iter(group.iter().filter_map(|other| match other.cause {
+            Cause::Assumption(assumption) => Some(assumption),
+            _ => None,
+        }));
+        let streams = self.find_pattern(finding.stream, false);
+        let create_amendment =
+            |assumptions: &[Assumption]| find_settings(assumptions).map(|settings| Amendment { streams, settings });
+        let (profiles, amendment) = (&self.exporters.profiles, create_amendment(&assumptions)?);
+        let from_ms = group.iter().map(|other| other.export_time_ms.start).min()?;
+        let choices = Vec::from_iter(
+            assumptions
+                .iter()
+                .copied()
+                .filter(|&assumption| !is_minimum(assumption)),
+        );
+        if streams.domain.is_some() || create_amendment(&choices)?.replaces_value(profiles, from_ms..u64::MAX) {
+            return None;
+        }
+        let is_dated = amendment.replaces_value(profiles, ALL_TIME_MS)
+            || (assumptions.iter()).any(|assumption| matches!(assumption, Assumption::SamplingInterval(_)));
+        Some(self.format_set(&amendment, if is_dated { from_ms } else { 0 }..u64::MAX))
+    }
+
+    /// Returns the command that confirms `assumption`, that of `finding`, and changes the reading of no later input.
+    fn format_confirmation(&self, finding: &Finding, assumption: Assumption) -> Option<Confirmation> {
+        let amendment = Amendment {
+            streams: self.find_pattern(finding.stream, true),
+            settings: find_settings(&[assumption])?,
+        };
+        let Range { start, end } = finding.export_time_ms;
+        if self.is_lasting(finding) {
+            let command = self.format_common_confirmation(finding);
+            return Some(Confirmation::Lasting(
+                command.unwrap_or_else(|| self.format_set(&amendment, start..u64::MAX)),
+            ));
+        }
+        // A live tap would apply the value to the remaining messages of its current interval.
+        let live_runs = (self.runs.iter()).filter(|run| run.stream == finding.stream && run.ending == Ending::Live);
+        let received_ms = live_runs.map(|run| align_down(run.last_ms, INTERVAL_MS)).max();
+        Some(match received_ms.map_or(end, |received_ms| received_ms.min(end)) {
+            end if start < end => Confirmation::Limited(self.format_set(&amendment, start..end)),
+            _ => Confirmation::Premature,
+        })
+    }
+
+    /// Whether the restarts of `stream` can be those of separately numbered files or runs, and not reboots of a router.
+    fn may_be_numbered_per_file(&self, stream: ExportStream) -> bool {
+        stream.exporter.is_none()
+            || !(self.runs.iter()).any(|run| run.stream == stream && (run.has_live_range || run.ending == Ending::Live))
     }
 
     fn explain_finding(&self, finding: &Finding) -> UnprovenInput {
@@ -275,14 +356,24 @@ impl CommandWriter<'_> {
                 "lacks messages. Send the files that have them. If another collector has the same records, withdraw these and send its files. If its numbering is not the standard one, declare that with `splitpath exporters set` first".into(),
                 self.format_withdrawal(finding),
             ),
-            Cause::Restart => {
+            Cause::Restart if self.may_be_numbered_per_file(finding.stream) => {
                 let amendment = Amendment {
-                    streams: StreamPattern { domain: None, ..pattern },
+                    streams: self.find_pattern(finding.stream, false),
                     settings: vec![Setting::new("numbering", Numbering::PerFile.to_string())],
                 };
+                // Another declared numbering stays, except in the time of the restarts.
+                let time_ms = match amendment.replaces_value(&self.exporters.profiles, ALL_TIME_MS) {
+                    true => start..end,
+                    false => ALL_TIME_MS,
+                };
                 let text = "began its sequence numbers again, so messages can be missing. If each file or run is numbered separately, declare that";
-                ("restart", text.into(), self.format_set(&amendment, 0..u64::MAX))
+                ("restart", text.into(), self.format_set(&amendment, time_ms))
             }
+            Cause::Restart => (
+                "restart",
+                "began its sequence numbers again, as after a reboot, so messages can be missing. If another collector has the records of that time, withdraw these and send its records as text".into(),
+                self.format_withdrawal(finding),
+            ),
             Cause::Silence => (
                 "silence",
                 format!("has no message after {first_time}. Send its later input or, if it no longer carries the link, retire it"),
@@ -310,8 +401,11 @@ impl CommandWriter<'_> {
             ),
             Cause::Assumption(assumption) => {
                 let (cause, text) = describe_assumption(assumption);
-                match self.format_confirmation(finding) {
-                    Some(command) => (cause, format!("{text}. If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again"), command),
+                let remedy = "If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again";
+                match self.format_confirmation(finding, assumption) {
+                    Some(Confirmation::Lasting(command)) => (cause, format!("{text}. {remedy}"), command),
+                    Some(Confirmation::Limited(command)) => (cause, format!("{text}. {remedy}. This confirms it for that time only"), command),
+                    Some(Confirmation::Premature) => (cause, format!("{text}. It can be confirmed once that interval has ended, so look again then"), "splitpath status".to_owned()),
                     None => (cause, format!("{text}. Declare its active_timeout with `splitpath exporters set`, withdraw the records, and send their files in order"), self.format_withdrawal(finding)),
                 }
             }
@@ -351,6 +445,7 @@ impl LinkProof {
             link: quote_argument(link),
             exporters,
             findings,
+            runs: &self.runs,
             last_ms: self
                 .runs
                 .iter()

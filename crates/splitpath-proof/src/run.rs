@@ -36,6 +36,9 @@ pub(crate) struct Run {
     /// It has gaps, whose marks were made permanent to bound the number of runs.
     pub has_gaps: bool,
     pub ending: Ending,
+    /// A socket or a pipe has received one of its messages.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub has_live_range: bool,
 }
 
 /// A time between two messages of a run.
@@ -73,6 +76,7 @@ impl From<&MessageRange> for Run {
             continuation_ms: range.continuation_ms,
             clock_step_silence_ms: range.clock_step_silence_ms,
             is_resent: range.is_resent,
+            has_live_range: range.is_live,
             ending: if range.is_live { Ending::Live } else { Ending::Open },
             ..Self::default()
         }
@@ -144,6 +148,7 @@ impl Run {
         self.max_silence_ms = self.max_silence_ms.max(other.max_silence_ms);
         self.is_resent &= other.is_resent;
         self.has_gaps |= other.has_gaps;
+        self.has_live_range |= other.has_live_range;
     }
 
     /// Returns the early silences of the union with `other`.

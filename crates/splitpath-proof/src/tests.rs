@@ -477,7 +477,11 @@ fn assumption_is_partial_until_the_printed_command_confirms_it() {
         .proof
         .propose_profiles(<_>::default(), &link.list_findings())
         .unwrap();
-    link.exporters.profiles.set_value(0..to_time_ms(50), proposal.profiles);
+    // The rate has ended, so a file with it would misread later input.
+    assert_eq!(proposal.profiles["192.0.2.1"].sampling_interval, None);
+    assert!(proposal.comments["192.0.2.1"][0].ends_with("was read with sampling_interval=10."));
+    let confirmed = parse_profiles("[exporter.a]\nsampling_interval = 10").unwrap();
+    link.exporters.profiles.set_value(0..to_time_ms(50), confirmed);
     assert_eq!(link.list_marks(), [(50, 60)]);
     state_assumption(&mut link, 5..6, Assumption::Cold);
     link.assert_marks(Rule::Cold, &[(5, 10), (50, 60)]);

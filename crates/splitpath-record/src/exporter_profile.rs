@@ -108,7 +108,17 @@ impl ExporterProfile {
         self.meters[usize::from(is_outbound)][usize::from(is_ipv6)]
     }
 
-    fn may_describe(&self, address: Option<IpAddr>, domain: Option<u32>) -> bool {
+    /// Whether `other` names only a part of this profile's addresses or domains, and is otherwise as specific.
+    pub fn encloses_profile(&self, other: &Self) -> bool {
+        fn is_superset<T: Ord>(outer: &BTreeSet<T>, inner: &BTreeSet<T>) -> bool {
+            outer.is_empty() == inner.is_empty() && outer.is_superset(inner)
+        }
+        is_superset(&self.addresses, &other.addresses)
+            && is_superset(&self.domains, &other.domains)
+            && (&self.addresses, &self.domains) != (&other.addresses, &other.domains)
+    }
+
+    pub fn may_describe(&self, address: Option<IpAddr>, domain: Option<u32>) -> bool {
         address.is_none_or(|address| self.addresses.is_empty() || self.addresses.contains(&address))
             && domain.is_none_or(|domain| self.domains.is_empty() || self.domains.contains(&domain))
     }
@@ -218,25 +228,48 @@ impl LinkExporters {
     }
 }
 
-/// Returns the most specific of `profiles` that can describe a stream, unless several are equally specific.
+/// Returns the profiles of the highest rank that can describe a stream.
 ///
 /// A profile that names addresses precedes one that does not if the stream has an address, and follows it otherwise.
-pub fn select_profile(
+pub fn iter_candidate_profiles(
     profiles: &ExporterProfiles,
     address: Option<IpAddr>,
     domain: Option<u32>,
-) -> Option<(&String, &ExporterProfile)> {
-    let rank_profile = |profile: &ExporterProfile| {
+) -> impl Iterator<Item = (&String, &ExporterProfile)> + Clone {
+    let rank_profile = move |profile: &ExporterProfile| {
         (
             address.is_some() && !profile.addresses.is_empty(),
             domain.is_some() != profile.domains.is_empty(),
             profile.addresses.is_empty(),
         )
     };
-    let candidates = || (profiles.iter()).filter(|(_, profile)| profile.may_describe(address, domain));
-    let best_rank = candidates().map(|(_, profile)| rank_profile(profile)).max()?;
-    let mut best = candidates().filter(|(_, profile)| rank_profile(profile) == best_rank);
-    best.next().filter(|_| best.next().is_none())
+    let candidates = (profiles.iter()).filter(move |(_, profile)| profile.may_describe(address, domain));
+    let best_rank = candidates.clone().map(|(_, profile)| rank_profile(profile)).max();
+    candidates.filter(move |(_, profile)| Some(rank_profile(profile)) == best_rank)
+}
+
+/// Returns the most specific of `profiles` that can describe a stream, unless several are equally specific.
+///
+/// A profile precedes those that enclose it, if the stream states the address or the domain in which they differ.
+pub fn select_profile(
+    profiles: &ExporterProfiles,
+    address: Option<IpAddr>,
+    domain: Option<u32>,
+) -> Option<(&String, &ExporterProfile)> {
+    let candidates = iter_candidate_profiles(profiles, address, domain);
+    let precedes = |inner: &ExporterProfile, outer: &ExporterProfile| {
+        outer.encloses_profile(inner)
+            && (address.is_some() || inner.addresses == outer.addresses)
+            && (domain.is_some() || inner.domains == outer.domains)
+    };
+    let mut others = candidates.clone();
+    let first = others.next()?;
+    let Some(second) = others.next() else {
+        return Some(first);
+    };
+    ([first, second].into_iter().chain(others)).find(|&(name, inner)| {
+        (candidates.clone()).all(|(other_name, outer)| name == other_name || precedes(inner, outer))
+    })
 }
 
 #[cfg(test)]

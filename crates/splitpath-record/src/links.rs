@@ -119,14 +119,27 @@ impl EffectiveDates {
         Ok(time_ms)
     }
 
-    /// Sets `value` in the timeline `name`, and returns the times that it covers.
+    /// Returns `time_ms` up to the next change that `timeline` has scheduled, unless the operator has given an end.
+    pub fn end_at_scheduled_change<T: Clone + Default + PartialEq>(
+        self,
+        time_ms: Range<u64>,
+        timeline: &Timeline<T>,
+    ) -> Range<u64> {
+        time_ms.start..(self.to_ms).unwrap_or_else(|| timeline.find_next_change_ms(time_ms.start.max(self.now_ms)))
+    }
+
+    /// Sets `value` in the timeline `name`, and returns the times that it covers. A value without dates keeps the
+    /// scheduled ones, and a removal does not.
     fn set_value<T: Clone + Default + PartialEq>(
         self,
         timelines: &mut BTreeMap<String, Timeline<T>>,
         name: &str,
         value: T,
     ) -> Result<Range<u64>> {
-        let time_ms = self.resolve_period(timelines.contains_key(name))?;
+        let mut time_ms = self.resolve_period(timelines.contains_key(name))?;
+        if let Some(timeline) = (timelines.get(name)).filter(|_| self.from_ms.is_none() && value != T::default()) {
+            time_ms = self.end_at_scheduled_change(time_ms, timeline);
+        }
         timelines
             .entry(name.to_owned())
             .or_default()
@@ -216,20 +229,16 @@ impl LinkSettings {
             .collect()
     }
 
-    /// Replaces the exporter profiles of `link`, and returns the export times at which `profiles` apply.
-    pub fn set_profiles(
+    /// Calls `edit_timeline` with the exporter profiles of `link`.
+    pub fn edit_profiles(
         &mut self,
         link: &str,
-        profiles: ExporterProfiles,
-        dates: EffectiveDates,
-    ) -> Result<Range<u64>> {
-        let has_profiles = (self.exporters.get(link)).is_some_and(|exporters| !exporters.profiles.is_empty());
-        let time_ms = dates.resolve_period(has_profiles)?;
-        let exporters = self.exporters.entry(link.to_owned()).or_default();
-        exporters.profiles.set_value(time_ms.clone(), profiles);
+        edit_timeline: impl FnOnce(&mut Timeline<ExporterProfiles>) -> Result<()>,
+    ) -> Result<()> {
+        edit_timeline(&mut self.exporters.entry(link.to_owned()).or_default().profiles)?;
         self.exporters
             .retain(|_, exporters| *exporters != LinkExporters::default());
-        Ok(time_ms)
+        Ok(())
     }
 
     /// Returns this version with only the timelines that differ from those of `previous`. A removed one is empty.

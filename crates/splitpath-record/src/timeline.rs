@@ -54,6 +54,23 @@ impl<T: Clone + Default + PartialEq> Timeline<T> {
             .filter(|(period_ms, value)| !period_ms.is_empty() && **value != T::default())
     }
 
+    /// Like `iter_periods`, with the default value for the parts in which none is set.
+    pub fn list_all_periods(&self, time_ms: Range<u64>) -> Vec<(Range<u64>, T)> {
+        let (mut periods, mut start_ms) = (Vec::new(), time_ms.start);
+        while start_ms < time_ms.end {
+            let end_ms = self.find_next_change_ms(start_ms).min(time_ms.end);
+            periods.push((start_ms..end_ms, self.get_value(start_ms).cloned().unwrap_or_default()));
+            start_ms = end_ms;
+        }
+        periods
+    }
+
+    /// Returns the time of the first change after `time_ms`, or `u64::MAX`.
+    pub fn find_next_change_ms(&self, time_ms: u64) -> u64 {
+        let mut later = self.changes.range(time_ms.saturating_add(1)..);
+        later.next().map_or(u64::MAX, |(&start_ms, _)| start_ms)
+    }
+
     /// Whether no value is set at any time.
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()

@@ -2,13 +2,17 @@
 
 use super::exporter_list::ExporterList;
 use super::links::change_settings;
+use super::setting_changes::{ExportedSettings, print_changes};
 use anyhow::{Context, Result, ensure};
 use splitpath_control::{ControlClient, DiagnosticsReport, ProcessRole};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 use splitpath_engine::{GetLinkProof, LinkEvidence};
-use splitpath_proof::{Amendment, Proposal, Setting, StreamPattern, format_profiles, parse_profiles};
+use splitpath_proof::{
+    Amendment, FileMode, FileOrigin, Proposal, Setting, StreamPattern, apply_profile_file, format_profiles,
+    list_value_changes, parse_profiles,
+};
 use splitpath_record::time::format_time;
-use splitpath_record::{ALL_TIME_MS, ExporterProfiles, Retirement};
+use splitpath_record::{ALL_TIME_MS, EffectiveDates, ExporterProfiles, LinkSettings, Retirement};
 use splitpath_report::range::parse_utc_time;
 use splitpath_report::{DateParameters, EffectivePeriod};
 use std::io::{self, Write};
@@ -27,7 +31,7 @@ pub struct LinkArguments {
 pub struct SetArguments {
     #[command(flatten)]
     target: LinkArguments,
-    /// A TOML file with a table [exporter.NAME] for each exporter. It replaces all profiles of the link
+    /// A TOML file with a table [exporter.NAME] for each exporter. It replaces all profiles of the link, except scheduled values
     #[arg(required_unless_present = "settings", conflicts_with_all = ["settings", "streams"])]
     file: Option<PathBuf>,
     /// Instead of FILE: change one key, and keep all other declarations
@@ -38,6 +42,9 @@ pub struct SetArguments {
     streams: Option<StreamPattern>,
     #[command(flatten)]
     dates: DateParameters,
+    /// Print the old and new values, and store nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 #[derive(clap::Args)]
@@ -126,12 +133,14 @@ async fn print_proposal(LinkArguments { cluster, link }: LinkArguments) -> Resul
     let client = cluster.connect()?;
     let LinkEvidence { proof, findings } = fetch_evidence(&client, &link).await?;
     let settings = splitpath_archive::fetch_links(&client).await?;
-    let declared = (settings.exporters.get(&link)).and_then(|exporters| exporters.profiles.get_value(u64::MAX));
+    let now_ms = client.fetch_clock().await?.get_time_ms();
+    let declared = (settings.exporters.get(&link)).and_then(|exporters| exporters.profiles.get_value(now_ms));
     let Proposal { profiles, comments } = proof.propose_profiles(declared.cloned().unwrap_or_default(), &findings)?;
     let tables = format_profiles(&profiles, |name| comments.get(name).cloned().unwrap_or_default());
     let header = "# How the saved input was read. Compare it with the routers' configuration before `exporters set`.";
     let meters = describe_meters(&client.fetch_diagnostics().await?, &link);
-    Ok(write!(io::stdout(), "{header}\n{meters}{tables}")?)
+    let origin = FileOrigin::format_header(settings.version, now_ms);
+    Ok(write!(io::stdout(), "{header}\n{origin}\n{meters}{tables}")?)
 }
 
 /// Returns a comment for each exporter and direction, with the bytes that the link's running or last process has read.
@@ -160,7 +169,7 @@ async fn retire_exporter(arguments: RetireArguments) -> Result<()> {
     change_settings(&client, &DateParameters::default(), None, |settings, _| {
         settings
             .exporters
-            .entry(link)
+            .entry(link.clone())
             .or_default()
             .retirements
             .extend(&retirements);
@@ -176,27 +185,40 @@ async fn retire_exporter(arguments: RetireArguments) -> Result<()> {
     .await
 }
 
-fn read_profiles(path: &Path) -> Result<ExporterProfiles> {
+/// Returns the text of the file at `path`, and its profiles.
+fn read_profiles(path: &Path) -> Result<(String, ExporterProfiles)> {
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
-    parse_profiles(&text).with_context(|| path.display().to_string())
+    let profiles = parse_profiles(&text).with_context(|| path.display().to_string())?;
+    Ok((text, profiles))
 }
 
 async fn set_profiles(arguments: SetArguments) -> Result<()> {
     let LinkArguments { cluster, link } = arguments.target;
-    let profiles = arguments.file.as_deref().map(read_profiles).transpose()?;
+    let (text, profiles) = arguments.file.as_deref().map(read_profiles).transpose()?.unzip();
     let amendment = Amendment {
         streams: arguments.streams.unwrap_or_default(),
         settings: arguments.settings,
     };
-    change_settings(&cluster.connect()?, &arguments.dates, None, |settings, dates| {
-        let time_ms = match profiles {
-            Some(profiles) => settings.set_profiles(&link, profiles, dates)?,
-            None => {
-                amendment.apply_to_timeline(&mut settings.exporters.entry(link.clone()).or_default().profiles, dates)?
-            }
-        };
-        Ok(vec![(link, time_ms)])
-    })
-    .await
+    let client = cluster.connect()?;
+    let exported = ExportedSettings::fetch_for_file(&client, &text.unwrap_or_default()).await?;
+    let apply_change = |settings: &mut LinkSettings, dates: EffectiveDates| {
+        let current = settings.clone();
+        settings.edit_profiles(&link, |timeline| match &profiles {
+            Some(profiles) => apply_profile_file(timeline, profiles, FileMode::Replace, dates),
+            None => amendment.apply_to_timeline(timeline, dates),
+        })?;
+        exported.check_file(&current, settings, dates.now_ms)?;
+        Ok(Vec::new())
+    };
+    if !arguments.dry_run {
+        return change_settings(&client, &arguments.dates, None, apply_change).await;
+    }
+    client.fetch_state().await?.streams.require_tap(&link)?;
+    let current = splitpath_archive::fetch_links(&client).await?;
+    let (mut settings, now_ms) = (LinkSettings::clone(&current), client.fetch_clock().await?.get_time_ms());
+    apply_change(&mut settings, arguments.dates.resolve_dates(now_ms)?)?;
+    print_changes(&list_value_changes(&current, &settings));
+    eprintln!("Nothing was stored.");
+    Ok(())
 }

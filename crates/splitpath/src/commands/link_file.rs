@@ -1,16 +1,17 @@
 //! `splitpath links apply` and `links export`.
 
 use super::links::change_settings;
+use super::setting_changes::{ExportedSettings, print_changes};
 use super::taps::register_tap;
 use crate::arguments::ConfirmationArguments;
 use anyhow::{Context, Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_deployment::security::authority::{AUTHORITY_DIRECTORY_NAME, AuthorityDirectory};
-use splitpath_proof::{LinkFileContext, apply_link_file, format_link_file};
+use splitpath_proof::{FileOrigin, LinkFileContext, apply_link_file, format_link_file};
 use splitpath_record::{EffectiveDates, LinkSettings};
+use splitpath_report::DateParameters;
 use splitpath_report::output::parse_rate;
-use splitpath_report::{DateParameters, EffectivePeriod};
 use splitpath_runtime::Authorize;
 use splitpath_state::ClusterState;
 use splitpath_state::streams::StreamKind;
@@ -22,15 +23,13 @@ use std::path::Path;
 pub async fn export_file(cluster: &ClusterArguments) -> Result<()> {
     let client = cluster.connect()?;
     let settings = splitpath_archive::fetch_links(&client).await?;
-    let text = format_link_file(&settings, client.fetch_clock().await?.get_time_ms());
+    let now_ms = client.fetch_clock().await?.get_time_ms();
+    let text = format_link_file(&settings, now_ms);
     if text != format_link_file(&settings, u64::MAX - 1) {
-        eprintln!("Some values change at a later date. This file lacks those changes, and applying it cancels them.");
+        eprintln!("Some values change at a later date. This file lacks those changes, and applying it keeps them.");
     }
-    Ok(write!(
-        io::stdout(),
-        "# Version {} of the link settings.\n\n{text}",
-        settings.version
-    )?)
+    let header = FileOrigin::format_header(settings.version, now_ms);
+    Ok(write!(io::stdout(), "{header}\n\n{text}")?)
 }
 
 async fn fetch_context(client: &ControlClient, state: &ClusterState, dates: EffectiveDates) -> Result<LinkFileContext> {
@@ -70,24 +69,29 @@ pub async fn apply_file(
     );
     let now_ms = client.fetch_clock().await?.get_checked_time_ms(true)?;
     let context = fetch_context(&client, &state, dates.resolve_dates(now_ms)?).await?;
-    let apply_text = |settings: &mut LinkSettings| {
-        apply_link_file(&text, settings, &context).with_context(|| path.display().to_string())
+    let exported = ExportedSettings::fetch_for_file(&client, &text).await?;
+    let apply_text = |settings: &mut LinkSettings, dates: EffectiveDates| {
+        let (current, context) = (
+            settings.clone(),
+            LinkFileContext {
+                dates,
+                ..context.clone()
+            },
+        );
+        let effect = apply_link_file(&text, settings, &context).with_context(|| path.display().to_string())?;
+        (exported.check_file(&current, settings, dates.now_ms)).with_context(|| path.display().to_string())?;
+        anyhow::Ok(effect)
     };
     let mut settings = LinkSettings::clone(&*splitpath_archive::fetch_links(&client).await?);
-    let effect = apply_text(&mut settings)?;
+    let effect = apply_text(&mut settings, context.dates)?;
     state.check_link_settings(&settings, &effect.new_links)?;
     for link in &effect.new_links {
         eprintln!("Link {link:?} is new. Reports wait for it once its tap feeds it.");
     }
-    for (subject, time_ms) in &effect.changes {
-        eprintln!(
-            "The change of {subject} applies {}.",
-            EffectivePeriod::from(time_ms.clone())
-        );
-    }
     check_credentials(cluster, &state, &settings, now_ms)?;
     // A new link has no bill, and the preview needs it registered.
     if effect.changes.is_empty() || confirmation.confirmation.dry_run && !effect.new_links.is_empty() {
+        print_changes(&effect.changes);
         eprintln!("Nothing was stored.");
         return Ok(());
     }
@@ -99,8 +103,8 @@ pub async fn apply_file(
         for link in &effect.new_links {
             register_tap(&client, link, TapChange::PENDING).await?;
         }
-        change_settings(&client, dates, Some(confirmation), |settings, _| {
-            apply_text(settings).map(|_| Vec::new())
+        change_settings(&client, dates, Some(confirmation), |settings, dates| {
+            apply_text(settings, dates).map(|_| Vec::new())
         })
         .await
     };

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use futures::future::OptionFuture;
 use splitpath_control::{ControlClient, ControlError};
 use splitpath_planning::billing::{BillingOutcome, LinkChangeQuery};
+use splitpath_proof::list_value_changes;
 use splitpath_record::{EffectiveDates, LinkChange, LinkSettings};
 use splitpath_report::output::{Report, parse_rate};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
@@ -14,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use super::link_file;
+use super::setting_changes::{check_profile_support, print_changes};
 use crate::arguments::{ConfirmationArguments, confirm_preview};
 use splitpath_deployment::arguments::{ClusterArguments, OutputArguments};
 
@@ -186,12 +188,12 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
 }
 
 /// Commits the next version of the link settings. `apply_change` returns the changed names, each with its times.
-/// With a `confirmation`, the effect on bills is computed first.
+/// With a `confirmation`, the effect on bills is computed first. Each changed value is printed before that.
 pub async fn change_settings(
     client: &ControlClient,
     dates: &DateParameters,
     confirmation: Option<&ConfirmationArguments>,
-    apply_change: impl FnOnce(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
+    apply_change: impl Fn(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
 ) -> Result<()> {
     let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
     let state = client.fetch_state().await?;
@@ -203,6 +205,8 @@ pub async fn change_settings(
     let periods = apply_change(&mut settings, dates)?;
     // An invalid change is refused before its preview.
     (client.fetch_state().await?).create_links_command(&current, settings.clone())?;
+    check_profile_support(&state, &settings.compute_difference(&current))?;
+    print_changes(&list_value_changes(&current, &settings));
     let preview = match confirmation {
         Some(confirmation) => review_change(client, settings.clone(), confirmation).await?,
         None => None,
@@ -213,6 +217,12 @@ pub async fn change_settings(
     {
         eprint!("{}", preview.to_text());
         return Ok(());
+    }
+    if preview.is_some() && settings.inputs != current.inputs {
+        // A mapping begins when it is stored, since taps cannot apply it while the operator reads the preview.
+        let (mut latest, now_ms) = (LinkSettings::clone(&current), client.fetch_clock().await?.get_time_ms());
+        apply_change(&mut latest, EffectiveDates { now_ms, ..dates })?;
+        settings.inputs = latest.inputs;
     }
     let pending_taps = state.streams.taps.values().filter(|tap| tap.is_pending());
     let pending_links = pending_taps.map(|tap| &tap.name).collect();

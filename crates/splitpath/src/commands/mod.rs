@@ -26,6 +26,7 @@ mod release;
 mod replay;
 mod report;
 mod rules;
+mod setting_changes;
 mod status;
 mod tap;
 mod taps;
