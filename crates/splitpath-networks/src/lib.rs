@@ -110,6 +110,14 @@ impl NetworkTable {
     }
 }
 
+/// Returns 0 for the ways in which databases state that a prefix has no network.
+fn parse_network_number(text: &str) -> Result<u32> {
+    match text {
+        "" | "0" | "AS0" | "as0" => Ok(0),
+        text => splitpath_record::parse_as_number(text),
+    }
+}
+
 fn decompress_input<'a>(input: impl Read + 'a) -> Result<Box<dyn Read + 'a>> {
     let mut input = BufReader::new(input);
     Ok(match input.fill_buf()? {

@@ -1,12 +1,11 @@
 //! Reads the networks of a MaxMind DB file.
 
-use crate::NetworkTable;
+use crate::{NetworkTable, parse_network_number};
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
 use maxminddb::{Reader, WithinOptions};
 use serde::Deserialize;
 use serde_json::Value;
-use splitpath_record::parse_as_number;
 
 /// The specification puts it into the last 128 KiB.
 const METADATA_MARKER: &[u8] = b"\xab\xcd\xefMaxMind.com";
@@ -40,10 +39,7 @@ pub fn read_mmdb(content: &[u8], table: &mut NetworkTable) -> Result<()> {
             Some(Value::String(text)) => text,
             value => value.map(|number| number.to_string()).unwrap_or_default(),
         };
-        let number = match text.as_str() {
-            "" | "0" | "AS0" => 0,
-            text => parse_as_number(text).with_context(describe_record)?,
-        };
+        let number = parse_network_number(&text).with_context(describe_record)?;
         table.add_prefix(IpNet::new(network.ip(), network.prefix())?, number)?;
         let name = record.autonomous_system_organization.or(record.as_name).or(record.name);
         table.add_name(number, name.unwrap_or_default())?;
