@@ -129,7 +129,7 @@ pub async fn create_raft_group(service: &ControlService) -> anyhow::Result<()> {
                 Some(path) => tracing::warn!(
                     "no seed has been in a cluster. If this site has never had one, run `touch {}` on this host. \
                      Otherwise start its other nodes, or restore a backup",
-                    path.display()
+                    splitpath_record::quote_argument(&path.to_string_lossy())
                 ),
                 None => tracing::warn!(
                     "cannot create the cluster yet: seeds {missing:?} are unreachable or list different seeds"

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_record::{AlarmKind, LinkSettings, TapId, Timeline};
 
-use crate::units::{compute_rate, format_bytes, format_quantity, format_rate, quote_argument};
+use crate::units::{compute_rate, format_bytes, format_quantity, format_rate};
 use crate::version::{CellSection, decode_section, read_tap_counters};
 use crate::{CellKey, ClassDetail, Dimensions, HourContent, SectionKind, SectionReader};
+use splitpath_record::quote_argument;
 
 pub(crate) const NOTE_PREFIX: &str = "Implausible traffic: ";
 /// The bytes and packets of each interval, link and direction.

@@ -78,11 +78,6 @@ pub(crate) fn shorten_time(time: &str) -> String {
         .to_owned()
 }
 
-/// Quotes `text` for a POSIX shell, where it needs that.
-pub fn quote_argument(text: &str) -> String {
-    shlex::try_quote(text).map_or_else(|_| format!("{text:?}"), Into::into)
-}
-
 /// Parses bits per second with an optional decimal prefix and unit, such as `100G` or `2.5 Gbit/s`.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
     if text.trim().ends_with("Bps") {

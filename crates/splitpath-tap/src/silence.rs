@@ -3,8 +3,8 @@
 //! It goes by arrival, since the watermark is up to 15 minutes behind, and learns the link's usual gaps.
 
 use splitpath_record::AlarmKind;
+use splitpath_record::quote_argument;
 use splitpath_record::time::{INTERVAL_MS, format_time};
-use splitpath_report::output::quote_argument;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::time::Instant;

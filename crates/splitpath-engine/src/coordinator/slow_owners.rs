@@ -59,8 +59,9 @@ impl BusyHistory {
             let name = &member.name;
             format!(
                 "node {name:?} needs {:.0} times as long for its partitions as the median owner, which delays reports; \
-                 check its CPU and disk, or run `splitpath nodes drain {name}`",
-                share / median
+                 check its CPU and disk, or run `splitpath nodes drain {}`",
+                share / median,
+                splitpath_record::quote_argument(name)
             )
         };
         owners.into_iter().map(describe_owner).collect()

@@ -21,7 +21,7 @@ use crate::{HourDiff, HourReport};
 
 pub use crate::units::{
     compute_percent, compute_rate, describe_variant, format_bytes, format_count, format_exact_rate, format_quantity,
-    format_rate, format_variant, parse_rate, quote_argument,
+    format_rate, format_variant, parse_rate,
 };
 pub use hours::describe_source_quality;
 pub use sheet::{Sheet, Value};

@@ -238,7 +238,8 @@ impl LinkCoverage {
             let name = &self.name;
             format!(
                 "Link {name} is partial from {from} to {to}, because a restore may have lost late records. Send those \
-                 again, and run `splitpath links confirm-restore {name}`."
+                 again, and run `splitpath links confirm-restore {}`.",
+                splitpath_record::quote_argument(name)
             )
         });
         let impossible = ImplausibleTraffic::find_impossible_records(&self.name, self.impossible_bytes.iter().copied());

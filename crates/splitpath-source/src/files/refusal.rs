@@ -93,6 +93,7 @@ impl Conflicts {
             return Some(format!("the file is refused, because {cause}"));
         }
         let intervals_ms = self.intervals_ms.limit_range_count(MAX_COMMAND_COUNT);
+        let tap_name = splitpath_record::quote_argument(tap_name);
         let commands = intervals_ms.ranges().iter().map(|time_ms| {
             let [from, to] = [time_ms.start, time_ms.end].map(format_time);
             format!("`splitpath records withdraw --tap {tap_name} --from {from} --to {to} --reason TEXT`")

@@ -160,7 +160,7 @@ fn check_credentials(
             extra_links.retain(|link| link != tap);
             let option = match extra_links.join(",") {
                 names if names.is_empty() => names,
-                names => format!(" --extra-links {names}"),
+                names => format!(" --extra-links {}", splitpath_record::quote_argument(&names)),
             };
             let subject = newest.map_or(
                 format!("Unless it uses an admin's, tap {tap:?} has no credential for"),
@@ -168,7 +168,8 @@ fn check_credentials(
             );
             eprintln!(
                 "{subject} the links {missing:?}, which stay pending. Replace its file, without a restart: \
-                 `splitpath credential issue --role tap --name {tap}{option} --output PEM_FILE`"
+                 `splitpath credential issue --role tap --name {}{option} --output PEM_FILE`",
+                splitpath_record::quote_argument(tap)
             );
         }
     }

@@ -48,7 +48,7 @@ fn format_problems(problems: &ClusterProblems) -> String {
         format!(
             "Tap {link:?} has a contract, but not all its exporters' domains are declared, so an export that never arrives \
              would not show; compare `splitpath exporters detect --link {}` with the routers, and give it to `exporters set`",
-            shlex::try_quote(link).unwrap_or_default()
+            splitpath_record::quote_argument(link)
         )
     });
     alarms
