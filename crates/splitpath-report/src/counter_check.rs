@@ -3,11 +3,10 @@
 //! Only a stored version has these marks. An [`HourContent`] has none, so each new version decides them again.
 
 use crate::counter_comparison::{ComparisonSettings, CounterComparison, FlowSample, compare_counters};
-use crate::units::quote_argument;
 use crate::{HourContent, ImplausibleTraffic, Interval};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
-use splitpath_record::{AlarmKind, CounterSamples, Direction, LinkSettings, TapId};
+use splitpath_record::{AlarmKind, CounterSamples, Direction, LinkSettings, TapId, quote_argument};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NOTE_PREFIX: &str = "Interface counters: ";
@@ -90,8 +89,13 @@ impl HourContent {
             });
             let settings = ComparisonSettings::from_links(links, &link, self.hour_start_ms);
             let comparisons = compare_counters(&active, &flows[&tap], settings);
+            // Counters that miss the hour's flows can miss any traffic.
+            let is_reliable = !settings.accepts_any_difference()
+                && comparisons.iter().all(|comparison| comparison.mismatched_ms.is_empty());
             active.retain(|&start_ms, sample| {
-                sample.is_outage && !self.tap_counters.contains_key(&(Interval::from_time_ms(start_ms), tap))
+                is_reliable
+                    && sample.is_outage
+                    && !self.tap_counters.contains_key(&(Interval::from_time_ms(start_ms), tap))
             });
             let check = CounterCheck {
                 link,

@@ -49,6 +49,11 @@ impl ComparisonSettings {
             active_timeout_ms: timeouts_ms.fold(INTERVAL_MS, u64::max),
         }
     }
+
+    /// The operator has declared that the counters say nothing about the flows.
+    pub fn accepts_any_difference(self) -> bool {
+        self.tolerance_percent >= UNLIMITED_TOLERANCE_PERCENT
+    }
 }
 
 /// The sums over the intervals of an hour that have counters.
@@ -149,7 +154,7 @@ fn compare_direction(direction: Direction, pairs: &[SamplePair], settings: Compa
             mismatched_ms.extend(window.iter().map(|pair| pair.start_ms));
         }
     }
-    if settings.tolerance_percent >= UNLIMITED_TOLERANCE_PERCENT {
+    if settings.accepts_any_difference() {
         mismatched_ms.clear();
     }
     let flow_bytes = pairs.iter().map(|pair| pair.flow_bytes).sum::<i128>();

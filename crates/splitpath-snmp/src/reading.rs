@@ -16,6 +16,8 @@ pub(crate) struct Reading {
     pub octets: [u64; 2],
     pub packets: Option<[u64; 2]>,
     pub has_confirmed_name: bool,
+    /// `ifOperStatus` says that the interface passes no packets.
+    pub is_down: bool,
 }
 
 /// The polls just before and just after an interval boundary.
@@ -54,11 +56,17 @@ pub(crate) fn compute_sample(start: &BoundaryReadings, end: &BoundaryReadings) -
             [0, 1].map(|direction| compute_increase(start, end, counts.map(|count| count[direction])));
         Some([inbound?, outbound?])
     };
+    // An interface that is up and has never counted a byte may have no working counters, like many VLAN interfaces.
+    let is_idle = |reading: &Reading| {
+        reading.has_confirmed_name
+            && reading.octets == readings[0].octets
+            && (reading.octets != [0; 2] || reading.is_down)
+    };
     Some(CounterSample {
         byte_counts: compute_increases(|reading| Some(reading.octets))?,
         packet_counts: compute_increases(|reading| reading.packets),
         wrap_byte_count: None,
-        is_outage: (readings.iter()).all(|reading| reading.has_confirmed_name && reading.octets == readings[0].octets),
+        is_outage: readings.iter().all(is_idle),
     })
 }
 
@@ -99,6 +107,23 @@ mod tests {
         for base in [0, u64::MAX - 299_000, u64::MAX - 400_000, u64::MAX - 601_000] {
             let octets = [298, 303, 598, 603].map(|seconds| base.wrapping_add(seconds * 1000));
             assert_eq!(sample_counts(octets, |_| {}).unwrap().byte_counts, [300_000, 0]);
+        }
+    }
+
+    #[test]
+    fn counters_that_have_never_counted_prove_an_outage_only_while_down() {
+        for is_down in [false, true] {
+            let reading = Reading {
+                uptime_ticks: 1,
+                has_confirmed_name: true,
+                is_down,
+                ..Reading::default()
+            };
+            let boundary = BoundaryReadings {
+                boundary_ms: 0,
+                readings: [reading; 2],
+            };
+            assert_eq!(compute_sample(&boundary, &boundary).unwrap().is_outage, is_down);
         }
     }
 

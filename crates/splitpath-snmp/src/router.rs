@@ -19,6 +19,8 @@ const INTERFACE_COLUMNS: [u32; 2] = [2, 8];
 const EXTENSION_COLUMNS: [u32; 10] = [1, 19, 6, 7, 8, 9, 10, 11, 12, 13];
 /// The `ifOperStatus` of an interface whose hardware is missing.
 const NOT_PRESENT: i32 = 6;
+/// The `ifOperStatus` values down, dormant and lowerLayerDown.
+const DOWN_STATES: [i32; 3] = [2, 5, 7];
 
 pub(crate) struct Router {
     pub address: String,
@@ -81,6 +83,7 @@ impl Session {
             discontinuity_ticks: discontinuity.as_u32(),
             octets: octets.context("it has no ifHCInOctets and ifHCOutOctets")?.into(),
             packets: sum_packets(1).zip(sum_packets(5)).map(Into::into),
+            is_down: status.as_i32().is_some_and(|state| DOWN_STATES.contains(&state)),
             has_confirmed_name: [name, description]
                 .iter()
                 .filter_map(|value| value.as_str())
