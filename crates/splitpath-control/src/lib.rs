@@ -41,4 +41,5 @@ pub use protocol::VoterList;
 pub use recovery::confirmed_time::confirm_clock;
 pub use recovery::diagnosis::{QuorumDiagnosis, QuorumOverride};
 pub use recovery::restore::RestoreMode;
+pub use requests::RequestKey;
 pub use upgrade::finish_upgrade;

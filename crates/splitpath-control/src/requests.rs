@@ -1,14 +1,52 @@
 //! The client's and the serving node's side of a [changing request](splitpath_state::requests).
 
 use crate::{Control, ControlClient, ControlError};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use splitpath_state::Command;
+use splitpath_record::Digest;
 use splitpath_state::requests::{RequestCommand, RequestId, RequestStatus, RequestTopic};
+use splitpath_state::{ClusterState, Command, Rejection};
 
 /// An attempt is repeated only after a request has ended, so this many concurrent requests all get their turn.
 const MAX_ATTEMPT_COUNT: usize = 200;
+/// A request without a key is refused for this long after an equal one, to within `REPETITION_STEP_MS`.
+const REPETITION_WINDOW_MS: u64 = 10 * 60_000;
+const REPETITION_STEP_MS: u64 = 10_000;
+
+/// Identifies the repetitions of a request, on any node.
+#[derive(Clone, Copy, Debug)]
+pub enum RequestKey {
+    /// All calls with this nonce are one request.
+    Nonce(u64),
+    /// The digest of a request whose client has given no key. An equal request within `REPETITION_WINDOW_MS` may be a
+    /// retry or a second change, so it is refused.
+    Content(u64),
+}
+
+impl RequestKey {
+    pub fn compute_digest(content: &impl std::fmt::Debug) -> u64 {
+        let Digest(digest) = Digest::from_content(format!("{content:?}").as_bytes());
+        u64::from_le_bytes(*digest.first_chunk().expect("a digest has at least 8 bytes"))
+    }
+
+    /// Returns whether this is the nonce of a request that has taken effect.
+    pub fn is_applied(self, state: &ClusterState, topic: RequestTopic) -> bool {
+        matches!(self, Self::Nonce(nonce) if state.requests.find_applied_request(topic, nonce).is_some())
+    }
+}
+
+/// Returns the nonce of a request with the content `digest` at `time_ms`, and those of the equal requests that exclude
+/// it. These include later ones, because a retry can overtake the first request.
+fn compute_content_nonces(digest: u64, time_ms: u64) -> (u64, Vec<u64>) {
+    let compute_nonce = |step: u64| digest.wrapping_add(step);
+    let steps = time_ms.saturating_sub(REPETITION_WINDOW_MS) / REPETITION_STEP_MS
+        ..=(time_ms + REPETITION_WINDOW_MS) / REPETITION_STEP_MS;
+    (
+        compute_nonce(time_ms / REPETITION_STEP_MS),
+        steps.map(compute_nonce).collect(),
+    )
+}
 
 /// It is no [`ControlError::Unavailable`], whose text callers replace by a diagnosis of the quorum.
 fn create_unknown_outcome_error(cause: &anyhow::Error) -> anyhow::Error {
@@ -28,23 +66,37 @@ impl ControlClient {
         self.run_keyed_request(topic, None, send_request).await
     }
 
-    /// Like [`Self::run_request`]. All calls with the same `nonce` are one request, on any node.
+    /// Like [`Self::run_request`]. `key` decides what a repetition does.
     pub async fn run_keyed_request<T, F: Future<Output = Result<T>>>(
         &self,
         topic: RequestTopic,
-        nonce: Option<u64>,
+        key: Option<RequestKey>,
         send_request: impl Fn(Option<RequestId>) -> F,
     ) -> Result<T> {
         let mut state = self.fetch_state().await?;
-        let nonce = nonce.unwrap_or_else(|| self.environment().host.generate_random());
+        let (nonce, excluding_nonces) = match key {
+            None => (self.environment().host.generate_random(), Vec::new()),
+            Some(RequestKey::Nonce(nonce)) => (nonce, Vec::new()),
+            Some(RequestKey::Content(digest)) => {
+                compute_content_nonces(digest, self.fetch_clock().await?.get_time_ms())
+            }
+        };
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
+            // The id is from the same state, so a request that ends after this check supersedes the attempt.
+            if (excluding_nonces.iter()).any(|&nonce| RequestKey::Nonce(nonce).is_applied(&state, topic)) {
+                bail!(Rejection::Invalid(format!(
+                    "an equal request was carried out within the last {} minutes, so this one changed nothing. To carry \
+                     it out a second time, give it a new idempotency_key",
+                    REPETITION_WINDOW_MS / 60_000
+                )));
+            }
             let applied_id = state.requests.find_applied_request(topic, nonce);
             let id = applied_id.unwrap_or(state.create_request_id(topic, nonce));
             let error = match send_request(Some(id)).await {
                 Err(error) => error,
-                // An action that had nothing to store has left its index to a delayed copy.
+                // On a node of 0.5.0, an action that had nothing to store has left its index to a delayed copy.
                 Ok(response) if topic == RequestTopic::Billing => {
                     (self.close_request(id).await).map_err(|error| create_unknown_outcome_error(&error.into()))?;
                     return Ok(response);
@@ -92,7 +144,7 @@ impl ControlClient {
             let command = self.get_cached_state().create_request_command(id, command.clone(), &());
             Ok(self.propose(command).await?)
         };
-        self.run_keyed_request(RequestTopic::Proposals, nonce, send_request)
+        self.run_keyed_request(RequestTopic::Proposals, nonce.map(RequestKey::Nonce), send_request)
             .await
     }
 }
@@ -109,5 +161,21 @@ impl Control {
         self.propose(command).await?;
         let stored_response = self.get_state().requests.find_response(id);
         Ok(stored_response.ok().flatten().unwrap_or(response))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_requests_exclude_each_other_only_within_the_window() {
+        let time_ms = 1_800_000_004_000;
+        let (nonce, excluding_nonces) = compute_content_nonces(u64::MAX - 5, time_ms);
+        for (offset_ms, is_excluded) in [(0, true), (600_000, true), (610_000, false)] {
+            let (later_nonce, later_excluding_nonces) = compute_content_nonces(u64::MAX - 5, time_ms + offset_ms);
+            assert_eq!(later_excluding_nonces.contains(&nonce), is_excluded);
+            assert_eq!(excluding_nonces.contains(&later_nonce), is_excluded);
+        }
     }
 }

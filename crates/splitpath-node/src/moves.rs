@@ -3,7 +3,7 @@
 use crate::withdrawal::{COMMIT_TIMEOUT, WithdrawnHour, fetch_saved_hours};
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, RequestKey};
 use splitpath_engine::MoveRecords;
 use splitpath_planning::billing::{BillReference, fetch_covering_bills};
 use splitpath_record::Attribution;
@@ -23,8 +23,7 @@ pub struct MoveOptions {
     pub is_reversed: bool,
     pub reason: String,
     pub is_confirmed: bool,
-    /// All moves with the same value are one request.
-    pub nonce: Option<u64>,
+    pub key: Option<RequestKey>,
 }
 
 #[derive(Debug, Serialize)]
@@ -59,7 +58,7 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
         is_reversed,
         reason,
         is_confirmed,
-        nonce,
+        key,
     } = options;
     let state = client.fetch_state().await?;
     let taps = [
@@ -80,13 +79,18 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
         },
         is_swap,
     };
-    request.check_preconditions(&state)?;
+    // The repetition of a move succeeds, even if the move would no longer be possible.
+    let is_applied = key.is_some_and(|key| key.is_applied(&state, RequestTopic::Withdrawals));
+    if !is_applied {
+        request.check_preconditions(&state)?;
+    }
+    let needs_commit = is_confirmed && !is_applied;
     let mut bills = Vec::new();
     let mut ledger_versions = [0; 2];
     let mut moves = Vec::new();
     for (index, tap) in taps.into_iter().enumerate() {
         bills.append(&mut fetch_covering_bills(client, &tap_names[index], time_ms.clone()).await?);
-        if is_confirmed {
+        if needs_commit {
             ledger_versions[index] = splitpath_tap::wait_for_ledger(client, tap).await?;
         }
         let hours = fetch_saved_hours(
@@ -126,7 +130,7 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
             format_time(ready_until_ms.max(time_ms.start))
         ));
     }
-    if is_confirmed {
+    if needs_commit {
         let send_request = |request_id| {
             let message = MoveRecords {
                 request: request.clone(),
@@ -137,7 +141,7 @@ pub async fn move_records(client: &ControlClient, options: MoveOptions) -> Resul
             async move { Ok(client.call_any(&message, COMMIT_TIMEOUT).await??) }
         };
         client
-            .run_keyed_request(RequestTopic::Withdrawals, nonce, send_request)
+            .run_keyed_request(RequestTopic::Withdrawals, key, send_request)
             .await?;
     }
     Ok(MoveSummary {

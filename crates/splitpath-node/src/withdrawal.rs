@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use splitpath_control::ControlClient;
+use splitpath_control::{ControlClient, RequestKey};
 use splitpath_engine::{PreviewWithdrawal, WithdrawRecords};
 use splitpath_planning::billing::{BillReference, fetch_covering_bills};
 use splitpath_record::time::format_time;
@@ -73,8 +73,7 @@ pub(crate) async fn fetch_saved_hours(
     Ok(hours.collect())
 }
 
-/// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`. All calls with the same
-/// `nonce` are one request.
+/// Describes what `tap_name` has saved for `time_ms`, and withdraws it if `is_confirmed`.
 ///
 /// A request that the cluster refuses fails with a [`Rejection`].
 pub async fn withdraw_records(
@@ -83,7 +82,7 @@ pub async fn withdraw_records(
     time_ms: Range<u64>,
     reason: String,
     is_confirmed: bool,
-    nonce: Option<u64>,
+    key: Option<RequestKey>,
 ) -> Result<WithdrawalSummary> {
     let state = client.fetch_state().await?;
     let tap = state.streams.require_tap(&tap_name)?;
@@ -96,9 +95,13 @@ pub async fn withdraw_records(
         reason,
     };
     request.check_fields()?;
-    request.check_gaps(&state)?;
+    // The repetition of a withdrawal succeeds, even if the withdrawal would no longer be possible.
+    let is_applied = key.is_some_and(|key| key.is_applied(&state, RequestTopic::Withdrawals));
+    if !is_applied {
+        request.check_gaps(&state)?;
+    }
     let bills = fetch_covering_bills(client, &tap_name, request.time_ms.clone()).await?;
-    let ledger_version = if is_confirmed {
+    let ledger_version = if is_confirmed && !is_applied {
         Some(splitpath_tap::wait_for_ledger(client, tap).await?)
     } else {
         None
@@ -115,7 +118,7 @@ pub async fn withdraw_records(
             async move { Ok(client.call_any(&request, COMMIT_TIMEOUT).await??) }
         };
         client
-            .run_keyed_request(RequestTopic::Withdrawals, nonce, send_request)
+            .run_keyed_request(RequestTopic::Withdrawals, key, send_request)
             .await?;
     }
     let total_bytes = hours.iter().map(|hour| hour.bytes).sum();

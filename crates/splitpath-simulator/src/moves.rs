@@ -19,7 +19,7 @@ impl Operator {
             let tap_names = [(); 2].map(|()| taps[random.usize(..taps.len())].name.clone());
             let is_same_tap = tap_names[0] == tap_names[1];
             let options = MoveOptions {
-                nonce: None,
+                key: None,
                 tap_names,
                 time_ms: choose_intervals(&mut random, self.scenario.trace.settings()),
                 is_swap: !is_same_tap && random.bool(),

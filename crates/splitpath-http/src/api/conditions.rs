@@ -3,7 +3,6 @@
 use std::fmt::Debug;
 
 use serde::Deserialize;
-use splitpath_record::Digest;
 use utoipa::IntoParams;
 
 #[derive(Deserialize, IntoParams)]
@@ -17,9 +16,19 @@ pub struct RequestKey {
 impl RequestKey {
     /// Returns the same number for each request with this key and `content`.
     pub fn compute_nonce(&self, content: &impl Debug) -> Option<u64> {
-        let Digest(digest) =
-            Digest::from_content(format!("{:?} {content:?}", self.idempotency_key.as_ref()?).as_bytes());
-        digest.first_chunk().copied().map(u64::from_le_bytes)
+        let key = self.idempotency_key.as_ref()?;
+        Some(splitpath_control::RequestKey::compute_digest(&format_args!(
+            "{key:?} {content:?}"
+        )))
+    }
+
+    /// For a request that does harm if it takes effect twice.
+    pub fn identify_request(&self, content: &impl Debug) -> splitpath_control::RequestKey {
+        use splitpath_control::RequestKey;
+        (self.compute_nonce(content)).map_or_else(
+            || RequestKey::Content(RequestKey::compute_digest(content)),
+            RequestKey::Nonce,
+        )
     }
 }
 

@@ -39,9 +39,9 @@ pub async fn post_withdrawal(
     Query(key): Query<RequestKey>,
     JsonBody(body): JsonBody<WithdrawalBody>,
 ) -> Result<Json<WithdrawalSummary>, ApiError> {
-    let nonce = key.compute_nonce(&body);
+    let key = Some(key.identify_request(&body));
     let time_ms = parse_utc_time(&body.from)?..parse_utc_time(&body.to)?;
-    create_response(withdraw_records(&state.client, body.tap, time_ms, body.reason, body.confirm, nonce).await)
+    create_response(withdraw_records(&state.client, body.tap, time_ms, body.reason, body.confirm, key).await)
 }
 
 #[derive(Debug, Deserialize, utoipa::ToSchema)]
@@ -79,7 +79,7 @@ pub async fn post_move(
     JsonBody(body): JsonBody<MoveBody>,
 ) -> Result<Json<MoveSummary>, ApiError> {
     let options = MoveOptions {
-        nonce: key.compute_nonce(&body),
+        key: Some(key.identify_request(&body)),
         tap_names: [body.tap, body.to_tap],
         time_ms: parse_utc_time(&body.from)?..parse_utc_time(&body.to)?,
         is_swap: body.swap,

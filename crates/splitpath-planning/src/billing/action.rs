@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, QuerySize, StalledReadError};
-use splitpath_control::{ControlClient, ControlError};
+use splitpath_control::{ControlClient, ControlError, RequestKey};
 use splitpath_report::DateParameters;
 use splitpath_report::range::QueryError;
 use splitpath_runtime::{Access, Lane, Rpc};
@@ -137,7 +137,7 @@ impl BillingRequest {
     }
 
     /// Runs this request on the node of `archive`, or on a peer if its disk hangs. An invalid request fails with a
-    /// [`QueryError`]. A repetition with the same `nonce` returns the first outcome.
+    /// [`QueryError`]. A repetition with the same `nonce` returns the first outcome, or else only says that it succeeded.
     pub async fn run_on(
         &self,
         client: &ControlClient,
@@ -172,9 +172,19 @@ impl BillingRequest {
         if self.confirmation.dry_run {
             return send_request(None).await;
         }
-        client
-            .run_keyed_request(RequestTopic::Billing, nonce, send_request)
-            .await
+        let key = nonce.map(RequestKey::Nonce);
+        let result = client.run_keyed_request(RequestTopic::Billing, key, send_request).await;
+        // The state keeps a request for longer than its response.
+        if let (Err(_), Some(key)) = (&result, key)
+            && (client.fetch_state().await).is_ok_and(|state| key.is_applied(&state, RequestTopic::Billing))
+        {
+            return Ok(BillingOutcome {
+                message: "This request has succeeded, and nothing more was stored.".to_owned(),
+                warnings: vec!["Its effects are no longer kept; read the current contracts and bills.".to_owned()],
+                ..BillingOutcome::default()
+            });
+        }
+        result
     }
 
     /// Serves a copy from a client. A rejection is a response, since after an error the client would ask every node.
@@ -212,16 +222,17 @@ impl BillingRequest {
         } = archive.run_with_read_timeout(READ_TIMEOUT, plan_action).await?;
         self.confirmation.check_digest(&outcome)?;
         outcome.is_dry_run = self.confirmation.dry_run;
-        let Some((key, content)) = documents.pop().filter(|_| !outcome.is_dry_run) else {
-            return Ok(outcome);
+        let command = match documents.pop() {
+            _ if outcome.is_dry_run => return Ok(outcome),
+            Some((key, content)) => Command::WriteBilling(BillingWrite {
+                expected_version: state.billing.version,
+                key,
+                content,
+                more_documents: documents,
+            }),
+            // This has no effect, but records the success, so that a repetition cannot act on a later bill.
+            None => Command::RaiseClusterVersion(state.cluster_version),
         };
-        let write = BillingWrite {
-            expected_version: state.billing.version,
-            key,
-            content,
-            more_documents: documents,
-        };
-        let command = Command::WriteBilling(write);
         Ok(archive
             .get_control()
             .propose_request(self.request_id, command, outcome)

@@ -85,7 +85,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             reverse_direction,
         } => {
             let options = MoveOptions {
-                nonce: None,
+                key: None,
                 tap_names: [range.tap, to_tap],
                 time_ms: range.from..range.to,
                 is_swap: swap,
