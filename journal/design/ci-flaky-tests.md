@@ -22,3 +22,17 @@ A pytest plugin wrapped `poll_until`, `Popen.wait` and `Popen.communicate`, and 
 | A report missed its 32 s | | Another build ran on the cores of the timed cases | They now run alone, which adds about 3 minutes |
 
 A retry would have hidden both races of the product.
+
+## Common causes
+
+Two of four submissions were still refused, each for another rare failure. At that rate single fixes do not converge, so these remove shared causes.
+
+| cause | change |
+|---|---|
+| A node joins at nice 5 and corrects at nice 15. Beside 63 other cases at nice 0, such a thread has a 3rd and a 28th of their weight | Each pytest worker and each cluster test of nextest is its own session. Linux divides the CPU among sessions first, so niceness counts only within a cluster. A cgroup for each case does the same, but needs code for both cgroup versions. Sessions have no effect if the run is inside a CPU cgroup |
+| All cases shared one network namespace, so an outgoing connection could take another case's port | Each worker has its own |
+| The driver ignored a failed `release-lost-data`, and the case then failed later, elsewhere | It waits until the command succeeds |
+| `START` follows the clock, and differed between workers if a run began at the end of an hour. One load chose nodes without a seed | One `START` for a run, which is printed and can be set. The load uses its case's seed |
+| A failure kept 2,000 bytes of each node's log | All logs, the configuration and `status` are saved in `target/ci-logs/failures` |
+
+Not done: tmpfs for the cases, which would hide slow syncs that users have too; and replacing the 363 sleeps.

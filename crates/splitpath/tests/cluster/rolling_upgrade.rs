@@ -5,6 +5,7 @@ use crate::support::*;
 use rustix::process::Signal;
 use serde_json::Value;
 use splitpath_generator::GroundTruth;
+use splitpath_record::NEWEST_CLUSTER_VERSION;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
@@ -26,7 +27,7 @@ const STORED_DATA_QUERIES: [&str; 5] = [
 
 /// Returns `command` with the previous release as its program.
 fn use_previous_release(command: &Command) -> Command {
-    let program = std::env::var_os("SPLITPATH_0_4_BINARY").expect("SPLITPATH_0_4_BINARY is not set");
+    let program = std::env::var_os("SPLITPATH_PREVIOUS_BINARY").expect("SPLITPATH_PREVIOUS_BINARY is not set");
     let mut previous = Command::new(program);
     previous.args(command.get_args());
     previous
@@ -150,7 +151,8 @@ fn store_previous_data(cluster: &TestCluster) {
 }
 
 fn assert_previous_release_is_refused(cluster: &TestCluster, previous_version: &Value) {
-    let refusal = &format!("cluster version 5, but this program supports at most {previous_version}");
+    let refusal =
+        &format!("cluster version {NEWEST_CLUSTER_VERSION}, but this program supports at most {previous_version}");
     expect_failure(
         &mut use_previous_release(&cluster.build_command("links set-capacity 1G link01")),
         &[refusal],
@@ -167,7 +169,10 @@ fn assert_previous_release_is_refused(cluster: &TestCluster, previous_version: &
             log.contains(expected).then_some(()).ok_or(log)
         });
     };
-    assert_node_logs("is not a segment of format v1 to v2");
+    assert_node_logs(match previous_version.as_u64() {
+        Some(4) => "is not a segment of format v1 to v2",
+        _ => refusal,
+    });
     // Without data of the new formats it starts, and the other nodes refuse it.
     std::fs::rename(&data_directory, &moved_directory).unwrap();
     assert_node_logs(refusal);
