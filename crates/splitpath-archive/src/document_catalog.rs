@@ -6,6 +6,7 @@ use splitpath_record::LinkSettings;
 use splitpath_state::PublicationId;
 use splitpath_state::processing::ReportedLoss;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// Where one content of a document is stored.
@@ -64,6 +65,21 @@ impl DocumentCatalog {
     pub fn append_link_difference(&mut self, difference: LinkSettings) {
         Arc::make_mut(&mut self.latest_links).apply_difference(&difference);
         self.link_differences.push(difference);
+    }
+
+    /// Calls `visit` with each change that led to one of `versions`, and with the link settings that it replaced.
+    pub fn visit_link_changes(
+        &self,
+        versions: RangeInclusive<u32>,
+        mut visit: impl FnMut(&LinkSettings, &LinkSettings),
+    ) {
+        let mut settings = LinkSettings::default();
+        for difference in &self.link_differences {
+            if versions.contains(&difference.version) {
+                visit(difference, &settings);
+            }
+            settings.apply_difference(difference);
+        }
     }
 
     pub fn find_links(&self, version: u32) -> Option<Arc<LinkSettings>> {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{CounterSamples, TapId};
+use splitpath_record::{CounterSamples, LinkSettings, TapId};
 use splitpath_report::{ComparisonSettings, CounterChecks, LinkCounters, SectionKind, SectionReader};
 use splitpath_state::ClusterState;
 use splitpath_state::documents::COUNTERS_KEY;
@@ -97,8 +97,8 @@ impl Archive {
         }
     }
 
-    /// Returns the starts of the hours whose checks may differ between `links_version` and the link settings of `state`.
-    /// The catalog must have reached `state`.
+    /// Returns the starts of the hours whose checks may differ between the link settings of `state` and any version from
+    /// `links_version` on, since a publication can have used each of those. The catalog must have reached `state`.
     pub fn list_outdated_checks(&self, state: &ClusterState, links_version: u32) -> Vec<u64> {
         let catalog = self.catalog.read();
         let latest = catalog.iter_hours(0..u64::MAX).filter_map(<[_]>::last);
@@ -108,29 +108,31 @@ impl Archive {
         if hours_ms.is_empty() {
             return hours_ms;
         }
-        let (old, new) = (
-            self.find_links(state, links_version).unwrap_or_default(),
-            self.get_links(state),
-        );
-        let difference = new.compute_difference(&old);
-        let changed_links = (difference.counter_tolerances.keys())
-            .chain(difference.exporters.keys())
-            .chain(difference.inactive_periods.keys());
-        hours_ms.retain(|&hour_start_ms| {
-            changed_links.clone().any(|link| {
-                let [old, new] = [&old, &new].map(|links| {
-                    let periods = links.inactive_periods.get(link).into_iter();
-                    let inactive =
-                        periods.flat_map(|periods| periods.iter_periods(hour_start_ms..hour_start_ms + HOUR_MS));
-                    (
-                        ComparisonSettings::from_links(links, link, hour_start_ms),
-                        Vec::from_iter(inactive),
-                    )
-                });
-                old != new
-            })
-        });
-        hours_ms
+        let current = self.get_links(state);
+        let get_inputs = |links: &LinkSettings, link: &str, hour_start_ms: u64| {
+            let periods = links.inactive_periods.get(link).into_iter();
+            let inactive = periods.flat_map(|periods| periods.iter_periods(hour_start_ms..hour_start_ms + HOUR_MS));
+            (
+                ComparisonSettings::from_links(links, link, hour_start_ms),
+                Vec::from_iter(inactive.map(|(time_ms, _)| time_ms)),
+            )
+        };
+        let mut outdated_ms = Vec::new();
+        let versions = links_version + 1..=current.version;
+        self.documents
+            .read()
+            .visit_link_changes(versions, |difference, replaced| {
+                let changed_links = (difference.counter_tolerances.keys())
+                    .chain(difference.exporters.keys())
+                    .chain(difference.inactive_periods.keys());
+                for link in changed_links {
+                    outdated_ms.extend(hours_ms.extract_if(.., |&mut hour_start_ms| {
+                        get_inputs(replaced, link, hour_start_ms) != get_inputs(&current, link, hour_start_ms)
+                    }));
+                }
+            });
+        outdated_ms.sort_unstable();
+        outdated_ms
     }
 }
 

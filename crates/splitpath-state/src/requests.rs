@@ -24,6 +24,8 @@ pub enum RequestTopic {
     Withdrawals,
     /// The commands that the client proposes itself.
     Proposals,
+    /// The writes of the document of interface counters, from cluster version 6 on.
+    Counters,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use splitpath_record::{AlarmKind, CounterSamples, TapId};
 use splitpath_report::{CounterCheck, ImplausibleTraffic, LinkCounters};
 use splitpath_runtime::{Authorize, Peer, Request, Router, Rpc, WorkClass};
 use splitpath_state::encoding::encode_with_version;
-use splitpath_state::{ClusterState, Command, Rejection};
+use splitpath_state::{ClusterState, Command, Rejection, RequestTopic};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -173,6 +173,7 @@ impl Coordinator {
         Ok(Ok(published_until_ms))
     }
 
+    /// Replaces the document of `state`, and fails if another write has done that.
     async fn write_counter_document(
         &self,
         state: &ClusterState,
@@ -187,6 +188,10 @@ impl Coordinator {
             ))));
         }
         let command = Command::WriteCounters(encode_with_version(state.cluster_version, &document));
+        // Only one request can follow `state`, so a former leader cannot replace what its successor has written.
+        let nonce = self.services.environment.host.generate_random();
+        let id = (state.cluster_version >= 6).then(|| state.create_request_id(RequestTopic::Counters, nonce));
+        let command = state.create_request_command(id, command, &());
         Ok(Ok(self.services.control.propose(command).await?))
     }
 

@@ -56,7 +56,14 @@ pub async fn run_command(
             link: link.clone(),
             samples: day.iter().copied().collect(),
         };
-        client.call_any(&request, COUNTERS_TIMEOUT).await??;
+        let import_day = async { anyhow::Ok(client.call_any(&request, COUNTERS_TIMEOUT).await??) };
+        import_day.await.map_err(|error| match day[0].0 {
+            start_ms if start_ms == samples[0].0 => error,
+            start_ms => error.context(format!(
+                "the import ended after it had saved the samples before {}",
+                format_time(start_ms)
+            )),
+        })?;
     }
     let [from, to] = [samples[0].0, samples[samples.len() - 1].0 + INTERVAL_MS].map(format_time);
     Ok(writeln!(
