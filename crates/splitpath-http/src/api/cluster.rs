@@ -90,9 +90,10 @@ pub async fn post_link_change(
     let nonce = (key.compute_nonce(&(&dates, &change))).filter(|_| !confirmation.dry_run);
     let version = condition.expected_version.map(|version| version.saturating_add(1));
     let run_change = async {
-        let (settings, command) = plan_settings(&state, &dates, version, |_, _| Ok(vec![change])).await?;
+        let (settings, command) = plan_settings(&state, &dates, version, |_, _| Ok(vec![change.clone()])).await?;
         if confirmation.dry_run || confirmation.expected_digest.is_some() {
-            let outcome = state.node.archive.run_query(LinkChangeQuery(settings)).await?;
+            let mut outcome = state.node.archive.run_query(LinkChangeQuery(settings)).await?;
+            outcome.bind_digest(&change, &dates);
             confirmation.check_digest(&outcome)?;
             if confirmation.dry_run {
                 return Ok(Json(outcome).into_response());

@@ -1,8 +1,12 @@
 //! What a change of contracts or bills does, as it is shown before and after it is stored.
 
+use std::fmt::Debug;
+
 use serde::{Deserialize, Serialize};
+use splitpath_report::DateParameters;
 use utoipa::ToSchema;
 
+use super::bill::compute_short_digest;
 use super::contract::DatedContract;
 use super::store::BillingDocument;
 use crate::money::Amount;
@@ -39,6 +43,12 @@ pub struct BillingOutcome {
 }
 
 impl BillingOutcome {
+    /// Makes the digest of a [`LinkChangeQuery`](super::LinkChangeQuery) valid only for the same `change` and `dates`.
+    /// The query cannot do that: without a `from`, the settings that it gets depend on the time.
+    pub fn bind_digest(&mut self, change: &dyn Debug, dates: &DateParameters) {
+        self.digest = compute_short_digest(&(&self.digest, format!("{change:?}"), dates));
+    }
+
     /// Drafts follow the traffic and the clock, so only these effects belong in a digest.
     pub(super) fn list_issued_effects(&self) -> Vec<&BillEffect> {
         Vec::from_iter(self.effects.iter().filter(|effect| effect.bill_number.is_some()))

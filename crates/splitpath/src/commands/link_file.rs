@@ -103,7 +103,7 @@ pub async fn apply_file(
         for link in &effect.new_links {
             register_tap(&client, link, TapChange::PENDING).await?;
         }
-        change_settings(&client, dates, Some(confirmation), |settings, dates| {
+        change_settings(&client, dates, Some((confirmation, &text)), |settings, dates| {
             apply_text(settings, dates).map(|_| Vec::new())
         })
         .await

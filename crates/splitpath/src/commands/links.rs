@@ -10,6 +10,7 @@ use splitpath_report::output::{Report, parse_rate};
 use splitpath_report::{DateParameters, EffectivePeriod, LinkOverview};
 use splitpath_state::Command;
 use std::collections::BTreeSet;
+use std::fmt::Debug;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -181,21 +182,30 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             change,
         ),
     };
-    change_settings(&cluster.connect()?, &dates, Some(&confirmation), |settings, dates| {
-        settings.apply_change(&change, dates)
-    })
+    change_settings(
+        &cluster.connect()?,
+        &dates,
+        Some((&confirmation, &change)),
+        |settings, dates| settings.apply_change(&change, dates),
+    )
     .await
 }
 
 /// Commits the next version of the link settings. `apply_change` returns the changed names, each with its times.
-/// With a `confirmation`, the effect on bills is computed first. Each changed value is printed before that.
+/// With a `confirmation`, which also has the change as the operator gave it, the effect on bills is computed first.
+/// Each changed value is printed before that.
 pub async fn change_settings(
     client: &ControlClient,
-    dates: &DateParameters,
-    confirmation: Option<&ConfirmationArguments>,
+    parameters: &DateParameters,
+    confirmation: Option<(&ConfirmationArguments, &dyn Debug)>,
     apply_change: impl Fn(&mut LinkSettings, EffectiveDates) -> Result<Vec<(String, Range<u64>)>>,
 ) -> Result<()> {
-    let dates = dates.resolve_dates(client.fetch_clock().await?.get_checked_time_ms(dates.from.is_none())?)?;
+    let dates = parameters.resolve_dates(
+        client
+            .fetch_clock()
+            .await?
+            .get_checked_time_ms(parameters.from.is_none())?,
+    )?;
     let state = client.fetch_state().await?;
     let current = splitpath_archive::fetch_links(client).await?;
     let mut settings = LinkSettings {
@@ -208,12 +218,12 @@ pub async fn change_settings(
     check_profile_support(&state, &settings.compute_difference(&current))?;
     print_changes(&list_value_changes(&current, &settings));
     let preview = match confirmation {
-        Some(confirmation) => review_change(client, settings.clone(), confirmation).await?,
+        Some((arguments, change)) => review_change(client, settings.clone(), change, parameters, arguments).await?,
         None => None,
     };
     if let Some(preview) = preview
         .as_ref()
-        .filter(|_| confirmation.is_some_and(|arguments| arguments.confirmation.dry_run))
+        .filter(|_| confirmation.is_some_and(|(arguments, _)| arguments.confirmation.dry_run))
     {
         eprint!("{}", preview.to_text());
         return Ok(());
@@ -278,6 +288,8 @@ fn has_only_activations(previous: &LinkSettings, latest: &LinkSettings, pending_
 async fn review_change(
     client: &ControlClient,
     settings: LinkSettings,
+    change: &dyn Debug,
+    dates: &DateParameters,
     arguments: &ConfirmationArguments,
 ) -> Result<Option<BillingOutcome>> {
     let state = client.fetch_state().await?;
@@ -289,7 +301,8 @@ async fn review_change(
     if !is_requested && (state.billing.version == 0 || state.cluster_version < 5) {
         return Ok(None);
     }
-    let preview = splitpath_archive::fetch_result(client, LinkChangeQuery(settings)).await?;
+    let mut preview = splitpath_archive::fetch_result(client, LinkChangeQuery(settings)).await?;
+    preview.bind_digest(change, dates);
     arguments.confirmation.check_digest(&preview)?;
     if arguments.needs_answer() {
         confirm_preview(&preview)?;
