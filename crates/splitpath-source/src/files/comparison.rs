@@ -339,9 +339,10 @@ pub(super) async fn plan_file(
     let has_live_input = entries.iter().any(|entry| entry.summary.kind == EntryKind::Live);
     let has_unseen_totals =
         times.has_running_totals && has_live_input || times.time_ms.get_bounds().start < check.unknown_until_ms;
-    // If the last pieces of a saved record are withdrawn, the log does not show its end.
+    // If the last pieces of a saved record are withdrawn, or were not moved with it, the log does not show its end.
     let withdrawn_ms = ledger.get_all_withdrawn_ms();
-    let has_withdrawn_time = !times.time_ms.is_disjoint(&withdrawn_ms);
+    let moved_ms = SequenceSet::from_iter(ledger.incoming_moves.iter().map(|(time_ms, _)| time_ms.clone()));
+    let has_withdrawn_time = !times.time_ms.is_disjoint(&withdrawn_ms.union(&moved_ms));
     // A live tap that lacked the predecessor of a delta has saved it with an earlier start, anywhere in its interval.
     let may_have_earlier_starts = has_live_input && !check.live_epochs.is_empty();
     let time_filter = if has_unseen_totals || may_have_earlier_starts {
@@ -376,6 +377,7 @@ pub(super) async fn plan_file(
         }
         let ends_ms = saved.filter.times.ends_ms.clone();
         let mut matcher = PieceMatcher::new(saved, withdrawn_ms.clone());
+        matcher.moved_ms.clone_from(&moved_ms);
         let ledger_end_ms = check.begin_pass(&matcher, times);
         let saved_end_ms = matcher.find_latest_end(&ends_ms);
         let end_bound_ms = saved_end_ms

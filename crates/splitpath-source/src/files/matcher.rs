@@ -23,6 +23,8 @@ struct SavedPiece {
     batch_index: u32,
     unmatched_count: u32,
     is_matched: bool,
+    /// A move has brought one of the copies from another tap, possibly without the other pieces of its record.
+    is_moved: bool,
     /// The input is the rest of the file that has saved it.
     accepts_copies: bool,
     /// The new records that end within `HOT_DISTANCE_MS`.
@@ -51,6 +53,8 @@ pub(super) struct PieceMatcher {
     pub retained_from_ms: u64,
     /// Includes every piece that was withdrawn from a saved record.
     pub withdrawn_ms: SequenceSet,
+    /// The time of the moves from other taps, as far as the caller knows it.
+    pub moved_ms: SequenceSet,
     /// Sorted by digest.
     pieces: Vec<SavedPiece>,
     has_unknown_tags: bool,
@@ -74,6 +78,7 @@ impl PieceMatcher {
                         batch_index,
                         unmatched_count: 1,
                         is_matched: false,
+                        is_moved: batch.epoch == BatchPieces::MOVED_EPOCH,
                         accepts_copies: false,
                         nearby_count: 0,
                         same_time_count: 0,
@@ -95,6 +100,7 @@ impl PieceMatcher {
             if copy.digest == first.digest && copy.digest.evidence_checksum.0 != first.digest.evidence_checksum.0 {
                 first.digest.evidence_checksum.0 = 0;
             }
+            first.is_moved |= copy.is_moved && copy.digest == first.digest;
             first.unmatched_count += u32::from(copy.digest == first.digest);
             copy.digest == first.digest
         });
@@ -106,6 +112,7 @@ impl PieceMatcher {
             key_hashes: saved.filter.min_key_hash..=saved.filter.max_key_hash,
             retained_from_ms: saved.retained_from_ms,
             withdrawn_ms,
+            moved_ms: SequenceSet::default(),
             has_unknown_tags: pieces
                 .iter()
                 .any(|piece| piece.digest.record_tag == RecordDigest::UNKNOWN_TAG),
@@ -262,11 +269,22 @@ impl PieceMatcher {
             digest,
             result: PieceMatch::New,
         }));
-        // Pieces without a tag can be those of other records. A saved record has all its decisive pieces in the log.
-        let mut decisive = matches.iter().filter(|piece| self.is_decisive(&piece.digest));
-        let copy_count = decisive.try_fold(u32::MAX, |count, piece| {
-            Some(count.min(self.pieces[piece.equal_index?].unmatched_count))
-        });
+        self.match_reversed_pieces(matches);
+        let saved_pieces = matches
+            .iter()
+            .filter_map(|piece| Some(&self.pieces[piece.equal_index?]));
+        let is_moved =
+            matches.len() > 1 && (saved_pieces.clone()).any(|saved| saved.is_moved && has_own_tag(&saved.digest));
+        let copy_count = if is_moved {
+            // A move divides the records that cross its bounds, so only its tag identifies a piece.
+            saved_pieces.map(|saved| saved.unmatched_count).max()
+        } else {
+            // Pieces without a tag can be those of other records. A saved record has all its decisive pieces in the log.
+            let mut decisive = matches.iter().filter(|piece| self.is_decisive(&piece.digest));
+            decisive.try_fold(u32::MAX, |count, piece| {
+                Some(count.min(self.pieces[piece.equal_index?].unmatched_count))
+            })
+        };
         let count_longer_records = || self.count_longer_records(record, matches, has_digest, has_all_digests);
         let longer_count = copy_count
             .filter(|&count| count > 0)
@@ -284,7 +302,8 @@ impl PieceMatcher {
         for piece in matches.iter_mut().rev() {
             let start_ms = piece.digest.get_start_ms();
             // The pieces of a record are saved together, so a retained one tells about the expired ones.
-            if is_listed(start_ms) || has_consumed_copy && !self.withdrawn_ms.contains(start_ms) {
+            let is_implied = !is_moved || start_ms < self.retained_from_ms && self.moved_ms.contains(start_ms);
+            if is_listed(start_ms) || has_consumed_copy && is_implied && !self.withdrawn_ms.contains(start_ms) {
                 piece.result = PieceMatch::Equal;
             }
             let Some((index, copy_count)) = piece.equal_index.zip(copy_count) else {
@@ -296,7 +315,8 @@ impl PieceMatcher {
                 has_consumed_copy = true;
                 saved.unmatched_count -= 1;
                 saved.is_matched = true;
-                piece.result = match saved.digest.direction == piece.digest.direction {
+                let directions = [saved.digest.direction, piece.digest.direction];
+                piece.result = match directions[0] == directions[1] || !directions.contains(&Direction::Unknown) {
                     true => PieceMatch::Equal,
                     false => PieceMatch::OtherDirection,
                 };
@@ -306,6 +326,29 @@ impl PieceMatcher {
         }
         if !has_equal_piece && matches.iter().any(MatchedPiece::is_new) {
             self.note_resemblances(record, matches);
+        }
+    }
+
+    /// If a reversal has changed the direction of some pieces of a saved record, adds those pieces to `matches`.
+    fn match_reversed_pieces(&self, matches: &mut [MatchedPiece]) {
+        let find_reversed = |piece: &RecordDigest| {
+            let direction = match piece.direction {
+                Direction::In => Direction::Out,
+                Direction::Out => Direction::In,
+                Direction::Unknown => return None,
+            };
+            let index = self.find_equal_piece(&RecordDigest { direction, ..*piece })?;
+            has_own_tag(&self.pieces[index].digest).then_some(index)
+        };
+        // A hairpin has an equal record in the other direction, which has all its pieces in that direction.
+        let is_single = |piece: &MatchedPiece| {
+            (piece.equal_index).is_some_and(|index| has_own_tag(&self.pieces[index].digest))
+                && find_reversed(&piece.digest).is_none()
+        };
+        if matches.iter().any(|piece| piece.equal_index.is_none()) && matches.iter().any(is_single) {
+            for piece in matches {
+                piece.equal_index = piece.equal_index.or_else(|| find_reversed(&piece.digest));
+            }
         }
     }
 
@@ -784,10 +827,14 @@ pub(super) fn compute_evidence_checksum(record: &Record) -> Option<u32> {
 /// Returns whether a `pair` of consecutive pieces shows that their key is hot.
 fn are_near(pair: &[SavedPiece]) -> bool {
     let [first, second] = [&pair[0].digest, &pair[1].digest];
-    let is_one_record = first.record_tag == second.record_tag
-        && ![0, RecordDigest::UNKNOWN_TAG].contains(&first.record_tag)
-        && first.end_ms == second.get_start_ms();
+    let is_one_record =
+        first.record_tag == second.record_tag && has_own_tag(first) && first.end_ms == second.get_start_ms();
     second.end_ms - first.end_ms < HOT_DISTANCE_MS && has_same_direction(first, second) && !is_one_record
+}
+
+/// Returns whether `piece` is a part of a record, and has the tag of that record.
+fn has_own_tag(piece: &RecordDigest) -> bool {
+    ![0, RecordDigest::UNKNOWN_TAG].contains(&piece.record_tag)
 }
 
 /// Returns whether both pieces can be whole records, or both parts of records.

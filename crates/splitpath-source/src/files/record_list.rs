@@ -104,8 +104,8 @@ pub(super) fn build_list_matcher<'a>(
                 }
             });
             saved.batches.push(BatchPieces {
-                // No stream has this epoch.
-                epoch: u32::MAX,
+                // No stream and no move has this epoch.
+                epoch: BatchPieces::MOVED_EPOCH - 1,
                 sequence: saved.batches.len() as u64,
                 total_count,
                 pieces,
