@@ -1,13 +1,14 @@
 //! The coverage function: the intervals that a link's evidence and declarations leave unproven.
 
-use crate::doubts::align_to_intervals;
+use crate::doubts::{align_to_intervals, get_domain};
+use crate::kept_gaps::KEPT_GAP;
 use crate::matching::{Matching, Succession};
 use crate::run::{Ending, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, may_be_same_domain};
 use crate::{Cause, Finding, LinkProof, Rule};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
 use splitpath_record::{
     ALL_TIME_MS, Assumption, BOUNDARY_TOLERANCE_MS, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet,
-    combine_ages_ms,
+    combine_ages_ms, select_profile,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -46,7 +47,10 @@ impl LinkProof {
         evaluation.mark_clocks_behind();
         evaluation.mark_missing_messages();
         for (stream, cause, marks_ms, export_time_ms) in self.doubts.list_unconfirmed(conditions.exporters) {
-            evaluation.add_finding(stream, cause, marks_ms, export_time_ms.get_bounds());
+            match cause {
+                KEPT_GAP => (marks_ms.ranges().iter()).for_each(|kept_ms| evaluation.mark_kept_gap(stream, kept_ms)),
+                _ => evaluation.add_finding(stream, cause, marks_ms, export_time_ms.get_bounds()),
+            }
         }
         evaluation.findings.into_values().collect()
     }
@@ -159,19 +163,56 @@ impl<'a> Evaluation<'a> {
         align_to_intervals(run.last_ms.saturating_sub(self.get_max_age_ms(end))..until_ms.max(run.last_ms + 1))
     }
 
+    /// Whether the profiles of the time from `previous_ms` to the start of `run` let its numbers begin anew.
+    fn is_numbering_declared(&self, run: &Run, previous_ms: u64) -> bool {
+        let is_declared_at = |time_ms| {
+            let profiles = self.conditions.exporters.profiles.get_value(time_ms);
+            let selected =
+                profiles.and_then(|profiles| select_profile(profiles, run.stream.exporter, get_domain(run.stream)));
+            selected.is_some_and(|(_, profile)| match profile.numbering {
+                Some(Numbering::None) => true,
+                Some(Numbering::PerFile) => {
+                    run.first_number <= MAX_INITIAL_NUMBER
+                        && run.first_ms.saturating_sub(previous_ms) < profile.file_period_ms.unwrap_or(u64::MAX)
+                }
+                _ => false,
+            })
+        };
+        is_declared_at(run.first_ms) && is_declared_at(run.first_ms.min(previous_ms + MAX_REORDER_MS))
+    }
+
+    /// Marks the part of `kept_ms` before each start in it that follows no end. See `LinkProof::keep_gap_marks`.
+    fn mark_kept_gap(&mut self, stream: ExportStream, kept_ms: &Range<u64>) {
+        // A later withdrawal or move can have taken the time with that start.
+        let is_overlapping = |run: &Run| {
+            may_be_same_domain(run.stream, stream) && run.first_ms < kept_ms.end && kept_ms.start <= run.last_ms
+        };
+        if !self.matching.runs.iter().any(is_overlapping) {
+            self.add_finding(
+                stream,
+                Cause::Gap,
+                kept_ms.clone().into(),
+                kept_ms.start..kept_ms.start + 1,
+            );
+        }
+        for start in 0..self.matching.runs.len() {
+            let run = &self.matching.runs[start];
+            if !may_be_same_domain(run.stream, stream)
+                || !kept_ms.contains(&run.first_ms)
+                || self.matching.has_predecessor[start]
+                || self.is_numbering_declared(run, kept_ms.start)
+            {
+                continue;
+            }
+            let marks_ms = align_to_intervals(kept_ms.start..run.first_ms + 1);
+            self.add_finding(stream, Cause::Gap, marks_ms, kept_ms.start..kept_ms.start + 1);
+        }
+    }
+
     /// Returns the intervals that lack records because of the relation of the runs `end` and `start`.
     pub fn find_pair_marks(&self, (end, start, succession): (usize, usize, Succession)) -> SequenceSet {
         let [end_run, start_run] = [end, start].map(|index| &self.matching.runs[index]);
-        let profile = self.matching.profiles[start];
-        let is_expected = match profile.and_then(|profile| profile.numbering) {
-            Some(Numbering::None) => true,
-            Some(Numbering::PerFile) => {
-                let period_ms = profile.and_then(|profile| profile.file_period_ms).unwrap_or(u64::MAX);
-                start_run.first_number <= MAX_INITIAL_NUMBER
-                    && start_run.first_ms.saturating_sub(end_run.last_ms) < period_ms
-            }
-            _ => false,
-        };
+        let is_expected = self.is_numbering_declared(start_run, end_run.last_ms);
         match (succession, self.matching.step_silences_ms[start]) {
             (Succession::Join, _) => SequenceSet::default(),
             _ if is_expected => SequenceSet::default(),
@@ -264,7 +305,7 @@ impl<'a> Evaluation<'a> {
         let run = &self.matching.runs[end];
         let closed_until_ms = self.proof.closed_until_ms;
         let is_closed = (run.ending == Ending::Closed || run.ending == Ending::Open && run.last_ms < closed_until_ms)
-            && link_last_ms <= run.last_ms + BOUNDARY_TOLERANCE_MS;
+            && link_last_ms <= run.last_ms + run.find_max_idle_ms();
         match self.needs_end(end) && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
             true => self.mark_after_end(end, MAX_TIME_MS),
             false => SequenceSet::default(),
@@ -280,6 +321,19 @@ impl<'a> Evaluation<'a> {
             .filter(|run| run.first_ms <= self.conditions.watermark_ms);
         let missed_ms = Some(self.proof.last_missed_ms).filter(|&time_ms| time_ms <= self.conditions.watermark_ms);
         runs.map(|run| run.last_ms).chain(missed_ms).max().unwrap_or(0)
+    }
+
+    /// Returns the indexes of the runs whose ends have marks that `--until` has not lifted, or cannot lift.
+    pub fn list_unclosed_ends(&self) -> Vec<usize> {
+        let gaps = (self.matching.pairs.iter())
+            .filter(|&&pair| pair.2 == Succession::Gap && !self.find_pair_marks(pair).is_empty());
+        let link_last_ms = self.find_link_last_ms();
+        let silences = (0..self.matching.runs.len()).filter(|&end| {
+            !self.matching.has_successor[end]
+                && self.matching.runs[end].last_ms < self.proof.closed_until_ms
+                && !self.find_open_marks(end, link_last_ms).is_empty()
+        });
+        gaps.map(|&(end, ..)| end).chain(silences).collect()
     }
 
     fn mark_open_ends(&mut self) {
@@ -352,7 +406,7 @@ impl<'a> Evaluation<'a> {
                 // number is. Without a date, the link's first message is the start.
                 let start_ms = period_ms.start.max(self.conditions.ranges_from_ms);
                 let expected_ms = match period_ms.start <= self.conditions.ranges_from_ms {
-                    true => link_first_ms.map_or(u64::MAX, |time_ms| time_ms.max(start_ms) + BOUNDARY_TOLERANCE_MS),
+                    true => link_first_ms.map_or(u64::MAX, |time_ms| time_ms.max(start_ms) + MAX_REORDER_MS),
                     false => start_ms,
                 };
                 let retirements = exporters.retirements.iter().filter(|retirement| {
@@ -422,10 +476,11 @@ fn find_retired_ends(matching: &Matching, exporters: &LinkExporters) -> BTreeMap
         let mut ends = Vec::from_iter((0..matching.runs.len()).filter(|end| {
             let run = &matching.runs[*end];
             names_stream(retirement, run.stream)
-                && run.last_ms <= retirement.time_ms + BOUNDARY_TOLERANCE_MS
-                && next_starts_ms
-                    .get(end)
-                    .map_or(!matching.has_successor[*end], |&start_ms| retirement.time_ms < start_ms)
+                && match next_starts_ms.get(end) {
+                    // An exporter that sends before and after a gap was retired only if the gap has that time.
+                    Some(&start_ms) => (run.last_ms..start_ms).contains(&retirement.time_ms),
+                    None => !matching.has_successor[*end] && run.last_ms <= retirement.time_ms + BOUNDARY_TOLERANCE_MS,
+                }
         }));
         ends.sort_by_key(|&end| matching.runs[end].last_ms.abs_diff(retirement.time_ms));
         let mut streams = BTreeSet::new();

@@ -9,6 +9,7 @@ mod coverage;
 mod doubts;
 mod finding;
 mod history;
+mod kept_gaps;
 mod link_export;
 mod link_file;
 mod link_proof;

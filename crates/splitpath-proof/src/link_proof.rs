@@ -382,6 +382,7 @@ impl LinkProof {
                 .filter(|run| run.stream.exporter.is_some() && has_remaining_input(run))
                 .map(|run| run.stream),
         );
+        let gaps = self.list_gaps();
         let runs = Vec::from_iter(
             self.runs
                 .extract_if(.., |run| is_removable(run) && !kept_streams.contains(&run.stream)),
@@ -397,6 +398,7 @@ impl LinkProof {
                 run.ending = Ending::Unknown;
             }
         }
+        self.keep_gap_marks(gaps, &withdrawn_ms);
         let has_other_run = |run: &&Run| self.runs.iter().any(|other| other.stream == run.stream);
         let expected_runs = Vec::from_iter(self.runs.iter().chain(runs.iter().filter(has_other_run)).cloned());
         withdrawal.add_withdrawn_ranges(&expected_runs, history, export_time_ms);

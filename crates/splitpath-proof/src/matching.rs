@@ -27,7 +27,7 @@ pub(crate) struct Matching<'a> {
     /// The end, the start and their relation.
     pub pairs: Vec<(usize, usize, Succession)>,
     pub has_successor: Vec<bool>,
-    has_predecessor: Vec<bool>,
+    pub has_predecessor: Vec<bool>,
     /// For a start after a step of the clock: the longest real time since the last message that had the right date.
     pub step_silences_ms: Vec<Option<u64>>,
     /// For an end before a step of the clock: the start after it.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{ExportStream, MessageRange, SequenceSet, combine_ages_ms, cover_times};
+use splitpath_record::{BOUNDARY_TOLERANCE_MS, ExportStream, MessageRange, SequenceSet, combine_ages_ms, cover_times};
 use std::ops::Range;
 
 /// An exporter with several threads can give consecutive messages export times that go back by up to this.
@@ -11,6 +11,9 @@ pub(crate) const MAX_REORDER_MS: u64 = 60_000;
 pub(crate) const MAX_INITIAL_NUMBER: u32 = 1;
 /// Differences of wrapping numbers are unambiguous within a run of fewer numbers.
 pub(crate) const MAX_COMPARABLE_COUNT: u64 = 1 << 30;
+
+/// A stream that is idle for this many of its mean distances between two numbers has failed.
+const MAX_IDLE_NUMBER_COUNT: u64 = 20;
 
 /// Consecutive saved messages of one stream, over any time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +103,21 @@ pub(crate) fn is_early_silence(first_ms: u64, silence_ms: &Range<u64>) -> bool {
 impl Run {
     pub fn get_next_number(&self) -> u32 {
         self.first_number.wrapping_add(self.number_count as u32)
+    }
+
+    /// Returns for how long the stream can be idle after this run. A short run does not show how steadily it sends.
+    pub fn find_max_idle_ms(&self) -> u64 {
+        let duration_ms = self.last_ms - self.first_ms;
+        let usual_ms = (MAX_IDLE_NUMBER_COUNT * duration_ms / self.number_count.max(1)).max(2 * self.max_silence_ms);
+        match duration_ms < BOUNDARY_TOLERANCE_MS {
+            true => BOUNDARY_TOLERANCE_MS,
+            false => BOUNDARY_TOLERANCE_MS.min(usual_ms + self.max_age_ms + MAX_REORDER_MS),
+        }
+    }
+
+    /// Identifies the end of this run, also in a part of it.
+    pub fn get_end(&self) -> (ExportStream, u64, u32) {
+        (self.stream, self.last_ms, self.get_next_number())
     }
 
     /// Whether the export times allow the first message of `next` to follow the last one of this run.

@@ -611,3 +611,55 @@ fn numbers_from_another_address_without_records_of_the_link_close_no_end() {
         assert!(matches!(marks[..], [(55, END_MINUTE..)]), "{profiles}: {marks:?}");
     }
 }
+
+#[test]
+fn numbering_that_is_declared_after_a_gap_began_does_not_explain_it() {
+    let profiles = parse_profiles("[exporter.a]\nnumbering = 'none'").unwrap();
+    for (minutes, expected) in [
+        (60..999, &[(20, 45)][..]),
+        (30..999, &[(20, 45)]),
+        (0..30, &[(20, 45)]),
+        (20..45, &[]),
+    ] {
+        let (mut link, router) = (Link::default(), create_router(1, 1, 0));
+        link.send_minutes(router, 0..22);
+        link.send_minutes(router, 42..END_MINUTE);
+        (link.exporters.profiles).set_value(to_time_ms(minutes.start)..to_time_ms(minutes.end), profiles.clone());
+        assert_eq!(link.close_input(), expected, "{minutes:?}");
+    }
+}
+
+#[test]
+fn retirement_explains_only_a_gap_that_has_its_time() {
+    for (last_minute, expected) in [(22, &[][..]), (23, &[(20, 45)]), (31, &[(30, 45)])] {
+        let (mut link, router) = (Link::default(), create_router(1, 1, 0));
+        link.send_minutes(router, 0..22);
+        link.retire_streams("192.0.2.1", None);
+        link.send_minutes(router, 22..last_minute);
+        link.send_minutes(router, 42..END_MINUTE);
+        assert_eq!(link.close_input(), expected, "{last_minute}");
+    }
+}
+
+#[test]
+fn until_does_not_close_a_steady_stream_that_has_failed_before_the_others() {
+    for (end_minute, expected) in [(59, &[][..]), (53, &[(50, END_MINUTE)])] {
+        let mut link = Link::default();
+        link.send_minutes(create_router(1, 1, 0), 0..60);
+        link.send_minutes(create_router(1, 2, 0), 0..end_minute);
+        assert_eq!(link.close_input(), expected, "{end_minute}");
+    }
+}
+
+#[test]
+fn withdrawal_of_the_run_before_a_gap_keeps_its_later_marks_until_it_is_filled() {
+    let (mut link, router) = (Link::default(), create_router(0, 1, 5000));
+    link.send_minutes(router, 0..26);
+    link.send_minutes(router, 42..END_MINUTE);
+    link.withdraw_minutes(0..30);
+    assert_eq!(link.close_input(), [(30, 45)]);
+    link.send_minutes(router, 37..42);
+    assert_eq!(link.list_marks(), [(30, 40)]);
+    link.send_minutes(router, 0..37);
+    assert_eq!(link.list_marks(), []);
+}

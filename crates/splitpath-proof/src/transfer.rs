@@ -1,5 +1,6 @@
 //! Hands the evidence of moved records to their new link, which then proves them like its own.
 
+use crate::coverage::Evaluation;
 use crate::doubts::{Doubts, align_to_intervals};
 use crate::history::RangeHistory;
 use crate::run::{Ending, MAX_COMPARABLE_COUNT, Run, insert_run, may_be_same_domain};
@@ -7,7 +8,7 @@ use crate::withdrawal::{Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, Conditions, Finding, LinkProof};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
 use splitpath_record::{BOUNDARY_TOLERANCE_MS, ExportStream, MessageRange, SequenceSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// What a link's proof says about the records of some intervals.
@@ -17,6 +18,8 @@ pub struct MovedEvidence {
     ranges: Vec<(MessageRange, SequenceSet)>,
     /// The runs of the source link.
     runs: Vec<Run>,
+    /// The withdrawn messages that were not sent again, each with intervals that move and lack its records.
+    withdrawn_runs: Vec<(Range<u64>, Run)>,
     doubts: Doubts,
     /// Those that `doubts` lack.
     findings: Vec<Finding>,
@@ -73,14 +76,29 @@ impl LinkProof {
                 ranges.push((range.clone(), moved_ms));
             }
         }
+        let evaluation = Evaluation::new(self, conditions);
+        let unclosed_ends = evaluation.list_unclosed_ends().into_iter();
+        let unclosed_ends = BTreeSet::from_iter(unclosed_ends.map(|end| evaluation.matching.runs[end].get_end()));
         let mut runs = self.runs.clone();
-        for run in runs
-            .iter_mut()
-            .filter(|run| run.ending == Ending::Open && run.last_ms < self.closed_until_ms)
-        {
-            run.ending = Ending::Closed;
+        for run in (runs.iter_mut()).filter(|run| matches!(run.ending, Ending::Open | Ending::Closed)) {
+            if unclosed_ends.contains(&run.get_end()) {
+                run.ending = Ending::Unknown;
+            } else if run.last_ms < self.closed_until_ms {
+                run.ending = Ending::Closed;
+            }
         }
         let mut findings = self.find_unproven(conditions);
+        let record_ms = SequenceSet::from_iter(ranges.iter().flat_map(|(_, moved_ms)| moved_ms.ranges()).cloned());
+        let mut withdrawn_runs = Vec::new();
+        for finding in findings.iter().filter(|finding| finding.cause == Cause::Withdrawn) {
+            let marks_ms = finding.marks_ms.intersection(&record_ms);
+            for withdrawal in &self.withdrawals {
+                for run in withdrawal.missing.iter().filter(|run| run.stream == finding.stream) {
+                    let times_ms = withdrawal.find_marks(run).intersection(&marks_ms);
+                    withdrawn_runs.extend(times_ms.ranges().iter().map(|time_ms| (time_ms.clone(), run.clone())));
+                }
+            }
+        }
         findings.retain(|finding| {
             !matches!(
                 finding.cause,
@@ -92,6 +110,7 @@ impl LinkProof {
             time_ms,
             ranges,
             runs,
+            withdrawn_runs,
             findings,
         }
     }
@@ -105,6 +124,7 @@ impl LinkProof {
                 .intersection(&self.find_hidden_ms(&moved, &streams, finding.stream).into());
             self.doubts.add_marks(finding.stream, Cause::Gap, &marks_ms);
         }
+        let gaps = self.list_gaps();
         let mut added = RangeHistory::default();
         // The records of new messages that stay on the source are missing here, like withdrawn ones.
         let mut absences = BTreeMap::<(u64, u64), Withdrawal>::new();
@@ -148,11 +168,30 @@ impl LinkProof {
         // As the oldest ones, they hide the missing messages of no other.
         self.withdrawals.splice(0..0, absences);
         for run in self.runs.iter_mut().filter(|run| streams.contains_key(&run.stream)) {
-            let get_end = |run: &Run| (run.stream, run.last_ms, run.get_next_number());
-            if let Some(original) = moved.runs.iter().find(|original| get_end(original) == get_end(run)) {
+            if let Some(original) = moved.runs.iter().find(|original| original.get_end() == run.get_end()) {
                 run.ending = original.ending;
             }
         }
+        for (time_ms, run) in moved.withdrawn_runs {
+            let mut withdrawal = Withdrawal {
+                index,
+                time_ms,
+                ..Withdrawal::default()
+            };
+            // This link can have got those messages instead.
+            let saved = Vec::from_iter(self.list_saved_overlaps(&run, history).map(Run::from));
+            let saved = saved.iter().filter(|saved| saved.number_count < MAX_COMPARABLE_COUNT);
+            (saved.fold(vec![run], subtract_from_all).into_iter()).for_each(|piece| withdrawal.add_missing(piece));
+            // As the newest ones, they stay visible beside the opposite direction of a swap.
+            match self.withdrawals.last_mut() {
+                Some(last) if (last.index, &last.time_ms) == (index, &withdrawal.time_ms) => {
+                    (withdrawal.missing.into_iter()).for_each(|piece| last.add_missing(piece));
+                }
+                _ if withdrawal.missing.is_empty() => {}
+                _ => self.withdrawals.push(withdrawal),
+            }
+        }
+        self.keep_gap_marks(gaps, &SequenceSet::default());
         self.doubts.merge_doubts(moved.doubts);
         added
     }

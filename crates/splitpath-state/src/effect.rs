@@ -36,6 +36,10 @@ pub(crate) enum Effect {
     CancellableWithdrawals,
     /// The saved prefix of a sealed stream stays with the plan.
     PlannedPrefixes,
+    /// A tap that was never retired can be added again from an earlier time.
+    EarlierStarts,
+    /// A loss also marks the taps to which its time was moved.
+    MovedLosses,
 }
 
 impl Effect {
@@ -57,6 +61,7 @@ impl Effect {
             | Self::NarrowFloor
             | Self::CancellableWithdrawals
             | Self::PlannedPrefixes => 4,
+            Self::EarlierStarts | Self::MovedLosses => 6,
         };
         cluster_version >= first_version
     }

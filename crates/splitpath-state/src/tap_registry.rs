@@ -30,8 +30,13 @@ pub(super) fn change_tap(
     let shortens_retirement = Effect::RetirementSchedules.applies_at(cluster_version)
         && tap.get_inactive_ms().contains(change.time_ms)
         && tap.changes.iter().any(|earlier| earlier.kind == TapChangeKind::Retired);
+    let is_later_addition =
+        |earlier: &TapChange| earlier.kind == TapChangeKind::Added && change.time_ms < earlier.time_ms;
+    let advances_start = Effect::EarlierStarts.applies_at(cluster_version)
+        && !tap.changes.is_empty()
+        && tap.changes.iter().all(is_later_addition);
     let cause = match change.kind {
-        TapChangeKind::Added if !(is_new || cluster_version >= 5 && tap.is_pending()) => {
+        TapChangeKind::Added if !(is_new || advances_start || cluster_version >= 5 && tap.is_pending()) => {
             "is already registered".to_owned()
         }
         TapChangeKind::Restored if tap.get_retirement_ms().is_none() && !shortens_retirement => {

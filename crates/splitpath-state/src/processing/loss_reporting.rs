@@ -11,6 +11,11 @@ use splitpath_record::{SequenceSet, StreamId, TapId};
 const MAX_EXPORT_DELAY_MS: u64 = DAY_MS;
 
 pub(super) fn report_loss(state: &mut ClusterState, loss: ReportedLoss) {
+    let moved = super::moves::list_moved_losses(state, &loss);
+    [loss].into_iter().chain(moved).for_each(|loss| add_loss(state, loss));
+}
+
+fn add_loss(state: &mut ClusterState, loss: ReportedLoss) {
     let processing = &mut state.processing;
     let equal_index = processing.losses.entries.iter().rposition(|entry| *entry == loss);
     let is_reported = equal_index.is_some_and(|index| {

@@ -6,10 +6,11 @@ use super::loss_reporting::report_loss;
 use super::reported_losses::ReportedLoss;
 use super::withdrawal::{Withdrawal, WithdrawalCommand, WithdrawalRequest};
 use super::withdrawal_changes::withdraw_records;
+use crate::effect::Effect;
 use crate::{ClusterState, Rejection};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
-use splitpath_record::{Attribution, StreamId, TapId};
+use splitpath_record::{Attribution, SequenceSet, StreamId, TapId};
 use std::collections::BTreeMap;
 
 /// An operator's request.
@@ -138,6 +139,35 @@ pub(super) fn move_records(state: &mut ClusterState, command: MoveCommand) -> Re
     }
     state.processing.losses.entries.extend(losses);
     Ok(())
+}
+
+/// Returns `loss` for each further tap to which the retained moves can have taken its records.
+pub(super) fn list_moved_losses(state: &ClusterState, loss: &ReportedLoss) -> Vec<ReportedLoss> {
+    if !Effect::MovedLosses.applies_at(state.cluster_version) {
+        return Vec::new();
+    }
+    let mut times_ms = BTreeMap::from_iter(
+        loss.taps
+            .iter()
+            .map(|&tap| (tap, SequenceSet::from(loss.time_ms.clone()))),
+    );
+    for entry in &state.processing.withdrawals.entries {
+        if let (Some(destination), Some(lost_ms)) = (entry.destination, times_ms.get(&entry.request.tap)) {
+            let moved_ms = lost_ms.intersection(&entry.request.time_ms.clone().into());
+            let destination_ms = times_ms.entry(destination.tap).or_default();
+            *destination_ms = destination_ms.union(&moved_ms);
+        }
+    }
+    let destinations = times_ms.iter().filter(|(tap, _)| !loss.taps.contains(tap));
+    let losses = destinations.flat_map(|(&tap, moved_ms)| {
+        let name = &state.streams.taps[&tap].name;
+        moved_ms.ranges().iter().map(move |time_ms| ReportedLoss {
+            taps: vec![tap],
+            time_ms: time_ms.clone(),
+            text: format!("{}; records of that time were moved to tap {name:?}", loss.text),
+        })
+    });
+    losses.collect()
 }
 
 /// Marks both taps in the published hours that a release of lost data has frozen before a move's correction.
