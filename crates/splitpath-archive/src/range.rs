@@ -23,7 +23,10 @@ const READER_COUNT: usize = 8;
 impl Archive {
     /// Answers `query`. Call it from an [`ArchiveQuery`](crate::ArchiveQuery), which limits concurrency.
     pub async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
-        let state = self.synchronize_catalog().await?;
+        let state = match query.get_range().as_of {
+            Some(_) => self.synchronize_catalog().await?,
+            None => self.synchronize_pending_changes().await?,
+        };
         let (mut context, versions) = self.select_range(&state, query.get_range())?;
         context.memory_bytes = self.query_budget.large_query_bytes;
         let mut aggregator = query.create_aggregator(context)?;
@@ -168,6 +171,9 @@ impl Archive {
         let losses = self.select_losses(state, |loss| loss.time_ms.start == 0 && start_ms < loss.time_ms.end);
         context.notes = losses.values().map(ReportedLoss::format_note).collect();
         context.notes.extend(list_restore_notes(state, start_ms));
+        if parameters.as_of.is_none() || parameters.is_latest {
+            context.pending_ms = crate::find_pending_times(state, context.published_ms.clone());
+        }
         context.unjoined_hour_ms = unjoined_hour.map(|(_, hour_start_ms)| hour_start_ms);
         Ok((context, selected))
     }

@@ -1,6 +1,7 @@
 //! Encodes a report version as one Parquet file for each table. The rows of each table of traffic have the same total.
 
 mod columns;
+mod coverage;
 
 use anyhow::Result;
 use columns::{Column, encode_file};
@@ -12,6 +13,8 @@ use splitpath_report::{
     VersionInfo, read_sparse_table,
 };
 use std::collections::BTreeMap;
+
+pub use coverage::{COVERAGE_DIRECTORY, Gap, RangeGaps};
 
 /// The directory of the table with one row for each version. A version is exported once it has a file there.
 pub const VERSIONS_DIRECTORY: &str = "versions";
@@ -28,6 +31,8 @@ pub struct VersionExport<'a> {
     pub info: &'a VersionInfo,
     pub link_names: &'a BTreeMap<TapId, String>,
     pub network_names: &'a BTreeMap<u32, std::sync::Arc<str>>,
+    /// Those of the version's hour.
+    pub gaps: &'a RangeGaps,
 }
 
 impl VersionExport<'_> {
@@ -49,8 +54,11 @@ impl VersionExport<'_> {
         let cells = content.totals.iter_traffic();
         let mut rows = Vec::from_iter(cells.map(|(key, class, counters)| (key, class, UNKNOWN_VALUE, counters)));
         sort_rows(&mut rows);
-        let partial_intervals = self.version.read_partial_intervals()?;
-        let is_partial = |&(key, ..): &Row| Some(partial_intervals.contains(&(key.interval, key.tap)));
+        let partial_ms = self.gaps.collect_partial_times();
+        let is_partial = |&(key, ..): &Row| {
+            let time_ms = self.find_link_name(key.tap).and_then(|link| partial_ms.get(link));
+            Some(time_ms.is_some_and(|time_ms| time_ms.contains(key.interval.start_ms())))
+        };
         let file = self.encode_rows(&rows, |rows| {
             vec![
                 (

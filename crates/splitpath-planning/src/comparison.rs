@@ -65,7 +65,7 @@ pub struct RateChange {
 define_query!(ComparisonQuery => Comparison, compare_periods, method = 435, timeout_seconds = 120);
 
 async fn compare_periods(archive: &Archive, ComparisonQuery { range, options }: ComparisonQuery) -> Result<Comparison> {
-    let state = archive.synchronize_catalog().await?;
+    let state = archive.synchronize_pending_changes().await?;
     let baseline_range = match &options.baseline {
         Some(period) => range.with_period(period),
         None => range.with_bounds(range.find_preceding_ms(&archive.resolve_context(&state, &range)?.range)?),
@@ -75,6 +75,7 @@ async fn compare_periods(archive: &Archive, ComparisonQuery { range, options }: 
         // Both periods and their interval counts must come from the same publications.
         let range = RangeParameters {
             as_of: range.as_of.or(Some(state.get_publication_number())),
+            is_latest: range.as_of.is_none(),
             ..range
         };
         let options = StatementOptions {

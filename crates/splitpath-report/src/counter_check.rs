@@ -28,7 +28,7 @@ pub struct CounterCheck {
 }
 
 impl CounterCheck {
-    fn list_mismatches(&self) -> BTreeSet<u64> {
+    pub(crate) fn list_mismatches(&self) -> BTreeSet<u64> {
         let starts_ms = self.comparisons.iter().flat_map(|comparison| &comparison.mismatched_ms);
         starts_ms.copied().collect()
     }

@@ -17,7 +17,7 @@ pub(crate) const NOTE_PREFIX: &str = "Implausible traffic: ";
 pub(crate) const SERIES_SECTION: SectionKind = SectionKind::Cells(Dimensions::new(true, true, ClassDetail::None));
 
 /// Indexed by the discriminant of a `Direction`.
-type DirectionBytes = [i128; 3];
+pub(crate) type DirectionBytes = [i128; 3];
 
 /// Returns the least bytes that the busier direction has in an interval, if they exceed `capacity` in bit/s.
 pub(crate) fn find_excess_bytes([unknown, inbound, outbound]: DirectionBytes, capacity: u64) -> Option<i128> {

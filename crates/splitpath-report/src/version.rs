@@ -48,16 +48,6 @@ pub trait SectionReader {
         ))
     }
 
-    /// Returns the intervals and taps with a known loss.
-    fn read_partial_intervals(&self) -> Result<BTreeSet<(Interval, TapId)>, Self::Error> {
-        let (_, qualities, _) = read_tap_counters(self)?;
-        Ok((qualities
-            .into_iter()
-            .filter(|(_, quality)| quality.has_loss())
-            .map(|(key, _)| key))
-        .collect())
-    }
-
     fn read_counter_checks(&self) -> Result<CounterChecks, Self::Error> {
         match self.get_header().find_section(SectionKind::CounterChecks) {
             Some(_) => decode_section(self, SectionKind::CounterChecks),

@@ -207,7 +207,7 @@ impl BillingRequest {
     async fn serve_copy(&self, archive: &Archive) -> Result<BillingOutcome> {
         let acquire_permit = archive.query_budget.acquire_permit(QuerySize::Large);
         let _permit = archive.run_with_read_timeout(READ_TIMEOUT, acquire_permit).await?;
-        let state = archive.synchronize_catalog().await?;
+        let state = archive.synchronize_pending_changes().await?;
         self.store_action(archive, &state).await
     }
 

@@ -211,7 +211,7 @@ pub(super) fn describe_changes(old: &BillingBasis, new: &BillingBasis, sample_ch
             "the declared outages changed".to_owned(),
         ),
         (
-            old_links.inactive_periods != new_links.inactive_periods,
+            old.clip_inactive_periods() != new.clip_inactive_periods(),
             "a tap was retired or restored".to_owned(),
         ),
     ];

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use splitpath_archive::HourChange;
+use splitpath_archive::{HourChange, find_pending_times};
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{LinkSettings, TapId, Timeline};
-use splitpath_report::range::{Coverage, QueryError, SampleBatchQuery, SampleRow};
+use splitpath_record::{LinkSettings, TapId};
+use splitpath_report::range::{Coverage, PendingTimes, QueryError, SampleBatchQuery, SampleRow};
 
-use super::bill::{IssuedBill, SampleChange};
+use super::bill::{IssuedBill, IssuedCharges, SampleChange};
 use super::charges::{Charges, check_packet_counts, compute_charges};
 use super::contract::Contract;
 use super::period::{BillingBasis, BillingPeriod, clip_timelines, parse_month};
@@ -20,6 +20,9 @@ use super::store::BillingStore;
 /// One pass over a period reads about this many links. Their samples take 40 MB.
 const BATCH_LINK_COUNT: usize = 64;
 const MAX_CACHED_CHARGES_COUNT: usize = 8192;
+const EARLIER_RULES_NOTE: &str = "An earlier release computed these charges, and missed some partial intervals.";
+const PENDING_NOTE: &str =
+    "Late records, a withdrawal or a move awaited their correction when these charges were computed.";
 
 /// The charges of one basis, with their evidence.
 pub(super) struct Evaluation {
@@ -35,6 +38,15 @@ pub(super) struct Evaluation {
 pub(super) struct LatestCharges {
     pub basis: BillingBasis,
     pub charges: Charges,
+    /// A correction will change the period. `charges` are incomplete, but their samples are those of the versions.
+    pub has_pending_changes: bool,
+}
+
+/// The inputs of the coverage that a [`BillingBasis`] lacks.
+#[derive(Clone, Default)]
+struct CoverageOptions {
+    pending_ms: PendingTimes,
+    has_legacy_rules: bool,
 }
 
 /// Asks for the [`LatestCharges`] of one period.
@@ -74,6 +86,45 @@ impl ChargeCache {
 }
 
 impl LatestCharges {
+    fn new(basis: BillingBasis, charges: Charges) -> Self {
+        Self {
+            basis,
+            charges,
+            has_pending_changes: false,
+        }
+    }
+
+    pub fn describe_gaps(&self) -> String {
+        let segments = self.charges.segments.iter();
+        format!(
+            "unpublished hours: {}, partial intervals: {}, unmeasured intervals: {}{}",
+            (self.basis.get_billed_ms().end - self.basis.published_until_ms).div_ceil(HOUR_MS),
+            segments
+                .clone()
+                .map(|segment| segment.partial_sample_count)
+                .sum::<u64>(),
+            segments.map(|segment| segment.unmeasured_sample_count).sum::<u64>(),
+            match self.has_pending_changes {
+                true => ", and late records, a withdrawal or a move await their correction",
+                false => "",
+            }
+        )
+    }
+
+    /// Like `into_pending`, but fails if no adjustment would show that the period of a complete `bill` is incomplete.
+    pub fn compare_with_bill(self, bill: &IssuedBill) -> Result<Option<Self>, QueryError> {
+        let issued = &bill.get_last_issue().charges;
+        if issued.is_complete && !self.charges.is_complete && issued.total == self.charges.total {
+            return Err(QueryError(format!(
+                "bill {} was issued as complete, but its period is incomplete now ({}); the statement of that period \
+                 has the causes",
+                bill.number,
+                self.describe_gaps()
+            )));
+        }
+        self.into_pending(bill)
+    }
+
     /// Returns these charges if their total differs from the issued one.
     pub fn into_pending(self, bill: &IssuedBill) -> Result<Option<Self>, QueryError> {
         let issued = &bill.get_last_issue().charges;
@@ -107,34 +158,102 @@ impl BillingStore<'_> {
         Ok(BillingBasis::new(link, period, &context)?)
     }
 
-    pub(super) async fn evaluate_basis(self, basis: BillingBasis) -> Result<Evaluation> {
+    /// Evaluates the latest data. Its charges are those that `compute_latest_charges` gives.
+    pub(super) async fn evaluate_draft(self, basis: BillingBasis) -> Result<Evaluation> {
+        let pending_ms = self.find_pending_times(&basis);
+        let draft = self.evaluate_basis(basis.clone(), CoverageOptions::default()).await?;
+        if pending_ms.is_empty() {
+            return Ok(draft);
+        }
+        let options = CoverageOptions {
+            pending_ms,
+            ..CoverageOptions::default()
+        };
+        let charges = Charges {
+            is_complete: false,
+            ..draft.charges
+        };
+        Ok(Evaluation {
+            charges,
+            ..self.evaluate_basis(basis, options).await?
+        })
+    }
+
+    /// Returns the samples of `issue`, under the rules of the release that has computed them.
+    pub(super) async fn reproduce_issue(self, issue: &IssuedCharges) -> Result<Evaluation> {
+        let mut bases = vec![self.complete_basis(issue.basis.clone())];
+        // Release 0.5.0 could issue charges that ignore a restore.
+        if bases[0].has_restored_periods() {
+            bases.push(bases[0].clone());
+            bases[1].restored_periods = Some(BTreeMap::new());
+        }
+        // Up to 0.4.0, traffic above a capacity left its interval measured.
+        if !issue.basis.links.capacities.is_empty() {
+            let mut basis = bases[0].clone();
+            basis.links.capacities.clear();
+            bases.push(basis);
+        }
+        let mut digests = Vec::new();
+        for has_legacy_rules in [false, true] {
+            for basis in &bases {
+                let options = CoverageOptions {
+                    has_legacy_rules,
+                    ..CoverageOptions::default()
+                };
+                let mut evaluation = self.evaluate_basis(basis.clone(), options).await?;
+                if evaluation.charges.samples_digest != issue.charges.samples_digest {
+                    digests.push(evaluation.charges.samples_digest);
+                    continue;
+                }
+                let coverage = &mut evaluation.coverage;
+                if !digests.is_empty() {
+                    coverage.notes.push(EARLIER_RULES_NOTE.to_owned());
+                }
+                if evaluation.charges.is_complete && !issue.charges.is_complete {
+                    coverage.is_complete = false;
+                    coverage.notes.push(PENDING_NOTE.to_owned());
+                }
+                return Ok(evaluation);
+            }
+        }
+        bail!(
+            "the issued samples have digest {}, expected {}",
+            digests[0],
+            issue.charges.samples_digest
+        )
+    }
+
+    async fn evaluate_basis(self, basis: BillingBasis, options: CoverageOptions) -> Result<Evaluation> {
         Ok(self
-            .evaluate_batch(vec![basis], |_, evaluation| evaluation)
+            .evaluate_batch(vec![basis], options, |_, evaluation| evaluation)
             .await?
             .remove(0)?)
     }
 
-    /// A bill does not store the restored periods, because the version of its link settings has them.
-    fn build_link_settings(self, basis: &BillingBasis) -> LinkSettings {
-        LinkSettings {
-            restored_periods: self.find_restored_periods(basis),
-            ..basis.links.clone().into()
+    /// Adds the restored periods, which a stored bill has only in the version of its link settings.
+    fn complete_basis(self, mut basis: BillingBasis) -> BillingBasis {
+        if basis.restored_periods.is_none() {
+            let periods = self.archive.find_restored_periods(self.state, basis.links.version);
+            basis.restored_periods = Some(clip_timelines(&periods, &basis.list_members(), &basis.get_billed_ms()));
         }
+        basis
     }
 
-    fn find_restored_periods(self, basis: &BillingBasis) -> BTreeMap<String, Timeline<bool>> {
-        let periods = self.archive.find_restored_periods(self.state, basis.links.version);
-        clip_timelines(
-            &periods,
-            &basis.list_members().into_iter().collect(),
-            &basis.get_billed_ms(),
-        )
+    /// Returns the pending time in which a link belongs to `basis`, and has terms.
+    fn find_pending_times(self, basis: &BillingBasis) -> PendingTimes {
+        let mut times = find_pending_times(self.state, basis.get_billed_ms().start..basis.published_until_ms);
+        times.retain(|tap, pending_ms| {
+            let name = &self.state.streams.taps[tap].name;
+            !pending_ms.is_disjoint(&basis.find_member_ms(name))
+        });
+        times
     }
 
     /// Evaluates `bases`, which have the same range and versions, in one pass over their hours.
     async fn evaluate_batch<T: Send + 'static>(
         self,
         bases: Vec<BillingBasis>,
+        options: CoverageOptions,
         convert_evaluation: fn(BillingBasis, Evaluation) -> T,
     ) -> Result<Vec<Result<T, QueryError>>> {
         let query = SampleBatchQuery {
@@ -142,8 +261,10 @@ impl BillingStore<'_> {
             published_until_ms: bases[0].published_until_ms,
             selections: bases
                 .iter()
-                .map(|basis| (basis.link.clone(), self.build_link_settings(basis)))
+                .map(|basis| (basis.link.clone(), basis.to_link_settings()))
                 .collect(),
+            pending_ms: options.pending_ms,
+            has_legacy_rules: options.has_legacy_rules,
         };
         let sample_sets = self.archive.aggregate_range(query).await?;
         let evaluations = bases.into_iter().zip(sample_sets).map(move |(basis, sample_set)| {
@@ -189,19 +310,10 @@ impl BillingStore<'_> {
                     continue;
                 }
             };
-            // Release 0.2.0 also divided a period at changes that have no price.
-            let segment_count = basis.list_segments().len();
-            let issued = request.bill.map(IssuedBill::get_last_issue);
-            let issued = issued
-                .filter(|issue| issue.charges.segments.len() == segment_count)
-                .map(|issue| LatestCharges {
-                    basis: issue.basis.clone(),
-                    charges: issue.charges.clone(),
-                });
+            let issued = request.bill.and_then(|bill| self.find_reusable_charges(bill, &basis));
             let candidates = [cache.find_charges(&basis), issued].into_iter().flatten();
             let known = candidates
                 .filter(|known| known.basis.has_same_settings(&basis) && known.basis.as_of <= basis.as_of)
-                .filter(|known| self.find_restored_periods(&known.basis) == self.find_restored_periods(&basis))
                 .max_by_key(|known| known.basis.as_of);
             match known {
                 Some(known)
@@ -213,7 +325,7 @@ impl BillingStore<'_> {
                         as_of: basis.as_of,
                         ..known.charges
                     };
-                    results.insert(index, Ok(LatestCharges { basis, charges }));
+                    results.insert(index, Ok(LatestCharges::new(basis, charges)));
                 }
                 _ => {
                     let time_ms = basis.get_billed_ms();
@@ -236,8 +348,10 @@ impl BillingStore<'_> {
                     |basis,
                      Evaluation {
                          charges, framing_check, ..
-                     }| framing_check.map(|()| LatestCharges { basis, charges });
-                let batch_results = self.evaluate_batch(bases, keep_charges).await?;
+                     }| framing_check.map(|()| LatestCharges::new(basis, charges));
+                let batch_results = self
+                    .evaluate_batch(bases, CoverageOptions::default(), keep_charges)
+                    .await?;
                 let batch_results: Vec<_> = batch_results.into_iter().map(Result::flatten).collect();
                 batch_results
                     .iter()
@@ -246,7 +360,30 @@ impl BillingStore<'_> {
                 results.extend(indexes.into_iter().zip(batch_results));
             }
         }
+        // No cached value has this input.
+        for latest in results.values_mut().flatten() {
+            latest.has_pending_changes = !self.find_pending_times(&latest.basis).is_empty();
+            latest.charges.is_complete &= !latest.has_pending_changes;
+        }
         Ok(results.into_values().collect())
+    }
+
+    /// Returns the last charges of `bill`, unless this release can compute others from the same settings and samples.
+    fn find_reusable_charges(self, bill: &IssuedBill, basis: &BillingBasis) -> Option<LatestCharges> {
+        let IssuedCharges {
+            basis: issued_basis,
+            charges,
+            ..
+        } = bill.get_last_issue();
+        // Release 0.2.0 also divided a period at changes that have no price.
+        let is_reusable = charges.segments.len() == basis.list_segments().len()
+            // See `reproduce_issue`.
+            && !basis.has_restored_periods()
+            && basis.links.outages.is_empty()
+            && basis.links.inactive_periods.is_empty()
+            // The cause can have been a pending correction.
+            && charges.is_complete;
+        is_reusable.then(|| LatestCharges::new(self.complete_basis(issued_basis.clone()), charges.clone()))
     }
 
     /// Whether the links of `basis` had the same samples as of publication `old_as_of`.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::ALL_TIME_MS;
-use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::time::format_time;
 use splitpath_report::output::format_quantity;
 use splitpath_report::range::QueryError;
 use utoipa::ToSchema;
@@ -175,7 +175,7 @@ impl BillingStore<'_> {
                         if !unissued.charges.is_complete {
                             plan.outcome.warnings.push(format!(
                                 "The period of {link:?} is incomplete ({}).",
-                                describe_gaps(&unissued)
+                                unissued.describe_gaps()
                             ));
                         }
                         self.append_issue(&mut bills, month, unissued, &mut last_number, now_ms);
@@ -236,7 +236,7 @@ impl BillingStore<'_> {
         self,
         bills: &mut PeriodBills,
         month: &str,
-        LatestCharges { basis, charges }: LatestCharges,
+        LatestCharges { basis, charges, .. }: LatestCharges,
         last_number: &mut u64,
         issued_at_ms: u64,
     ) {
@@ -332,31 +332,15 @@ fn select_unissued_charges(
     options: &IssueOptions,
 ) -> Result<Option<LatestCharges>, QueryError> {
     let unissued = match bill {
-        Some(bill) => latest.into_pending(bill)?,
+        Some(bill) if options.allow_incomplete => latest.into_pending(bill)?,
+        Some(bill) => latest.compare_with_bill(bill)?,
         None => Some(latest),
     };
     match unissued {
         Some(unissued) if !unissued.charges.is_complete && !options.allow_incomplete => Err(QueryError(format!(
             "the period is incomplete ({}); wait for the data, declare an outage, confirm a restore, or issue it although incomplete (--allow-incomplete)",
-            describe_gaps(&unissued)
+            unissued.describe_gaps()
         ))),
         unissued => Ok(unissued),
     }
-}
-
-fn describe_gaps(LatestCharges { basis, charges }: &LatestCharges) -> String {
-    format!(
-        "unpublished hours: {}, partial intervals: {}, unmeasured intervals: {}",
-        (basis.get_billed_ms().end - basis.published_until_ms).div_ceil(HOUR_MS),
-        charges
-            .segments
-            .iter()
-            .map(|segment| segment.partial_sample_count)
-            .sum::<u64>(),
-        charges
-            .segments
-            .iter()
-            .map(|segment| segment.unmeasured_sample_count)
-            .sum::<u64>()
-    )
 }

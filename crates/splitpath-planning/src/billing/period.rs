@@ -8,8 +8,8 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::DAY_MS;
-use splitpath_record::{ALL_TIME_MS, GroupMembers, LinkSettings, Timeline};
-use splitpath_report::range::{QueryError, RangeContext, RangeParameters};
+use splitpath_record::{ALL_TIME_MS, GroupMembers, LinkSettings, SequenceSet, Timeline};
+use splitpath_report::range::{INACTIVE_MARGIN_MS, QueryError, RangeContext, RangeParameters};
 
 use super::contract::{Contract, ContractTerms};
 use super::schedule::{ScheduledPeriod, list_bill_periods};
@@ -114,6 +114,9 @@ pub(super) struct BillingBasis {
     /// and its samples do not depend on these.
     #[serde(skip)]
     subperiods: Vec<ScheduledPeriod>,
+    /// Only the selected links within the period. `None` in a stored bill: the version of its `links` has them.
+    #[serde(skip)]
+    pub restored_periods: Option<BTreeMap<String, Timeline<bool>>>,
 }
 
 /// The fields of [`LinkSettings`] that a bill stores. The others affect its samples only through published versions.
@@ -124,19 +127,6 @@ pub(super) struct BilledLinks {
     pub groups: BTreeMap<String, GroupMembers>,
     pub outages: BTreeMap<String, Timeline<bool>>,
     pub inactive_periods: BTreeMap<String, Timeline<bool>>,
-}
-
-impl From<BilledLinks> for LinkSettings {
-    fn from(links: BilledLinks) -> Self {
-        Self {
-            version: links.version,
-            capacities: links.capacities,
-            groups: links.groups,
-            outages: links.outages,
-            inactive_periods: links.inactive_periods,
-            ..Self::default()
-        }
-    }
 }
 
 /// A part of a bill with one set of priced terms, in one period.
@@ -157,12 +147,14 @@ impl BillingBasis {
             .flat_map(|(_, links)| links)
             .map(String::as_str)
             .collect();
+        // The coverage of an interval depends on its distance from the link's life.
+        let widened_ms = time_ms.start - INACTIVE_MARGIN_MS..time_ms.end + INACTIVE_MARGIN_MS;
         let links = BilledLinks {
             version: settings.version,
             capacities: clip_timelines(&settings.capacities, &members, time_ms),
             groups: clip_timelines(&settings.groups, &[link].into(), time_ms),
             outages: clip_timelines(&settings.outages, &members, time_ms),
-            inactive_periods: clip_timelines(&settings.inactive_periods, &members, time_ms),
+            inactive_periods: clip_timelines(&settings.inactive_periods, &members, &widened_ms),
         };
         Ok(Self {
             link: link.to_owned(),
@@ -173,6 +165,7 @@ impl BillingBasis {
             as_of: context.as_of,
             published_until_ms: context.published_ms.end,
             subperiods: period.subperiods,
+            restored_periods: Some(clip_timelines(&settings.restored_periods, &members, time_ms)),
         })
     }
 
@@ -205,6 +198,44 @@ impl BillingBasis {
                 as_of: self.as_of,
                 ..other.clone()
             }
+    }
+
+    pub fn to_link_settings(&self) -> LinkSettings {
+        let links = self.links.clone();
+        LinkSettings {
+            version: links.version,
+            capacities: links.capacities,
+            groups: links.groups,
+            outages: links.outages,
+            inactive_periods: links.inactive_periods,
+            restored_periods: self.restored_periods.clone().unwrap_or_default(),
+            ..LinkSettings::default()
+        }
+    }
+
+    /// Returns the inactive periods without those outside the billed time.
+    pub fn clip_inactive_periods(&self) -> BTreeMap<String, Timeline<bool>> {
+        clip_timelines(
+            &self.links.inactive_periods,
+            &self.list_members(),
+            &self.get_billed_ms(),
+        )
+    }
+
+    pub fn has_restored_periods(&self) -> bool {
+        self.restored_periods.iter().any(|periods| !periods.is_empty())
+    }
+
+    /// Returns the time with terms in which the link `name` is this link or a member of this group.
+    pub fn find_member_ms(&self, name: &str) -> SequenceSet {
+        let member_ms = match self.links.groups.get(&self.link) {
+            Some(members) => (members.iter_periods(ALL_TIME_MS))
+                .filter_map(|(time_ms, links)| links.contains(name).then_some(time_ms))
+                .collect(),
+            None => SequenceSet::from_iter((name == self.link).then_some(ALL_TIME_MS)),
+        };
+        let priced = self.contract.iter_periods(ALL_TIME_MS);
+        member_ms.intersection(&priced.map(|(time_ms, _)| time_ms).collect())
     }
 
     pub fn get_billed_ms(&self) -> Range<u64> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splitpath_archive::{Archive, define_query};
 use splitpath_record::time::format_time;
@@ -109,7 +109,7 @@ pub async fn list_current_bill_months(archive: &Archive) -> Result<BTreeMap<Stri
 }
 
 async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> Result<BillList> {
-    let state = archive.synchronize_catalog().await?;
+    let state = archive.synchronize_pending_changes().await?;
     let store = BillingStore { archive, state: &state };
     let contracts = store.list_contracts().await?;
     let bills = store.list_bills(filter.link.as_deref()).await?;
@@ -126,7 +126,7 @@ async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> 
     let mut summaries: Vec<_> = void.iter().map(|bill| bill.to_summary(Ok(None))).collect();
     for (latest, bill) in store.compute_latest_charges(&requests).await?.into_iter().zip(valid) {
         // A period that can no longer be billed must not hide its issued bill.
-        let pending = latest.and_then(|latest| latest.into_pending(bill));
+        let pending = latest.and_then(|latest| latest.compare_with_bill(bill));
         summaries.push(bill.to_summary(pending.map(|pending| pending.map(|pending| pending.charges))));
     }
     summaries.sort_by_key(|bill| bill.number);
@@ -135,7 +135,7 @@ async fn list_bills(archive: &Archive, BillListQuery(filter): BillListQuery) -> 
 
 async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: BillQuery) -> Result<Bill> {
     let month = format_month(parse_month(&month)?);
-    let state = archive.synchronize_catalog().await?;
+    let state = archive.synchronize_pending_changes().await?;
     let store = BillingStore { archive, state: &state };
     let contract = store.read_contract(&link).await?;
     let bills = store.read_period_bills(&link, &month).await?;
@@ -161,7 +161,7 @@ async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: Bil
 
 async fn compute_draft(store: BillingStore<'_>, link: String, month: String, contract: &Contract) -> Result<Bill> {
     let draft = store
-        .evaluate_basis(store.build_basis(&link, &month, contract, None)?)
+        .evaluate_draft(store.build_basis(&link, &month, contract, None)?)
         .await?;
     draft.framing_check?;
     Ok(Bill {
@@ -200,7 +200,7 @@ async fn compute_issued_bill(
                 settings: None,
             };
             let latest = store.compute_latest_charges(&[request]).await?.remove(0);
-            latest.and_then(|latest| latest.into_pending(bill))
+            latest.and_then(|latest| latest.compare_with_bill(bill))
         }
     };
     let adjustment_error = pending.as_ref().err().map(ToString::to_string);
@@ -208,7 +208,7 @@ async fn compute_issued_bill(
     let pending = pending
         .ok()
         .flatten()
-        .map(|LatestCharges { basis, charges }| IssuedCharges {
+        .map(|LatestCharges { basis, charges, .. }| IssuedCharges {
             adjustment_number: store.compute_next_number(last.adjustment_number),
             issued_at_ms: 0,
             basis,
@@ -217,19 +217,7 @@ async fn compute_issued_bill(
     let issues: Vec<_> = bill.issues.iter().chain(&pending).collect();
     let selected = issues.iter().find(|issue| issue.adjustment_number == adjustment_number);
     let selected = selected.ok_or_else(|| QueryError(format!("the bill has no adjustment {adjustment_number}")))?;
-    let mut evaluation = store.evaluate_basis(selected.basis.clone()).await?;
-    if evaluation.charges.samples_digest != selected.charges.samples_digest {
-        // Up to 0.4.0, traffic above a capacity left its interval measured.
-        let mut basis = selected.basis.clone();
-        basis.links.capacities.clear();
-        evaluation = store.evaluate_basis(basis).await?;
-    }
-    ensure!(
-        evaluation.charges.samples_digest == selected.charges.samples_digest,
-        "the issued samples have digest {}, expected {}",
-        evaluation.charges.samples_digest,
-        selected.charges.samples_digest
-    );
+    let evaluation = store.reproduce_issue(selected).await?;
 
     let mut adjustments = Vec::new();
     for [previous, issue] in issues.array_windows() {

@@ -50,6 +50,10 @@ pub struct RangeParameters {
     #[arg(long, value_name = "HOUR")]
     #[serde(default)]
     pub unpublished_from: Option<String>,
+    /// The node has set `as_of` to the newest publication, so pending corrections still make their time partial.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_latest: bool,
 }
 
 impl RangeParameters {

@@ -5,9 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{GroupMembers, LinkSettings, TapId, Timeline};
+use splitpath_record::{GroupMembers, LinkSettings, SequenceSet, TapId, Timeline};
 
 use super::{QueryError, TimeRange};
+
+/// For each tap, the intervals that a correction has still to change.
+pub type PendingTimes = BTreeMap<TapId, SequenceSet>;
 
 /// A tap of the cluster.
 #[derive(Clone)]
@@ -31,6 +34,11 @@ pub struct RangeContext {
     pub taps: BTreeMap<TapId, RegisteredTap>,
     /// What the control state says about the range, apart from the notes in its versions.
     pub notes: Vec<String>,
+    /// Empty for a query that reproduces an earlier result.
+    pub pending_ms: PendingTimes,
+    /// Neither interface counters in a declared outage nor records in inactive time make an interval partial. This
+    /// reproduces the bills of releases up to 0.5.0.
+    pub has_legacy_rules: bool,
     /// The start of an hour before the range that has records which could not be joined.
     pub unjoined_hour_ms: Option<u64>,
     /// The memory that the query may use. A small value lowers its limits on rows and samples.
@@ -53,6 +61,8 @@ impl RangeContext {
             links,
             taps,
             notes: Vec::new(),
+            pending_ms: PendingTimes::new(),
+            has_legacy_rules: false,
             unjoined_hour_ms: None,
             memory_bytes: usize::MAX,
         }

@@ -1,21 +1,27 @@
 //! Which versions a range report was computed from, and what it lacks.
+//!
+//! `IntervalFlags::to_coverage` decides for every output. See `journal/design/one-coverage-function.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
-use splitpath_record::{GroupMembers, SourceQuality, TapId};
+use splitpath_record::{ALL_TIME_MS, GroupMembers, SequenceSet, SourceQuality, TapId};
 use utoipa::ToSchema;
 
 use super::quality_sum::sum_link_qualities;
+use super::version_marks::VersionMarks;
 use super::{QueryError, RangeContext};
-use crate::VersionHeader;
-use crate::plausibility::{ImplausibleTraffic, NOTE_PREFIX};
+use crate::plausibility::{DirectionBytes, ImplausibleTraffic, NOTE_PREFIX};
 use crate::version::TapCounterSection;
+use crate::{Interval, SectionReader, VersionHeader};
 
 /// Later gaps are only counted.
 const MAX_GAP_COUNT: usize = 10_000;
+/// A live link begins at an interval boundary after its first message, and is retired at a watermark before its last
+/// record. So healthy input has records this far outside a link's life.
+pub const INACTIVE_MARGIN_MS: u64 = 3 * INTERVAL_MS;
 
 /// What is known about one 5-minute interval of a link. That of a group is the greatest of its members'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -94,6 +100,12 @@ pub struct Coverage {
     pub versions: Vec<VersionReference>,
 }
 
+impl Coverage {
+    pub fn lists_all_gaps(&self) -> bool {
+        self.gaps.len() < MAX_GAP_COUNT
+    }
+}
+
 /// Names one version of one hour.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionReference {
@@ -114,16 +126,24 @@ impl IntervalFlags {
     const OUTAGE: u8 = 8;
     const RECORDS: u8 = 16;
     const LOSS: u8 = 32;
+    /// A correction will change the interval.
+    const PENDING: u8 = 64;
+    /// The interface counters show traffic in a declared outage.
+    const CONTRADICTED: u8 = 128;
 
     fn contains(self, flag: u8) -> bool {
         self.0 & flag != 0
+    }
+
+    fn remove_inactivity(&mut self) {
+        self.0 &= !(Self::PARTLY_INACTIVE | Self::WHOLLY_INACTIVE);
     }
 
     fn to_coverage(self) -> SampleCoverage {
         if !self.contains(Self::SELECTED) || self.contains(Self::WHOLLY_INACTIVE) {
             SampleCoverage::Inactive
         } else if self.contains(Self::RECORDS) {
-            if self.contains(Self::LOSS) {
+            if self.contains(Self::LOSS | Self::PENDING) {
                 SampleCoverage::Partial
             } else {
                 SampleCoverage::Measured
@@ -131,10 +151,13 @@ impl IntervalFlags {
         } else if self.contains(Self::PARTLY_INACTIVE) {
             // A tap that is retired at its watermark lives for a few seconds of an interval without records.
             SampleCoverage::Inactive
-        } else if self.contains(Self::OUTAGE) {
-            SampleCoverage::Measured
-        } else {
+        } else if !self.contains(Self::OUTAGE) {
             SampleCoverage::Unmeasured
+        } else if self.contains(Self::CONTRADICTED | Self::PENDING) {
+            SampleCoverage::Partial
+        } else {
+            // The declaration says that lost input had no records of this link.
+            SampleCoverage::Measured
         }
     }
 }
@@ -148,10 +171,15 @@ pub(super) struct LinkCoverage {
     is_listed: bool,
     /// The start and the bytes of each interval's impossible records.
     impossible_bytes: Vec<(u64, u128)>,
+    /// The start and the bytes of each interval above the link's capacity.
+    excess_bytes: Vec<(u64, DirectionBytes)>,
+    /// The inactive time in which records make an interval partial, and the part of it that has records.
+    unexpected_ms: SequenceSet,
+    unexpected_record_ms: SequenceSet,
 }
 
 impl LinkCoverage {
-    fn new(name: &str, is_added: bool, selection: &GroupMembers, context: &RangeContext) -> Self {
+    fn new(tap: TapId, name: &str, is_added: bool, selection: &GroupMembers, context: &RangeContext) -> Self {
         let settings = &context.links;
         let mut flags = vec![IntervalFlags::default(); context.count_intervals()];
         let mut set_flag = |time_ms, flag| {
@@ -177,6 +205,10 @@ impl LinkCoverage {
         for periods in settings.restored_periods.get(name).iter() {
             (periods.iter_periods(published_ms())).for_each(|(time_ms, _)| set_flag(time_ms, IntervalFlags::LOSS));
         }
+        let pending_ms = context.pending_ms.get(&tap).cloned().unwrap_or_default();
+        for time_ms in pending_ms.ranges() {
+            set_flag(time_ms.clone(), IntervalFlags::PENDING);
+        }
         let inactive_periods = settings.inactive_periods.get(name);
         for (time_ms, _) in inactive_periods
             .iter()
@@ -185,6 +217,23 @@ impl LinkCoverage {
             let whole_ms = time_ms.start.next_multiple_of(INTERVAL_MS)..align_down(time_ms.end, INTERVAL_MS);
             set_flag(whole_ms, IntervalFlags::WHOLLY_INACTIVE);
             set_flag(time_ms, IntervalFlags::PARTLY_INACTIVE);
+        }
+        let unexpected_ms: SequenceSet = (inactive_periods
+            .iter()
+            .flat_map(|periods| periods.iter_periods(ALL_TIME_MS)))
+        .filter(|_| !context.has_legacy_rules)
+        .map(|(time_ms, _)| {
+            let start_ms = time_ms
+                .start
+                .saturating_add(INACTIVE_MARGIN_MS)
+                .next_multiple_of(INTERVAL_MS);
+            start_ms..align_down(time_ms.end.saturating_sub(INACTIVE_MARGIN_MS), INTERVAL_MS)
+        })
+        .collect();
+        // The correction can add records there.
+        for time_ms in pending_ms.intersection(&unexpected_ms).ranges() {
+            let indexes = context.to_indexes(time_ms.clone());
+            (flags[indexes].iter_mut()).for_each(|flags| flags.remove_inactivity());
         }
         let mut member_sets = settings
             .groups
@@ -199,6 +248,9 @@ impl LinkCoverage {
             flags,
             is_listed,
             impossible_bytes: Vec::new(),
+            excess_bytes: Vec::new(),
+            unexpected_ms,
+            unexpected_record_ms: SequenceSet::default(),
         }
     }
 
@@ -243,9 +295,41 @@ impl LinkCoverage {
             )
         });
         let impossible = ImplausibleTraffic::find_impossible_records(&self.name, self.impossible_bytes.iter().copied());
+        let excess = context.links.capacities.get(&self.name).and_then(|capacities| {
+            ImplausibleTraffic::find_capacity_excess(&self.name, capacities, self.excess_bytes.iter().copied())
+        });
         outages
             .chain(restores)
-            .chain(impossible.map(|traffic| traffic.to_note()))
+            .chain(self.describe_pending_time(context))
+            .chain(self.describe_unexpected_records(context))
+            .chain(impossible.into_iter().chain(excess).map(|traffic| traffic.to_note()))
+    }
+
+    fn describe_unexpected_records(&self, context: &RangeContext) -> Option<String> {
+        let time_ms = Some(self.unexpected_record_ms.get_bounds()).filter(|time_ms| !time_ms.is_empty())?;
+        let [from, to] = [time_ms.start, time_ms.end].map(|time_ms| context.range.format_local_time(time_ms));
+        Some(format!(
+            "Link {} has records between {from} and {to}, when it was not added yet or was retired, so those intervals \
+             are partial. If they belong to it, give that time to `splitpath taps add` or `splitpath taps restore` as \
+             --from. Otherwise, withdraw them.",
+            self.name
+        ))
+    }
+
+    fn describe_pending_time(&self, context: &RangeContext) -> Option<String> {
+        let is_pending = |flags: &IntervalFlags| {
+            flags.contains(IntervalFlags::PENDING) && flags.to_coverage() != SampleCoverage::Inactive
+        };
+        let bounds = [
+            self.flags.iter().position(is_pending)?,
+            self.flags.iter().rposition(is_pending)? + 1,
+        ];
+        let [from, to] = bounds.map(|index| context.format_start(index));
+        Some(format!(
+            "Link {} is incomplete between {from} and {to}, until a correction has published its late records, \
+             withdrawal or move. That needs no action.",
+            self.name
+        ))
     }
 }
 
@@ -275,7 +359,7 @@ impl CoverageCollector {
             .map(|(&id, tap)| {
                 (
                     id,
-                    LinkCoverage::new(&tap.name, tap.is_added && link.is_none(), &selection, &context),
+                    LinkCoverage::new(id, &tap.name, tap.is_added && link.is_none(), &selection, &context),
                 )
             })
             .collect();
@@ -298,13 +382,6 @@ impl CoverageCollector {
         link.is_selected(index).then_some(index)
     }
 
-    /// Makes the interval `index` of `tap` partial.
-    pub fn mark_interval(&mut self, tap: TapId, index: usize) {
-        if let Some(link) = self.links.get_mut(&tap) {
-            link.flags[index].0 |= IntervalFlags::LOSS;
-        }
-    }
-
     pub fn iter_links(&self) -> impl Iterator<Item = (TapId, &LinkCoverage)> {
         self.links
             .iter()
@@ -312,11 +389,43 @@ impl CoverageCollector {
             .map(|(&tap, link)| (tap, link))
     }
 
-    pub fn add_version(&mut self, header: &VersionHeader, (counters, qualities, _): &TapCounterSection) {
-        for (interval, tap) in counters.keys() {
+    /// Reads the input of `add_version`. `counters` are those of `version`, at least for the selected links.
+    pub fn read_marks<R: SectionReader>(
+        &self,
+        version: &R,
+        counters: TapCounterSection,
+    ) -> Result<VersionMarks, R::Error> {
+        VersionMarks::read_version(version, counters, &self.context, |tap| self.links.contains_key(&tap))
+    }
+
+    /// Sets `flag` in `interval` of `tap` and returns its link, if the query covers that interval.
+    fn mark_interval(&mut self, (interval, tap): (Interval, TapId), flag: u8) -> Option<&mut LinkCoverage> {
+        let index = self.find_selected_index(tap, interval.start_ms())?;
+        let link = self.links.get_mut(&tap)?;
+        link.flags[index].0 |= flag;
+        Some(link)
+    }
+
+    pub fn add_version(&mut self, header: &VersionHeader, marks: &VersionMarks) {
+        for (&key, &bytes) in &marks.excess_bytes {
+            if let Some(link) = self.mark_interval(key, IntervalFlags::LOSS) {
+                link.excess_bytes.push((key.0.start_ms(), bytes));
+            }
+        }
+        for &key in &marks.contradicted_outages {
+            self.mark_interval(key, IntervalFlags::CONTRADICTED);
+        }
+        let (counters, qualities, _) = &marks.counters;
+        for ((interval, tap), counted) in counters {
             if let (Some(link), Some(index)) = (self.links.get_mut(tap), self.context.find_index(interval.start_ms())) {
                 link.flags[index].0 |= IntervalFlags::RECORDS;
                 link.is_listed = true;
+                let start_ms = interval.start_ms();
+                if counted.bytes > 0 && link.is_selected(index) && link.unexpected_ms.contains(start_ms) {
+                    link.flags[index].remove_inactivity();
+                    link.flags[index].0 |= IntervalFlags::LOSS;
+                    link.unexpected_record_ms.insert_range(start_ms..start_ms + INTERVAL_MS);
+                }
             }
         }
         let hour_indexes = self

@@ -13,12 +13,13 @@ mod series;
 mod sparse_groups;
 mod statement;
 mod traffic;
+mod version_marks;
 
 use crate::{SectionKind, SectionReader};
 
 pub use calendar::{RangeParameters, Step, TimeRange, find_time_zone, parse_time, parse_utc_time};
-pub use context::{RangeContext, RegisteredTap};
-pub use coverage::{Coverage, CoverageGap, SampleCounts, SampleCoverage, VersionReference};
+pub use context::{PendingTimes, RangeContext, RegisteredTap};
+pub use coverage::{Coverage, CoverageGap, INACTIVE_MARGIN_MS, SampleCounts, SampleCoverage, VersionReference};
 pub use error::QueryError;
 pub use hour_samples::HourSamples;
 pub use network_samples::{NetworkSampleQuery, NetworkSamples, NetworkSeries};

@@ -8,8 +8,11 @@ use utoipa::ToSchema;
 
 use super::coverage::CoverageCollector;
 use super::hour_samples::{HourSamples, SAMPLE_SECTIONS};
-use super::{Aggregator, Coverage, LinkSeries, QueryError, RangeContext, RangeParameters, RangeQuery, SampleCoverage};
-use crate::plausibility::{ImplausibleTraffic, find_excess_bytes};
+use super::version_marks::VersionMarks;
+use super::{
+    Aggregator, Coverage, LinkSeries, PendingTimes, QueryError, RangeContext, RangeParameters, RangeQuery,
+    SampleCoverage,
+};
 use crate::{SectionKind, SectionReader, VersionHeader};
 
 /// Intervals times links: three years of 24 links.
@@ -154,9 +157,12 @@ pub struct SampleAggregator {
 }
 
 impl SampleAggregator {
-    fn add_samples(&mut self, header: &VersionHeader, samples: &HourSamples) {
-        let counters = samples.collect_counters(&self.taps);
-        self.collector.add_version(header, &counters);
+    fn read_marks<R: SectionReader>(&self, version: &R, samples: &HourSamples) -> Result<VersionMarks, R::Error> {
+        self.collector.read_marks(version, samples.collect_counters(&self.taps))
+    }
+
+    fn add_samples(&mut self, header: &VersionHeader, samples: &HourSamples, marks: &VersionMarks) {
+        self.collector.add_version(header, marks);
         let interval_count = self.collector.context.count_intervals();
         for &tap in &self.taps {
             for traffic in samples.get_traffic(tap) {
@@ -170,23 +176,10 @@ impl SampleAggregator {
                 link.add_traffic(traffic.direction, index, traffic.bytes, packets);
             }
         }
-        for ((interval, tap), counted) in counters.0.iter().filter(|_| self.has_packets) {
+        for ((interval, tap), counted) in marks.counters.0.iter().filter(|_| self.has_packets) {
             let index = self.collector.find_selected_index(*tap, interval.start_ms());
             if let (Some(link), Some(index)) = (self.links.get_mut(tap), index) {
                 link.add_bytes_without_packets(index, counted.bytes_without_packets.cast_signed());
-            }
-        }
-    }
-
-    fn mark_capacity_excess(&mut self) {
-        let context = self.collector.context.clone();
-        for (&tap, series) in &self.links {
-            for (indexes, &capacity) in context.iter_periods(context.links.capacities.get(&context.taps[&tap].name)) {
-                for index in
-                    indexes.filter(|&index| find_excess_bytes(series.get_interval_bytes(index), capacity).is_some())
-                {
-                    self.collector.mark_interval(tap, index);
-                }
             }
         }
     }
@@ -211,7 +204,8 @@ impl Aggregator for SampleAggregator {
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         if !self.is_over_limit() {
             let samples = HourSamples::read_version(version, |tap| self.taps.contains(&tap))?;
-            self.add_samples(version.get_header(), &samples);
+            let marks = self.read_marks(version, &samples)?;
+            self.add_samples(version.get_header(), &samples, &marks);
         }
         Ok(())
     }
@@ -223,19 +217,11 @@ impl Aggregator for SampleAggregator {
                 self.get_max_sample_count()
             )));
         }
-        self.mark_capacity_excess();
-        let mut coverage = self.collector.to_coverage();
-        let context = &self.collector.context;
+        let coverage = self.collector.to_coverage();
         let mut links = BTreeMap::new();
         for (tap, link) in self.collector.iter_links() {
             let mut series = self.links.remove(&tap).unwrap_or_default();
             series.coverage = link.iter_coverage().collect();
-            if let Some(capacities) = context.links.capacities.get(&link.name) {
-                let intervals = (0..series.coverage.len())
-                    .map(|index| (context.get_start_ms(index), series.get_interval_bytes(index)));
-                let excess = ImplausibleTraffic::find_capacity_excess(&link.name, capacities, intervals);
-                coverage.notes.extend(excess.map(|excess| excess.to_note()));
-            }
             links.insert(link.name.clone(), series);
         }
         Ok(SampleSet {
@@ -256,6 +242,9 @@ pub struct SampleBatchQuery {
     pub published_until_ms: u64,
     /// A link or group, and the settings that replace the cluster's for it.
     pub selections: Vec<(String, LinkSettings)>,
+    /// These two replace the fields of the [`RangeContext`].
+    pub pending_ms: PendingTimes,
+    pub has_legacy_rules: bool,
 }
 
 pub struct SampleBatchAggregator {
@@ -273,6 +262,7 @@ impl RangeQuery for SampleBatchQuery {
 
     fn create_aggregator(self, mut context: RangeContext) -> Result<SampleBatchAggregator, QueryError> {
         context.published_ms.end = self.published_until_ms;
+        (context.pending_ms, context.has_legacy_rules) = (self.pending_ms, self.has_legacy_rules);
         let create_aggregator = |(link, settings): (String, LinkSettings)| {
             let query = SampleQuery {
                 range: self.range.clone(),
@@ -309,8 +299,10 @@ impl Aggregator for SampleBatchAggregator {
 
     fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
         let samples = HourSamples::read_version(version, |tap| self.taps.contains(&tap))?;
-        for aggregator in &mut self.aggregators {
-            aggregator.add_samples(version.get_header(), &samples);
+        let marks = (self.aggregators.iter()).map(|aggregator| aggregator.read_marks(version, &samples));
+        let marks = marks.collect::<Result<Vec<_>, _>>()?;
+        for (aggregator, marks) in self.aggregators.iter_mut().zip(&marks) {
+            aggregator.add_samples(version.get_header(), &samples, marks);
         }
         Ok(())
     }

@@ -727,13 +727,14 @@ impl Aggregator for TrafficAggregator {
             let keeps_links = self.groups.options.is_grouped_by(Dimension::Link);
             let table = self.groups.read_table(version, dimensions, keeps_links, is_selected)?;
             if !matches!(self.groups.values, ValueSelection::Ranking(..)) {
-                self.collector.add_version(header, &read_tap_counters(version)?);
+                let marks = self.collector.read_marks(version, read_tap_counters(version)?)?;
+                self.collector.add_version(header, &marks);
             }
             self.groups.add_sparse_table(header, table);
         } else {
             let cells = self.groups.read_cells(&self.collector, version)?;
-            let counters = read_tap_counters(version)?;
-            self.collector.add_version(header, &counters);
+            let marks = self.collector.read_marks(version, read_tap_counters(version)?)?;
+            self.collector.add_version(header, &marks);
             cells
                 .into_iter()
                 .for_each(|table| self.groups.add_cells(header.hour_start_ms, table));

@@ -1,11 +1,13 @@
 //! `splitpath export`: writes the published versions as files for a data warehouse.
 
+use super::export_coverage::{fetch_gaps, list_stored_months};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use splitpath_archive::{FeedQuery, StoredVersionQuery, fetch_first_page, fetch_result};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
-use splitpath_export::VersionExport;
+use splitpath_export::{COVERAGE_DIRECTORY, VersionExport};
+use splitpath_record::time::HOUR_MS;
 use splitpath_report::VersionInfo;
 use splitpath_report::range::parse_utc_time;
 use splitpath_runtime::ClusterVersion;
@@ -66,11 +68,27 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             break;
         }
     }
+    export_coverage(&client, since, &arguments.output_dir).await?;
     eprintln!(
         "exported {version_count} versions to {}",
         arguments.output_dir.display()
     );
     println!("{since}");
+    Ok(())
+}
+
+/// Link settings change the coverage without a publication, so each run covers all months.
+async fn export_coverage(client: &ControlClient, as_of: u64, output_directory: &Path) -> Result<()> {
+    for (month, time_ms) in list_stored_months(client, as_of).await? {
+        let gaps = fetch_gaps(client, time_ms, as_of).await?;
+        let file_name = format!("{month}-p{}-l{}.parquet", gaps.as_of, gaps.links_version);
+        let path = output_directory.join(COVERAGE_DIRECTORY).join(file_name);
+        let write_file = move || {
+            write_atomically(&path, &gaps.encode_file(&month)?)
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        tokio::task::spawn_blocking(write_file).await??;
+    }
     Ok(())
 }
 
@@ -85,6 +103,12 @@ async fn export_version(
         hour_start_ms: parse_utc_time(&info.hour)?,
         version: info.version,
     };
+    let gaps = fetch_gaps(
+        client,
+        query.hour_start_ms..query.hour_start_ms + HOUR_MS,
+        info.publication,
+    )
+    .await?;
     let stored = fetch_first_page(client, cluster_version, query).await?;
     let permit_count = stored.get_body_length().min(MAX_CONCURRENT_BODY_BYTES.into()) as u32;
     let _permit = body_budget.acquire_many(permit_count).await?;
@@ -95,6 +119,7 @@ async fn export_version(
             info: &info,
             link_names: &stored.link_names,
             network_names: &stored.network_names,
+            gaps: &gaps,
         };
         // The date and the hour, without the colons that some file systems refuse.
         let file_name = format!("{:.13}Z-v{}.parquet", info.hour, info.version);
@@ -107,8 +132,11 @@ async fn export_version(
     tokio::task::spawn_blocking(write_files).await?
 }
 
-/// A reader of the directory never sees a part of the file.
+/// A reader of the directory never sees a part of the file. An existing file stays, since a reader may have loaded it.
 fn write_atomically(path: &Path, content: &[u8]) -> Result<()> {
+    if path.try_exists()? {
+        return Ok(());
+    }
     let directory = path.parent().context("the path has no directory")?;
     fs::create_dir_all(directory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;

@@ -10,6 +10,7 @@ mod counters;
 mod credential;
 mod demo;
 mod export;
+mod export_coverage;
 mod exporter_list;
 mod exporters;
 mod force_quorum;

@@ -38,7 +38,7 @@ struct ActivationArguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Register a new tap
+    /// Register a new tap, or give an added one an earlier start
     Add(ActivationArguments),
     /// Stop waiting for a tap. Records that it still sends are counted, if necessary by a correction
     Retire {
