@@ -1,13 +1,12 @@
 //! The archive service of one node.
 
 use std::any::{Any, TypeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
-use futures::future::OptionFuture;
 use parking_lot::RwLock;
 use splitpath_control::Control;
 use splitpath_objects::EncryptedStore;
@@ -17,7 +16,7 @@ use splitpath_state::PublicationId;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog::{ArchivedVersion, VersionCatalog};
+use crate::catalog::{ArchivedVersion, UnreadableFiles, VersionCatalog};
 use crate::copies::CopyCheck;
 use crate::document_catalog::DocumentCatalog;
 use crate::publication::Manifest;
@@ -48,7 +47,9 @@ pub struct Archive {
     write_started_at: Arc<RwLock<Option<Instant>>>,
     /// Held during a write, so that a hung disk blocks only one thread.
     write_lock: Arc<tokio::sync::Mutex<()>>,
-    /// The same for the reads of [`Self::read_hedged_content`].
+    /// Held while a large file is being downloaded page by page, since two downloads would share a partial file.
+    pub(crate) partial_file_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Like `write_lock`, for the reads of [`Self::read_hedged`].
     read_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) copy_check: Arc<tokio::sync::Mutex<CopyCheck>>,
     /// Held while the catalog is being extended.
@@ -85,6 +86,7 @@ impl Archive {
             damaged_file_count: Arc::default(),
             write_started_at: Arc::default(),
             write_lock: Arc::default(),
+            partial_file_lock: Arc::default(),
             read_lock: Arc::default(),
             copy_check: Arc::default(),
             catch_up_lock: Arc::default(),
@@ -162,12 +164,20 @@ impl Archive {
 
     /// Syncs `content`, a result of [`PublicationStore::pin_content`], as the file of `id`.
     pub(crate) async fn write_file(&self, id: PublicationId, content: Arc<Vec<u8>>) -> Result<()> {
+        self.run_write(move |store| store.write_publication(id, &content)).await
+    }
+
+    /// Like `access_store`, after all earlier writes.
+    pub(crate) async fn run_write(
+        &self,
+        write: impl FnOnce(&PublicationStore) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
         let guard = self.write_lock.clone().lock_owned().await;
         let started_at = self.write_started_at.clone();
         *started_at.write() = Some(Instant::now());
         self.access_store(move |store| {
             let _guard = guard;
-            let result = store.write_publication(id, &content);
+            let result = write(store);
             *started_at.write() = None;
             result
         })
@@ -215,18 +225,24 @@ impl Archive {
         Ok(manifests)
     }
 
-    /// Returns the known publications of both chains.
+    /// Returns the known publications of both chains, and their packs.
     pub(crate) fn list_publications(&self) -> Vec<PublicationId> {
-        [&self.catalog.read().chain[..], &self.documents.read().chain].concat()
+        let mut ids = self.catalog.read().list_files(0..u64::MAX);
+        ids.extend(&self.documents.read().chain);
+        ids
     }
 
     /// Reads `version` for the coordinator, which cannot be forwarded to a peer like a query. While the disk hangs, this
-    /// downloads the whole publication, so the abandoned read still ends this node's leadership.
-    pub(crate) async fn read_hedged<T: Send + 'static>(
+    /// downloads the version's files, so the abandoned read still ends this node's leadership.
+    pub(crate) async fn read_hedged<
+        T: Send + 'static,
+        F: Fn(&ArchivedVersion) -> Result<T> + Clone + Send + 'static,
+    >(
         &self,
         version: Arc<ArchivedVersion>,
-        read: fn(&ArchivedVersion) -> Result<T>,
+        read: F,
     ) -> Result<T> {
+        let read_downloaded = read.clone();
         let local_read = async {
             let guard = self.read_lock.clone().lock_owned().await;
             let (archive, versions) = (self.clone(), vec![version.clone()]);
@@ -241,15 +257,20 @@ impl Archive {
             Ok(task.await??.1.expect("the version was visited"))
         };
         let hedged_read = async {
-            let _pinned_content = loop {
-                self.store.wait_for_stalled_read(READ_HEDGE_DELAY).await;
-                let download = version.get_publication().map(|id| self.fetch_publication(id));
-                if let Ok(content) = OptionFuture::from(download).await.transpose() {
-                    break content;
+            let mut pinned_contents = Vec::new();
+            let mut ids = version.list_files()?;
+            self.store.wait_for_stalled_read(READ_HEDGE_DELAY).await;
+            while let Some(&id) = ids.first() {
+                match self.fetch_publication(id).await {
+                    Ok(content) => pinned_contents.push((ids.pop_first(), content)),
+                    Err(_) => self.store.wait_for_stalled_read(READ_HEDGE_DELAY).await,
                 }
-            };
+            }
             let version = version.clone();
-            (self.environment.run_blocking(WorkClass::Urgent, move || read(&version))).await
+            (self
+                .environment
+                .run_blocking(WorkClass::Urgent, move || read_downloaded(&version)))
+            .await
         };
         tokio::select! {
             biased;
@@ -260,7 +281,7 @@ impl Archive {
 
     /// Calls `visit` for each of `versions` on a blocking thread, and returns the final `state`.
     ///
-    /// If `visit` fails, the version's file is fetched from a peer and `visit` is called once more, so a failing
+    /// If `visit` cannot read a file, that is fetched from a peer and `visit` is called again, so a failing
     /// call must leave `state` unchanged. That does not depend on the local disk.
     pub(crate) async fn fold_versions<S: Send + 'static>(
         &self,
@@ -270,7 +291,9 @@ impl Archive {
     ) -> Result<S> {
         let versions: Arc<[_]> = versions.into();
         let mut retried_index = None;
-        let mut pinned_content = None;
+        // Both are of the version at `retried_index`.
+        let mut retried_ids = BTreeSet::new();
+        let mut pinned_contents = Vec::new();
         let mut is_writable = !self.control.profile().is_vote_only;
         loop {
             let remaining = versions.clone();
@@ -284,16 +307,24 @@ impl Archive {
             let Some((index, error)) = failure else {
                 return Ok(state);
             };
-            let id = versions[index]
-                .get_publication()
-                .filter(|_| retried_index != Some(index))
-                .ok_or(error)?;
-            if !self.has_intact_file(id, WorkClass::Io).await {
-                let content = pinned_content.insert(self.fetch_publication(id).await?).clone();
-                let write = tokio::time::timeout(READ_HEDGE_DELAY, self.write_file(id, content));
-                is_writable = is_writable && matches!(write.await, Ok(Ok(())));
+            if retried_index.replace(index) != Some(index) {
+                retried_ids.clear();
+                pinned_contents.clear();
             }
-            retried_index = Some(index);
+            let mut ids = (error.downcast_ref()).map_or_else(Vec::new, |UnreadableFiles(ids)| ids.clone());
+            ids.retain(|&id| retried_ids.insert(id));
+            if ids.is_empty() {
+                return Err(error);
+            }
+            for id in ids {
+                if self.has_intact_file(id, WorkClass::Io).await || is_writable && self.restore_large_file(id).await {
+                    continue;
+                }
+                let content = self.fetch_publication(id).await?;
+                let write = tokio::time::timeout(READ_HEDGE_DELAY, self.write_file(id, content.clone()));
+                is_writable = is_writable && matches!(write.await, Ok(Ok(())));
+                pinned_contents.push(content);
+            }
         }
     }
 }

@@ -1,19 +1,26 @@
 //! The in-memory index of all committed versions, and the reader of one version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use splitpath_record::Digest;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::range::QueryError;
-use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader};
+use splitpath_report::{ReportVersion, Section, SectionReader, VersionHeader, sum_parts};
 use splitpath_state::processing::is_unjoined_note;
 use splitpath_state::restores::RestoreHistory;
 use splitpath_state::{ClusterState, PublicationId};
 
-use crate::publication::{Manifest, verify_section};
+use crate::body::{Body, Extent, Part, VersionLayout};
+use crate::publication::Manifest;
 use crate::store::PublicationStore;
+
+/// The context of a failed read: the files of which one is missing or damaged.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read a report")]
+pub struct UnreadableFiles(pub Vec<PublicationId>);
 
 /// A committed version.
 pub enum ArchivedVersion {
@@ -21,7 +28,9 @@ pub enum ArchivedVersion {
         store: Arc<PublicationStore>,
         publication: PublicationId,
         publication_number: u64,
-        body_offset: u64,
+        layout: VersionLayout,
+        /// By sequence, the bodies that have a part of the version.
+        bodies: Box<[(u64, Arc<Body>)]>,
         header: VersionHeader,
     },
     /// The first version of an hour that closed without records.
@@ -51,6 +60,64 @@ impl ArchivedVersion {
             Self::Empty(_) => None,
         }
     }
+
+    /// Returns the parts whose sum is `section`, each with its sequence. A version that is not stored has none.
+    pub fn list_parts(&self, section: &Section) -> Vec<Part> {
+        let Self::Stored {
+            publication,
+            layout,
+            header,
+            ..
+        } = self
+        else {
+            return Vec::new();
+        };
+        let mut parts = layout.list_parts(header, section);
+        parts
+            .iter_mut()
+            .for_each(|part| _ = part.sequence.get_or_insert(publication.sequence));
+        parts
+    }
+
+    /// Returns the files that have a part of a section.
+    pub fn list_files(&self) -> Result<BTreeSet<PublicationId>> {
+        let mut files = BTreeSet::new();
+        for part in self
+            .get_header()
+            .sections
+            .iter()
+            .flat_map(|section| self.list_parts(section))
+        {
+            files.extend(self.locate_part(&part)?.1.iter().map(|extent| extent.file));
+        }
+        Ok(files)
+    }
+
+    fn locate_part(&self, part: &Part) -> Result<(&PublicationStore, Vec<Extent>)> {
+        let Self::Stored { store, bodies, .. } = self else {
+            anyhow::bail!("an empty version has no parts");
+        };
+        let body = bodies.iter().find(|(sequence, _)| Some(*sequence) == part.sequence);
+        let (_, body) = body.context("a part is in an unknown publication")?;
+        Ok((store, body.locate_range(part.offset..part.offset + part.length)?))
+    }
+
+    /// Reads and verifies results of [`Self::list_parts`]. A failure of the disk has the context [`UnreadableFiles`].
+    pub fn read_parts(&self, parts: &[Part]) -> Result<Vec<Vec<u8>>> {
+        let read_part = |part: &Part| {
+            let (store, extents) = self.locate_part(part)?;
+            let content = store.read_extents(&extents);
+            let verified = content.and_then(|content| verify_content(&content, part.digest).map(|()| content));
+            verified.with_context(|| UnreadableFiles(extents.iter().map(|extent| extent.file).collect()))
+        };
+        parts.iter().map(read_part).collect()
+    }
+}
+
+fn verify_content(content: &[u8], expected: Digest) -> Result<()> {
+    let digest = Digest::from_content(content);
+    ensure!(digest == expected, "a section has digest {digest}, expected {expected}");
+    Ok(())
 }
 
 impl SectionReader for ArchivedVersion {
@@ -63,19 +130,15 @@ impl SectionReader for ArchivedVersion {
     }
 
     fn read_section(&self, section: &Section) -> Result<Vec<u8>> {
-        match self {
-            Self::Stored {
-                store,
-                publication,
-                body_offset,
-                ..
-            } => {
-                let content = store.read_range(*publication, body_offset + section.offset, section.length as usize)?;
-                verify_section(section, &content)?;
-                Ok(content)
-            }
-            Self::Empty(version) => Ok(version.read_section(section)?),
+        if let Self::Empty(version) = self {
+            return Ok(version.read_section(section)?);
         }
+        let parts = self.list_parts(section);
+        let content = sum_parts(section.kind, self.read_parts(&parts)?)?;
+        if !matches!(parts[..], [part] if part.digest == section.digest) {
+            verify_content(&content, section.digest)?;
+        }
+        Ok(content)
     }
 }
 
@@ -84,6 +147,8 @@ impl SectionReader for ArchivedVersion {
 pub struct VersionCatalog {
     /// Indexed by sequence.
     pub chain: Vec<PublicationId>,
+    /// Indexed by sequence.
+    bodies: Vec<Arc<Body>>,
     /// By hour start. Oldest first. A restore leaves a gap in their numbers.
     hours: BTreeMap<u64, Vec<Arc<ArchivedVersion>>>,
     /// The number and [`Manifest::unpublished_from_ms`] of each publication that states it. Neither decreases.
@@ -101,13 +166,20 @@ impl VersionCatalog {
         restores: &RestoreHistory,
     ) {
         self.chain.push(publication);
+        let inline_extent = Extent {
+            file: publication,
+            offset: manifest.body_offset,
+            length: manifest.get_file_length() - manifest.body_offset,
+        };
+        let extents = manifest.get_packs().iter().copied().chain([inline_extent]);
+        self.bodies.push(Arc::new(Body::new(extents)));
         let publication_number = restores.get_publication_number(Some(publication));
         self.boundaries.extend(
             manifest
                 .unpublished_from_ms
                 .map(|from_ms| (publication_number, from_ms)),
         );
-        for (body_offset, header) in manifest.into_located_headers() {
+        for (layout, header) in manifest.into_located_headers() {
             if header.notes.iter().any(|note| is_unjoined_note(note)) {
                 self.unjoined_hours
                     .entry(header.hour_start_ms)
@@ -117,14 +189,33 @@ impl VersionCatalog {
             if versions.is_empty() && header.previous_digest.is_some() {
                 versions.push(ArchivedVersion::new_empty(header.hour_start_ms, restores));
             }
+            let sequences = BTreeSet::from_iter(layout.iter_sequences().chain([publication.sequence]));
+            let find_body = |sequence| Some((sequence, self.bodies.get(sequence as usize)?.clone()));
             versions.push(Arc::new(ArchivedVersion::Stored {
                 store: store.clone(),
                 publication_number,
                 publication,
-                body_offset,
+                bodies: sequences.into_iter().filter_map(find_body).collect(),
+                layout,
                 header,
             }));
         }
+    }
+
+    /// Returns the files of the publications of `sequences`, oldest first. Each one's packs precede it.
+    pub fn list_files(&self, sequences: Range<u64>) -> Vec<PublicationId> {
+        let bodies = self
+            .bodies
+            .iter()
+            .take(sequences.end as usize)
+            .skip(sequences.start as usize);
+        (bodies.flat_map(|body| body.iter_extents()).map(|extent| extent.file)).collect()
+    }
+
+    /// Returns `None` unless `id` is in the chain.
+    pub fn find_file_length(&self, id: PublicationId) -> Option<u64> {
+        let extent = self.bodies.get(id.sequence as usize)?.iter_extents().last()?;
+        (extent.file == id).then_some(extent.offset + extent.length)
     }
 
     /// The versions, oldest first, of each hour that starts in `range_ms` and has a stored version.

@@ -13,7 +13,7 @@ use splitpath_state::{ClusterState, Member, PublicationId};
 use tokio::time::{Instant, timeout};
 
 use crate::Archive;
-use crate::publish::{MIN_COPY_COUNT, TARGET_COPY_COUNT};
+use crate::replication::{MIN_COPY_COUNT, TARGET_COPY_COUNT};
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_LISTING_COUNT: usize = 8;
@@ -32,8 +32,8 @@ impl Archive {
     pub(crate) async fn has_publications(&self, HasPublications(latest_id): HasPublications) -> Result<bool> {
         self.extend_document_catalog(&*self.synchronize_catalog().await?)
             .await?;
-        let mut ids = self.list_publications();
-        ids.retain(|id| id.has_documents() || latest_id.is_some_and(|latest_id| id.sequence <= latest_id.sequence));
+        let mut ids = (self.catalog.read()).list_files(0..latest_id.map_or(0, |id| id.sequence + 1));
+        ids.extend(&self.documents.read().chain);
         if self.repair_alarm.read().is_some() {
             return Ok(false);
         }

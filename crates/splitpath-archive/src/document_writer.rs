@@ -60,7 +60,7 @@ impl Archive {
             (encode_documents(previous_id, &documents.pending), digests.collect())
         };
         let ((id, content), digests) = self.run_blocking(encode_file).await;
-        self.store_publication(id, content).await?;
+        self.store_publication(id, content, &[]).await?;
         let archived = ArchivedDocuments {
             previous_id,
             id,

@@ -125,7 +125,7 @@ impl Archive {
         let mut verification = Verification::default();
         for id in chain {
             verification.restored_file_count += u64::from(self.restore_if_damaged(id, WorkClass::Background).await?);
-            if !id.has_documents() {
+            if !id.has_documents() && !id.is_pack() {
                 verification.publication_count += 1;
                 verification.head_digest = Some(id.digest.to_string());
             }

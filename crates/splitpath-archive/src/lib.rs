@@ -3,13 +3,15 @@
 //! A *publication* is one immutable file with the versions that one Raft entry published. Each publication names the
 //! digest of the previous one and Raft holds the digest of the newest, so a node can verify every byte that it reads
 //! from its own disk or from a peer. A publication is synced to two or three nodes before it is committed, and every other
-//! node copies it afterwards.
+//! node copies it afterwards. Large versions are in *packs*, files of a bounded size that the publication names.
 //!
 //! *Documents*, such as rule texts, link settings and bills, are stored in the same way, in a second chain.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod archive;
+mod body;
+mod body_writer;
 mod catalog;
 mod client;
 mod copies;
@@ -25,6 +27,7 @@ mod hours;
 mod interface_counters;
 mod links;
 mod networks;
+mod packs;
 mod pending_changes;
 mod plausibility;
 mod protocol;
@@ -34,6 +37,7 @@ mod query;
 mod query_budget;
 mod range;
 mod repair;
+mod replication;
 mod store;
 mod stored_copies;
 mod temporary_copies;

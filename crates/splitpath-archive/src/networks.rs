@@ -50,7 +50,7 @@ impl Archive {
             let (id, file) = self
                 .run_blocking(move || encode_documents(previous_id, &documents))
                 .await;
-            self.store_publication(id, file).await?;
+            self.store_publication(id, file, &[]).await?;
             let archived = ArchivedDocuments {
                 previous_id,
                 id,

@@ -1,12 +1,13 @@
-//! The publication file format: magic, manifest length, manifest, and the body of each version.
+//! The publication file format: magic, manifest length, manifest, and the end of the body.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::Digest;
-use splitpath_report::{ReportVersion, Section, VersionHeader, encode_versioned, take_legacy_header};
+use splitpath_report::{VersionHeader, encode_versioned, take_legacy_header};
 use splitpath_state::PublicationId;
 
+use crate::body::{BodyIndex, Extent, VersionLayout};
 use crate::document_manifest::{DocumentHeader, DocumentManifest};
 
 const MAGIC: &[u8; 4] = b"SPAR";
@@ -14,7 +15,9 @@ const MAGIC: &[u8; 4] = b"SPAR";
 pub const PREFIX_LENGTH: usize = 8;
 
 /// The first byte of a manifest. Headers and sections have their own versions.
-pub const FORMAT_VERSION: u8 = 4;
+pub const FORMAT_VERSION: u8 = 5;
+/// Lacks the [`BodyIndex`], so the file has all sections of each version. It is written before cluster version 6.
+const SINGLE_FILE_FORMAT_VERSION: u8 = 4;
 /// Lacks `unpublished_from_ms`. It is written before cluster version 4.
 const PREVIOUS_FORMAT_VERSION: u8 = 3;
 /// Has the headers inline, without their own length and format version.
@@ -29,8 +32,10 @@ pub struct Manifest {
     pub unpublished_from_ms: Option<u64>,
     /// A publication has either versions or documents.
     pub documents: Vec<DocumentHeader>,
-    /// The file offset of the first version's body.
+    /// The length of the prefix and the manifest.
     pub body_offset: u64,
+    /// `None` before format 5.
+    index: Option<BodyIndex>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,16 +46,24 @@ pub struct StoredManifest {
 }
 
 impl StoredManifest {
-    /// Also returns [`Manifest::unpublished_from_ms`].
-    fn decode(encoded: &[u8]) -> Result<(Self, Option<u64>)> {
+    /// Also returns [`Manifest::unpublished_from_ms`] and [`Manifest::index`].
+    fn decode(encoded: &[u8]) -> Result<(Self, Option<u64>, Option<BodyIndex>)> {
         match encoded.split_first().context("the manifest is empty")? {
-            (&FORMAT_VERSION, body) => Ok(postcard::from_bytes_exact(body)?),
-            (&PREVIOUS_FORMAT_VERSION, body) => Ok((postcard::from_bytes_exact(body)?, None)),
+            (&FORMAT_VERSION, body) => {
+                let (stored, from_ms, index): (Self, _, BodyIndex) = postcard::from_bytes_exact(body)?;
+                ensure!(index.layouts.len() == stored.headers.len(), "a version has no layout");
+                Ok((stored, from_ms, Some(index)))
+            }
+            (&SINGLE_FILE_FORMAT_VERSION, body) => {
+                let (stored, from_ms) = postcard::from_bytes_exact(body)?;
+                Ok((stored, from_ms, None))
+            }
+            (&PREVIOUS_FORMAT_VERSION, body) => Ok((postcard::from_bytes_exact(body)?, None, None)),
             (&LEGACY_FORMAT_VERSION, body) => {
                 let ((previous, header_count), mut rest) = postcard::take_from_bytes::<(_, usize)>(body)?;
                 let headers = (0..header_count).map(|_| take_legacy_header(&mut rest).map(Bytes::from));
                 let headers = headers.collect::<Result<_, _>>()?;
-                Ok((Self { previous, headers }, None))
+                Ok((Self { previous, headers }, None, None))
             }
             (version, _) => bail!("the publication has format version {version}, which this release does not know"),
         }
@@ -67,7 +80,7 @@ impl Manifest {
             id.digest
         );
         let body_offset = (PREFIX_LENGTH + encoded.len()) as u64;
-        if id.has_documents() {
+        if id.has_documents() || id.is_pack() {
             let DocumentManifest { previous, documents } = DocumentManifest::decode(encoded)?;
             return Ok(Self {
                 previous,
@@ -76,7 +89,7 @@ impl Manifest {
                 ..Self::default()
             });
         }
-        let (StoredManifest { previous, headers }, unpublished_from_ms) = StoredManifest::decode(encoded)?;
+        let (StoredManifest { previous, headers }, unpublished_from_ms, index) = StoredManifest::decode(encoded)?;
         let headers = headers
             .iter()
             .map(|header| VersionHeader::decode(header))
@@ -87,6 +100,7 @@ impl Manifest {
             unpublished_from_ms,
             documents: Vec::new(),
             body_offset,
+            index,
         })
     }
 
@@ -96,41 +110,112 @@ impl Manifest {
         Self::decode(id, encoded.context("the file ends inside its manifest")?)
     }
 
-    pub fn get_file_length(&self) -> u64 {
-        self.body_offset
-            + self.headers.iter().map(VersionHeader::get_body_length).sum::<u64>()
-            + self
-                .documents
-                .iter()
-                .map(|document| document.length as u64)
-                .sum::<u64>()
+    /// Returns the length and digest of each of the consecutive ranges that follow the manifest in its file.
+    fn list_digests(&self) -> Vec<(u64, Digest)> {
+        if let Some(index) = &self.index {
+            return vec![(index.inline_length, index.inline_digest)];
+        }
+        let sections = self.headers.iter().flat_map(|header| &header.sections);
+        (sections.map(|section| (section.length, section.digest)))
+            .chain((self.documents.iter()).map(|document| (document.length as u64, document.digest)))
+            .collect()
     }
 
-    /// Each header with the file offset of its version's body.
-    pub fn into_located_headers(self) -> impl Iterator<Item = (u64, VersionHeader)> {
-        self.headers.into_iter().scan(self.body_offset, |next_offset, header| {
-            let offset = *next_offset;
-            *next_offset += header.get_body_length();
-            Some((offset, header))
-        })
+    pub fn get_file_length(&self) -> u64 {
+        self.body_offset + self.list_digests().iter().map(|(length, _)| length).sum::<u64>()
+    }
+
+    pub fn get_packs(&self) -> &[Extent] {
+        self.index.as_ref().map_or(&[], |index| &index.packs)
+    }
+
+    /// Returns the previous publication and the new packs. Their closure has every file that the versions need.
+    pub fn list_dependencies(&self) -> Vec<PublicationId> {
+        let packs = self.get_packs().iter().map(|pack| pack.file);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(packs.chain(self.previous)))
+    }
+
+    /// Checks all that follows the manifest in a file of `file_length` bytes. `read_range` takes an offset and a length.
+    pub fn verify_body<T: AsRef<[u8]>>(
+        &self,
+        file_length: u64,
+        mut read_range: impl FnMut(u64, usize) -> Result<T>,
+    ) -> Result<()> {
+        let expected_length = self.get_file_length();
+        ensure!(
+            file_length == expected_length,
+            "the file has {file_length} bytes, expected {expected_length}"
+        );
+        let mut offset = self.body_offset;
+        for (length, expected) in self.list_digests() {
+            let digest = Digest::from_content(read_range(offset, length as usize)?.as_ref());
+            ensure!(
+                digest == expected,
+                "the {length} bytes at offset {offset} have digest {digest}, expected {expected}"
+            );
+            offset += length;
+        }
+        Ok(())
+    }
+
+    pub fn into_located_headers(self) -> impl Iterator<Item = (VersionLayout, VersionHeader)> {
+        let locate_header = |end: &mut u64, header: &VersionHeader| {
+            let offset = std::mem::replace(end, *end + header.get_body_length());
+            Some(VersionLayout::Contiguous(offset))
+        };
+        let layouts = match self.index {
+            Some(index) => index.layouts,
+            None => self.headers.iter().scan(0, locate_header).collect(),
+        };
+        layouts.into_iter().zip(self.headers)
     }
 }
 
-/// Returns the identifier and file content of the publication of `versions` that follows `previous`.
+/// Returns the identifier and file content of the publication of `versions` that follows `previous`. Its body is `packs`,
+/// then `tail`. Without `packs`, it has the format of cluster version 5, and `tail` must have all sections in order.
 pub fn encode_publication(
     previous: Option<PublicationId>,
-    versions: Vec<ReportVersion>,
+    versions: Vec<(VersionLayout, VersionHeader)>,
     unpublished_from_ms: u64,
+    packs: Option<Vec<Extent>>,
+    tail: &[u8],
 ) -> (PublicationId, Vec<u8>) {
-    let (headers, bodies): (_, Vec<_>) = versions
+    let (layouts, headers) = versions
         .into_iter()
-        .map(|version| (Bytes::from(encode_versioned(&version.header)), version.body))
+        .map(|(layout, header)| (layout, Bytes::from(encode_versioned(&header))))
         .unzip();
-    let stored = StoredManifest { previous, headers };
-    let manifest =
-        postcard::to_vec(&(FORMAT_VERSION, stored, Some(unpublished_from_ms))).expect("a manifest is serializable");
+    let stored = (StoredManifest { previous, headers }, Some(unpublished_from_ms));
+    let create_index = |packs| BodyIndex {
+        packs,
+        inline_length: tail.len() as u64,
+        inline_digest: Digest::from_content(tail),
+        layouts,
+    };
+    let manifest = match packs.map(create_index) {
+        Some(index) => postcard::to_vec(&(FORMAT_VERSION, stored, index)),
+        None => postcard::to_vec(&(SINGLE_FILE_FORMAT_VERSION, stored)),
+    };
     let sequence = previous.map_or(0, |previous| previous.sequence + 1);
-    encode_file(sequence, &manifest, &bodies)
+    encode_file(sequence, &manifest.expect("a manifest is serializable"), [tail])
+}
+
+/// Returns the file of a pack, and the range of `content` in it. It is like a publication of one document.
+pub fn encode_pack(sequence: u64, content: &[u8]) -> (Extent, Vec<u8>) {
+    let manifest = DocumentManifest {
+        previous: None,
+        documents: vec![DocumentHeader {
+            key: String::new(),
+            digest: Digest::from_content(content),
+            length: content.len(),
+        }],
+    };
+    let (file, encoded) = encode_file(sequence, &manifest.encode(), [content]);
+    let extent = Extent {
+        file,
+        offset: (encoded.len() - content.len()) as u64,
+        length: content.len() as u64,
+    };
+    (extent, encoded)
 }
 
 /// Like [`encode_publication`], for `documents` by key.
@@ -177,49 +262,36 @@ pub fn parse_manifest_length(content: &[u8]) -> Result<usize> {
 
 /// Checks that `content` is exactly the file of `id`.
 pub fn verify_publication(id: PublicationId, content: &[u8]) -> Result<()> {
-    let manifest = Manifest::from_file(id, content)?;
-    let expected_length = manifest.get_file_length();
-    ensure!(
-        content.len() as u64 == expected_length,
-        "the file has {} bytes, expected {expected_length}",
-        content.len()
-    );
-    let mut body = &content[manifest.body_offset as usize..];
-    for document in &manifest.documents {
-        document.verify_content(
-            body.split_off(..document.length)
-                .expect("the file has the expected length"),
-        )?;
-    }
-    for (body_offset, header) in manifest.into_located_headers() {
-        for section in &header.sections {
-            verify_section(
-                section,
-                &content[(body_offset + section.offset) as usize..][..section.length as usize],
-            )?;
-        }
-    }
-    Ok(())
-}
-
-pub fn verify_section(section: &Section, content: &[u8]) -> Result<()> {
-    let digest = Digest::from_content(content);
-    ensure!(
-        digest == section.digest,
-        "section {:?} has digest {digest}, expected {}",
-        section.kind,
-        section.digest
-    );
-    Ok(())
+    let read_range = |offset: u64, length| Ok(&content[offset as usize..][..length]);
+    Manifest::from_file(id, content)?.verify_body(content.len() as u64, read_range)
 }
 
 #[cfg(test)]
 mod tests {
+    use splitpath_report::ReportVersion;
+
     use super::*;
+    use crate::body_writer::BodyWriter;
 
     #[test]
     fn detects_every_flipped_bit_and_truncation() {
-        let (id, content) = encode_publication(None, [0, 3_600_000].map(ReportVersion::new_empty).into(), 0);
+        let (pack, content) = encode_pack(PublicationId::FIRST_PACK_SEQUENCE, b"content");
+        check_damaged_files(pack.file, content);
+        for packs in [None, Some(Vec::new())] {
+            let mut body = BodyWriter::new(usize::MAX);
+            let versions = [0, 3_600_000].map(ReportVersion::new_empty);
+            let versions = versions.map(|ReportVersion { header, body: sections }| {
+                (
+                    body.append_version(&header.sections, sections.into(), Vec::new()),
+                    header,
+                )
+            });
+            let (id, content) = encode_publication(None, versions.into(), 0, packs, &body.tail);
+            check_damaged_files(id, content);
+        }
+    }
+
+    fn check_damaged_files(id: PublicationId, content: Vec<u8>) {
         verify_publication(id, &content).unwrap();
         for index in 0..content.len() {
             assert!(

@@ -1,7 +1,8 @@
 //! Keeps an intact local copy of every committed publication.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,7 +23,8 @@ struct ScrubPass {
     queued_count: usize,
     /// The same for the chain of documents.
     queued_document_count: usize,
-    unverified: BTreeSet<PublicationId>,
+    /// The publications whose files are not verified, each with those files.
+    unverified: BTreeMap<PublicationId, Vec<PublicationId>>,
 }
 
 /// Returns the newest publication of reports, and that of documents.
@@ -39,8 +41,11 @@ impl Archive {
             let mut pass = ScrubPass::default();
             let next_pass_time = Instant::now() + SCRUB_PERIOD;
             while Instant::now() < next_pass_time {
-                let latest_ids = get_latest_ids(&self.control.get_state());
-                let deadline = match self.repair_chains(latest_ids, &mut pass).await {
+                let state = self.control.get_state();
+                let latest_ids = get_latest_ids(&state);
+                let correction_ids =
+                    Vec::from_iter(state.processing.corrections.iter().map(|correction| correction.id));
+                let deadline = match self.repair_chains(state, &mut pass).await {
                     Ok(()) => {
                         failure_count = 0;
                         *self.repair_alarm.write() = None;
@@ -57,18 +62,23 @@ impl Archive {
                         Instant::now() + RetryPolicy::BACKGROUND.get_delay(Duration::MAX)
                     }
                 };
-                if let Ok(Err(_closed)) =
-                    timeout_at(deadline, states.wait_for(|state| get_latest_ids(state) != latest_ids)).await
-                {
+                // A correction that was cancelled can have left packs.
+                let has_changed = |state: &Arc<ClusterState>| {
+                    get_latest_ids(state) != latest_ids
+                        || correction_ids
+                            .iter()
+                            .any(|&id| state.processing.has_correction_ended(id))
+                };
+                if let Ok(Err(_closed)) = timeout_at(deadline, states.wait_for(has_changed)).await {
                     return;
                 }
             }
         }
     }
 
-    /// Verifies or restores the unverified publications, newest first, until a chain has grown beyond `latest_ids`.
-    async fn repair_chains(&self, latest_ids: [Option<PublicationId>; 2], pass: &mut ScrubPass) -> Result<()> {
-        let [latest_id, _] = latest_ids;
+    /// Verifies or restores the unverified publications, newest first, until a chain has grown beyond `state`.
+    async fn repair_chains(&self, state: Arc<ClusterState>, pass: &mut ScrubPass) -> Result<()> {
+        let latest_ids @ [latest_id, _] = get_latest_ids(&state);
         if let Some(id) = latest_id
             && let Err(error) = self.download_from_parent(id).await
         {
@@ -78,35 +88,50 @@ impl Archive {
             );
         }
         self.extend_catalog(latest_id).await?;
-        let chain = self.catalog.read().chain.clone();
-        pass.unverified.extend(&chain[pass.queued_count..]);
-        pass.queued_count = chain.len();
-        let state = self.control.get_state();
+        {
+            let catalog = self.catalog.read();
+            let new_ids = catalog.chain[pass.queued_count..].iter();
+            (pass.unverified).extend(new_ids.map(|&id| (id, catalog.list_files(id.sequence..id.sequence + 1))));
+            pass.queued_count = catalog.chain.len();
+        }
         let mut result = self.extend_document_catalog(&state).await;
-        let document_chain = self.documents.read().chain.clone();
-        pass.unverified.extend(&document_chain[pass.queued_document_count..]);
-        pass.queued_document_count = document_chain.len();
-        let committed = [chain, document_chain].concat();
+        let new_ids = self.documents.read().chain[pass.queued_document_count..].to_vec();
+        pass.queued_document_count += new_ids.len();
+        pass.unverified.extend(new_ids.into_iter().map(|id| (id, vec![id])));
+        let committed = self.list_publications();
+        // If the catalog lacks some documents, their files must stay.
+        let mut settled = ClusterState::clone(&state);
+        settled.documents.latest_id = committed.last().copied().filter(|id| id.has_documents());
         result = result.and(
-            self.access_store(move |store| store.remove_superseded(&committed))
+            self.access_store(move |store| store.remove_superseded(committed, &settled))
                 .await,
         );
         // A node that becomes the leader as an hour closes then has them already.
         result = result.and(self.load_report_documents(&state).await);
-        let mut ids = Vec::from_iter(pass.unverified.iter().rev().copied());
-        ids.sort_by_key(|&id| !latest_ids.contains(&Some(id)));
-        for id in ids {
+        drop(state);
+        let mut publications = Vec::from_iter(pass.unverified.keys().rev().copied());
+        publications.sort_by_key(|&id| !latest_ids.contains(&Some(id)));
+        for publication in publications {
             // Copying a new publication must not wait for idle CPU.
-            let class = if latest_ids.contains(&Some(id)) {
+            let class = if latest_ids.contains(&Some(publication)) {
                 WorkClass::Io
             } else {
                 WorkClass::Background
             };
-            match self.restore_if_damaged(id, class).await {
-                Ok(_) => drop(pass.unverified.remove(&id)),
-                Err(error) => result = Err(error),
+            let mut ids = pass.unverified.remove(&publication).unwrap_or_default();
+            let mut has_grown = false;
+            for index in (0..ids.len()).rev() {
+                match self.restore_if_damaged(ids[index], class).await {
+                    Ok(_) => _ = ids.swap_remove(index),
+                    Err(error) => result = Err(error),
+                }
+                has_grown = get_latest_ids(&self.control.get_state()) != latest_ids;
+                if has_grown {
+                    break;
+                }
             }
-            if get_latest_ids(&self.control.get_state()) != latest_ids {
+            pass.unverified.extend((!ids.is_empty()).then_some((publication, ids)));
+            if has_grown {
                 break;
             }
         }
@@ -118,7 +143,7 @@ impl Archive {
         if self.has_intact_file(id, class).await {
             return Ok(false);
         }
-        self.write_file(id, self.fetch_publication(id).await?).await?;
+        self.restore_file(id).await?;
         Ok(true)
     }
 

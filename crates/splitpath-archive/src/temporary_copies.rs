@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
 use splitpath_state::PublicationId;
@@ -14,8 +14,6 @@ use crate::copies::{count_missing_archive_copies, is_archive_replicated};
 use crate::protocol::CopyPublication;
 
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(10);
-/// The free space that temporary copies leave for the Raft log. It equals the default `reserve_bytes` of other nodes.
-const RESERVE_BYTES: u64 = 256 << 20;
 
 impl Archive {
     /// Has the vote-only nodes copy the pinned `id`, if `holders` are in one of several zones. A failure blocks no report.
@@ -38,18 +36,6 @@ impl Archive {
         }
     }
 
-    /// Fails on a vote-only node that cannot store `size_bytes` without its reserve.
-    pub(crate) async fn check_temporary_space(&self, size_bytes: u64) -> Result<()> {
-        if self.control.profile().is_vote_only {
-            let available_bytes = self.access_store(|store| store.get_available_bytes()).await?;
-            ensure!(
-                available_bytes >= size_bytes.saturating_add(RESERVE_BYTES),
-                "the vote-only node has {available_bytes} free bytes, and keeps {RESERVE_BYTES} for its Raft log"
-            );
-        }
-        Ok(())
-    }
-
     /// Runs on a vote-only node.
     pub(crate) async fn run_temporary_copy_removal(self) {
         loop {
@@ -63,9 +49,9 @@ impl Archive {
     async fn remove_temporary_copies(&self) -> Result<()> {
         let state = self.control.get_state();
         // A later file may be about to be committed.
-        let latest_ids = Vec::from_iter(state.archive.latest_id.into_iter().chain(state.documents.latest_id));
+        let settled = state.clone();
         let names = self
-            .access_store(move |store| store.list_files_until(&latest_ids))
+            .access_store(move |store| store.list_settled_files(&settled))
             .await?;
         if names.is_empty() || !state.membership.can_store_durably() {
             return Ok(());

@@ -8,11 +8,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, RetryPolicy, get_limits};
+use splitpath_runtime::{Environment, RetryPolicy, WorkClass, get_limits};
 use splitpath_state::PublicationId;
 
 use crate::Archive;
+use crate::body_writer::get_max_pack_bytes;
 use crate::document_catalog::DocumentLocation;
+use crate::packs::describe_file;
 use crate::protocol::{CopyPublication, ReadManifest, ReadRange};
 use crate::publication::{Manifest, PREFIX_LENGTH, parse_manifest_length, verify_publication};
 use crate::store::format_file_name;
@@ -24,6 +26,11 @@ const CONCURRENT_PAGE_COUNT: usize = 2;
 const CONCURRENT_PEER_COUNT: usize = 3;
 /// How long a node waits for its parent in the broadcast tree to get a new publication.
 const PARENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A longer file is transferred in pieces of this size. Only earlier cluster versions have such publications of reports.
+pub fn get_max_buffered_bytes() -> u64 {
+    4 * get_max_pack_bytes() as u64
+}
 
 impl Archive {
     /// Downloads the manifest of `id` from the first peer that has an intact one.
@@ -79,7 +86,10 @@ impl Archive {
             && !self.access_store(move |store| store.has_files(&[id])).await?
         {
             match request_manifest(&self.environment, &address, id).await {
-                Ok(manifest) => return self.download_file(&address, id, &manifest).await,
+                Ok(manifest) => {
+                    self.copy_missing_packs(manifest.get_packs(), Some(&address)).await?;
+                    return self.download_file(&address, id, &manifest).await;
+                }
                 Err(error) if backoff.get_failure_duration() >= PARENT_TIMEOUT => return Err(error),
                 Err(_) => backoff.wait_after_failure().await,
             }
@@ -99,8 +109,12 @@ impl Archive {
             .map(str::to_owned)
     }
 
-    /// Stores a prepared publication, and returns this node's identifier.
+    /// Stores a prepared publication with its packs, or one pack, and returns this node's identifier.
     pub(crate) async fn accept_copy(&self, CopyPublication { id, source }: CopyPublication) -> Result<NodeId> {
+        // An earlier attempt may have copied it.
+        if id.is_pack() && self.has_intact_file(id, WorkClass::Io).await {
+            return Ok(self.control.node_id());
+        }
         let state = self.control.get_state();
         let member = state
             .membership
@@ -108,7 +122,9 @@ impl Archive {
             .get(&source)
             .with_context(|| format!("node {source} is not a member"))?;
         let manifest = request_manifest(&self.environment, &member.address, id).await?;
-        self.check_temporary_space(manifest.get_file_length()).await?;
+        self.check_free_space(id, manifest.get_file_length()).await?;
+        self.copy_missing_packs(manifest.get_packs(), Some(&member.address))
+            .await?;
         self.download_file(&member.address, id, &manifest).await?;
         Ok(self.control.node_id())
     }
@@ -150,10 +166,7 @@ impl Archive {
                 Err(error) => last_error = error,
             }
         }
-        Err(last_error.context(format!(
-            "no reachable node has an intact copy of publication {}",
-            id.sequence
-        )))
+        Err(last_error.context(format!("no reachable node has an intact copy of {}", describe_file(id))))
     }
 
     fn request_manifests(&self, id: PublicationId) -> impl Stream<Item = Result<(String, Manifest)>> + Send {
@@ -172,9 +185,80 @@ impl Archive {
             .buffer_unordered(CONCURRENT_PEER_COUNT)
     }
 
-    async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
-        self.write_file(id, self.fetch_content(address, id, manifest).await?)
+    /// Replaces the local file of `id`, from the first peer that has it intact or else from the store.
+    pub(crate) async fn restore_file(&self, id: PublicationId) -> Result<()> {
+        if self.is_large_file(id) {
+            let Err(error) = self.download_from_holders(id).await else {
+                return Ok(());
+            };
+            return self.restore_from_store(id, error).await;
+        }
+        self.write_file(id, self.fetch_publication(id).await?).await
+    }
+
+    /// Returns whether `id` is too large to be buffered, and has been copied from a peer.
+    pub(crate) async fn restore_large_file(&self, id: PublicationId) -> bool {
+        self.is_large_file(id) && self.download_from_holders(id).await.is_ok()
+    }
+
+    pub(crate) fn is_large_file(&self, id: PublicationId) -> bool {
+        self.catalog.read().find_file_length(id) > Some(get_max_buffered_bytes())
+    }
+
+    async fn download_from_holders(&self, id: PublicationId) -> Result<()> {
+        self.try_holders(id, |address, manifest| async move {
+            self.download_file(&address, id, &manifest).await
+        })
+        .await
+    }
+
+    pub(crate) async fn download_from(&self, address: &str, id: PublicationId) -> Result<()> {
+        self.download_file(address, id, &request_manifest(&self.environment, address, id).await?)
             .await
+    }
+
+    async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
+        let file_length = manifest.get_file_length();
+        // A file that is not committed yet must not wait for the repair of another.
+        if !self.is_large_file(id) {
+            return self
+                .write_file(id, self.fetch_content(address, id, manifest).await?)
+                .await;
+        }
+        let request_piece = |offset: u64| {
+            request_range(
+                &self.environment,
+                address,
+                id,
+                offset..file_length.min(offset + get_max_buffered_bytes()),
+            )
+        };
+        self.write_large_file(id, file_length, request_piece).await
+    }
+
+    /// Writes the file of `id` from consecutive results of `read_piece`, which takes their offset.
+    pub(crate) async fn write_large_file<F: Future<Output = Result<Vec<u8>>>>(
+        &self,
+        id: PublicationId,
+        file_length: u64,
+        read_piece: impl Fn(u64) -> F,
+    ) -> Result<()> {
+        let guard = self.partial_file_lock.clone().lock_owned().await;
+        let mut offset = 0;
+        while offset < file_length {
+            let piece = read_piece(offset).await?;
+            ensure!(!piece.is_empty(), "{} ends at offset {offset}", describe_file(id));
+            let end = offset + piece.len() as u64;
+            self.run_write(move |store| store.write_partial_file(id, offset, &piece))
+                .await?;
+            offset = end;
+        }
+        // The task keeps the lock even if the caller gives up, so no write can follow the verification.
+        self.access_store(move |store| {
+            let _guard = guard;
+            store.finish_partial_file(id)
+        })
+        .await
     }
 
     async fn fetch_content(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<Arc<Vec<u8>>> {
@@ -228,7 +312,7 @@ async fn request_range(
     Ok(content)
 }
 
-/// Calls `write_file` with the name and verified content of each committed publication, newest first.
+/// Calls `write_file` with the name and verified content of each committed publication and pack, newest first.
 pub async fn copy_publications(
     client: &ControlClient,
     mut write_file: impl FnMut(&str, &[u8]) -> Result<()>,
@@ -245,20 +329,20 @@ pub async fn copy_publications(
         let download = async {
             let manifest = request_manifest(client.environment(), &addresses[0], id).await?;
             let content = request_range(client.environment(), &addresses[0], id, 0..manifest.get_file_length()).await?;
-            verify_publication(id, &content).map(|()| (manifest.previous, content))
+            verify_publication(id, &content).map(|()| (manifest.list_dependencies(), content))
         };
         match download.await {
-            Ok((previous, content)) => {
+            Ok((dependencies, content)) => {
                 write_file(&format_file_name(id), &content)?;
-                next_ids.extend(previous);
+                next_ids.extend(dependencies);
                 failure_count = 0;
             }
             Err(error) => {
                 failure_count += 1;
                 ensure!(
                     failure_count < addresses.len(),
-                    "no node serves publication {}: {error:#}",
-                    id.sequence
+                    "no node serves {}: {error:#}",
+                    describe_file(id)
                 );
                 addresses.rotate_left(1);
                 next_ids.push(id);

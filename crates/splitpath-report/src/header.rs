@@ -24,6 +24,13 @@ pub enum SectionKind {
     AddedCounters,
 }
 
+impl SectionKind {
+    /// Whether such a section can be stored as a sum of parts.
+    pub fn has_parts(self) -> bool {
+        matches!(self, Self::Cells(_) | Self::Sparse(..))
+    }
+}
+
 /// A byte range of a version's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Section {

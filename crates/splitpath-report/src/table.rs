@@ -110,6 +110,15 @@ impl PackedTable {
         }
     }
 
+    /// Returns a table with the same classes. `runs` has each key's length in `cells`.
+    pub fn with_cells(&self, runs: Vec<(RunKey, usize)>, cells: Bytes) -> Self {
+        Self {
+            classes: self.classes.clone(),
+            runs,
+            cells,
+        }
+    }
+
     pub fn classes(&self) -> &[ClassName] {
         &self.classes
     }

@@ -17,9 +17,15 @@ pub struct PublicationId {
 impl PublicationId {
     /// Documents have a chain of their own, so that writing one never delays a report. It starts at this sequence.
     pub const FIRST_DOCUMENT_SEQUENCE: u64 = 1 << 62;
+    /// A pack has some of the bytes of a publication of reports, and is in no chain. It has at least this sequence.
+    pub const FIRST_PACK_SEQUENCE: u64 = 1 << 63;
 
     pub fn has_documents(self) -> bool {
-        self.sequence >= Self::FIRST_DOCUMENT_SEQUENCE
+        (Self::FIRST_DOCUMENT_SEQUENCE..Self::FIRST_PACK_SEQUENCE).contains(&self.sequence)
+    }
+
+    pub fn is_pack(self) -> bool {
+        self.sequence >= Self::FIRST_PACK_SEQUENCE
     }
 }
 

@@ -4,6 +4,7 @@ mod cluster;
 mod documents;
 mod history;
 mod hung_disk;
+mod packs;
 mod pausable_disk;
 mod publication;
 mod repair;

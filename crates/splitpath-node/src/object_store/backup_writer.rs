@@ -136,9 +136,7 @@ impl StoreServices {
     }
 
     async fn upload_publication(&self, prefixes: &Prefixes, id: PublicationId) -> Result<()> {
-        let name = prefixes.format_name(&format!("{REPORTS_DIRECTORY}/{}", format_publication_name(id)));
-        let content = self.archive.read_whole_publication(id).await?;
-        self.store.write_object(&name, vec![content]).await
+        self.archive.upload_publication(&self.store, prefixes, id).await
     }
 
     /// Returns `None` if no node serves `blob`. A restored cluster treats it like any other lost one.
@@ -271,13 +269,12 @@ impl BackupWriter<'_> {
         let services = self.services;
         let index = self.scrub_count % self.stored_publications.len().max(1);
         if let Some(&id) = self.stored_publications.iter().nth(index) {
-            let name = format!("{REPORTS_DIRECTORY}/{}", format_publication_name(id));
-            match services.store.read_inherited(&names.prefixes, &name).await {
+            match (services.archive.check_stored_copy(&services.store, &names.prefixes, id)).await {
                 Err(error) if is_damaged_or_missing(&error) => {
                     services.upload_publication(&names.prefixes, id).await?;
                     services.store.alarms.report_replacement(&error);
                 }
-                result => drop(result?),
+                result => result?,
             }
         }
         (self.scrub_count, self.scrubbed_at) = (self.scrub_count + 1, Instant::now());

@@ -63,7 +63,7 @@ const STORED_FORMATS: &[(&str, &str, &[&str])] = &[
     (
         "publication",
         "archive/src/publication.rs#FORMAT_VERSION;",
-        &["archive/src/publication.rs"],
+        &["archive/src/publication.rs", "archive/src/body.rs"],
     ),
     ("voters-file", "recovery/demotion.rs#MAGIC;", &["recovery/demotion.rs"]),
     (

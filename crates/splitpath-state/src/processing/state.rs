@@ -146,6 +146,11 @@ impl ProcessingState {
         self.live = self.live.restart_at(revision, from_ms, settings);
     }
 
+    /// Whether the correction `id` was started, and can no longer be published.
+    pub fn has_correction_ended(&self, id: Revision) -> bool {
+        id <= self.last_revision && self.corrections.iter().all(|correction| correction.id != id)
+    }
+
     pub(super) fn allocate_revision(&mut self) -> Revision {
         self.last_revision += 1;
         self.last_revision

@@ -56,7 +56,8 @@ impl Coordinator {
             .find_correction(revision)
             .context("the correction has ended")?;
         let reason = &correction.reason;
-        let draft = services.archive.begin_publication(state, reason, 0).await?;
+        let mut draft = services.archive.begin_publication(state, reason, 0).await?;
+        draft.set_correction(correction.id);
         let mut corrected_state = ClusterState::clone(state);
         (corrected_state.processing.withdrawals.entries.iter_mut())
             .filter(|entry| entry.is_applied_by(correction))
