@@ -1,0 +1,156 @@
+"""LM1, LM2, CR7: long corrections and large versions need bounded memory, files, objects and responses."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from configured_cluster import find_leader, start_configured_nodes
+from flow_encoding import HOUR, START, build_key, build_record, encode_csv
+from store_driver import DirectoryStore, add_store, restore_from_store, wait_for_backup
+from test_review_large_versions import measure_stored_bytes, publish_wide_hours, start_links, write_rules
+
+pytestmark = pytest.mark.slow
+
+MIB = 1 << 20
+# A file has at most 8 MiB of sections, and a manifest.
+MAX_FILE_BYTES = 8 * MIB + 256 * 1024
+MAX_SLICE_BYTES = 33 * MIB
+LABEL_COUNT = 4000
+
+
+def list_report_files(cluster, index=1):
+    return {path.name: path for path in cluster.data_directory.glob(f"node-{index}/reports/*.publication")}
+
+
+def list_packs(cluster, index=1):
+    return [name for name in list_report_files(cluster, index) if int(name.split("-")[0]) >= 1 << 63]
+
+
+def list_digests(cluster):
+    return {version["digest"] for version in cluster.query_json("versions", "list")}
+
+
+def query_rows(cluster):
+    return cluster.query_json("traffic", "--group-by", "label,link,direction")["rows"]
+
+
+def export_files(cluster, directory_name):
+    """Returns the content of each table of traffic, by path."""
+    cluster.run_command("export", "--output-dir", directory_name, timeout=600)
+    directory = cluster.directory / directory_name
+    paths = (path for path in directory.rglob("*.parquet") if path.parent.name != "versions")
+    return {path.relative_to(directory): path.read_bytes() for path in paths}
+
+
+def send_late_record(cluster, hours):
+    record = build_record(hours[0], 900_000 * len(hours), build_key(10**6), len(hours) * HOUR - 1, direction="in")
+    cluster.send_file("late.csv", encode_csv([record]), name="link0")
+    return 900_000 * len(hours)
+
+
+@pytest.mark.parametrize("cause", ["late-record", "withdrawal"])
+def test_long_correction_of_one_link_stays_within_memory_budget(cluster, cause):
+    """LM1 at a quarter of the budget of lm_correction.py. The 20 versions have about 7 MB each."""
+    budget_mib = 256
+    hours = [START - index * HOUR for index in reversed(range(20))]
+    write_rules(cluster, LABEL_COUNT)
+    links = [f"link{index}" for index in range(4)]
+    processes = start_configured_nodes(cluster, links, engine_settings={"memory_budget_bytes": budget_mib * MIB})
+    publish_wide_hours(cluster, hours, LABEL_COUNT)
+    expected_bytes, stored_bytes = cluster.get_total_bytes(), measure_stored_bytes(cluster)
+    link_bytes = sum(count for (link, _), count in cluster.get_link_bytes().items() if link == "link0")
+    for process in processes.values():
+        # Resets VmHWM.
+        Path(f"/proc/{process.pid}/clear_refs").write_text("5")
+    if cause == "late-record":
+        expected_bytes += send_late_record(cluster, hours)
+    else:
+        period = ["--from", hours[0], "--to", hours[-1] + HOUR]
+        cluster.run_command("records", "withdraw", "--tap", "link0", *period, "--reason", "test", "--confirm")
+        expected_bytes -= link_bytes
+    cluster.wait_until_published(600)
+    peak_mib, added_bytes = cluster.get_peak_memory_mib(), measure_stored_bytes(cluster) - stored_bytes
+    print(f"{peak_mib=}, {stored_bytes=}, {added_bytes=}")
+    assert cluster.get_total_bytes() == expected_bytes
+    assert peak_mib <= budget_mib
+    assert added_bytes <= stored_bytes * (0.2 if cause == "late-record" else 0.5)
+    assert max(path.stat().st_size for path in list_report_files(cluster).values()) <= MAX_FILE_BYTES
+
+
+def test_correction_survives_kill_of_leader_between_packs(cluster):
+    hours = [START - index * HOUR for index in reversed(range(12))]
+    start_links(cluster, 2, LABEL_COUNT)
+    publish_wide_hours(cluster, hours, LABEL_COUNT)
+    expected_rows = sorted((row["label"][5:], row["link"], row["bytes"]) for row in query_rows(cluster))
+    leader_index = int(find_leader(cluster).removeprefix("node-"))
+    assert not list_packs(cluster, leader_index)
+    other_rules = write_rules(cluster, LABEL_COUNT, "other", "other.toml")
+    cluster.run_command("rules", "reclassify", other_rules, "--from", hours[0])
+    cluster.wait_until(lambda: list_packs(cluster, leader_index), "the first pack", timeout=300)
+    cluster.stop_node(leader_index, signal.SIGKILL)
+    cluster.wait_until(cluster.has_leader, "a leader")
+    cluster.start_node(leader_index)
+    cluster.wait_until_published(600)
+    rows = query_rows(cluster)
+    assert {row["label"][:5] for row in rows} == {"other"}
+    assert sorted((row["label"][5:], row["link"], row["bytes"]) for row in rows) == expected_rows
+
+    def has_only_committed_files():
+        cluster.run_command("backup", "backup.tar.gz", timeout=120)
+        names = subprocess.check_output(["tar", "-tzf", cluster.directory / "backup.tar.gz"], text=True).split()
+        expected = {Path(name).name for name in names if name.endswith(".publication")}
+        return all(set(list_report_files(cluster, index)) == expected for index in (1, 2, 3))
+
+    cluster.wait_until(has_only_committed_files, "the removal of unused packs", timeout=120)
+
+
+@pytest.mark.parametrize("first_release", ["current", "0.5.0"])
+def test_large_version_and_its_correction_reach_every_copy(cluster, first_release):
+    """LM2 and CR7, with a version of about 40 MB. That is two pages of an export. 0.5.0 stores it as one file."""
+    current_binary = cluster.binary
+    if first_release != "current":
+        cluster.binary = os.environ.get("SPLITPATH_0_5_BINARY") or pytest.skip("SPLITPATH_0_5_BINARY is unset")
+    start_links(cluster, 12, 2 * LABEL_COUNT)
+    publish_wide_hours(cluster, [START], 2 * LABEL_COUNT)
+    first_digests, first_bytes = list_digests(cluster), measure_stored_bytes(cluster)
+    assert first_bytes > MAX_SLICE_BYTES
+    if first_release != "current":
+        cluster.stop_nodes()
+        cluster.binary = current_binary
+        cluster.start_nodes()
+        cluster.wait_until(lambda: not cluster.run_command("nodes", "finish-upgrade", check=False).returncode, "it")
+    store = DirectoryStore(cluster)
+    add_store(cluster, **store.settings)
+    expected_bytes = cluster.get_total_bytes() + send_late_record(cluster, [START])
+    cluster.wait_until_published(300)
+    assert measure_stored_bytes(cluster) - first_bytes < first_bytes / 10
+    digests, rows, files = list_digests(cluster), query_rows(cluster), export_files(cluster, "export")
+    assert first_digests < digests
+    assert sum(row["bytes"] for row in rows) == expected_bytes
+    wait_for_backup(cluster)
+    max_object_bytes = MAX_FILE_BYTES if first_release == "current" else MAX_SLICE_BYTES
+    assert max(path.stat().st_size for path in store.list_objects("*/reports/*")) <= max_object_bytes
+
+    # The files that no node has are restored from the store.
+    large_names = [name for name, path in list_report_files(cluster).items() if path.stat().st_size > 4 * MIB]
+    cluster.stop_nodes()
+    for index in (1, 2, 3):
+        for name in large_names:
+            list_report_files(cluster, index)[name].unlink()
+    cluster.start_nodes()
+    assert query_rows(cluster) == rows
+    cluster.run_command("versions", "verify", timeout=300)
+
+    cluster.destroy_nodes(1, 2, 3)
+    restore_from_store(cluster)
+    cluster.run_command("versions", "verify", timeout=300)
+    assert digests <= list_digests(cluster)
+    for index in (2, 3):
+        has_files = lambda index=index: set(large_names) <= set(list_report_files(cluster, index))  # noqa: E731
+        cluster.wait_until(has_files, "the copies of a new node", timeout=120)
+    restored_files = export_files(cluster, "restored")
+    assert files
+    assert [path for path in files if restored_files.get(path) != files[path]] == []
