@@ -19,6 +19,9 @@ use crate::{ClassId, ClassName, DecodeError, SectionKind, Versioned, decode_vers
 /// An addend is merged with the part before it unless that is this many times as large, so there are few parts.
 const MIN_SIZE_RATIO: usize = 2;
 
+/// The key and the encoded cells of each run.
+type Runs<'a, K> = Vec<(K, &'a [u8])>;
+
 /// A section whose cells are in runs, and have an index into its columns.
 trait PartTable: Versioned {
     type Key: Copy + Ord;
@@ -27,7 +30,7 @@ trait PartTable: Versioned {
     fn get_columns(&self) -> &[Self::Column];
 
     /// Returns the runs that count in `frame`, with the keys that they have there.
-    fn list_runs_in(&self, frame: &Self) -> Result<Vec<(Self::Key, &[u8])>, DecodeError>;
+    fn list_runs_in(&self, frame: &Self) -> Result<Runs<'_, Self::Key>, DecodeError>;
 
     /// Returns the frame of this table with other cells. `runs` has each key's length in `cells`.
     fn with_cells(&self, runs: Vec<(Self::Key, usize)>, cells: Bytes) -> Self;
@@ -41,7 +44,7 @@ impl PartTable for CellSection {
         self.1.classes()
     }
 
-    fn list_runs_in(&self, _frame: &Self) -> Result<Vec<(RunKey, &[u8])>, DecodeError> {
+    fn list_runs_in(&self, _frame: &Self) -> Result<Runs<'_, RunKey>, DecodeError> {
         self.1.list_runs()
     }
 
@@ -58,7 +61,7 @@ impl PartTable for SparseSection {
         &self.values
     }
 
-    fn list_runs_in(&self, frame: &Self) -> Result<Vec<(Self::Key, &[u8])>, DecodeError> {
+    fn list_runs_in(&self, frame: &Self) -> Result<Runs<'_, Self::Key>, DecodeError> {
         let find_label = |(label, _): &(String, u32)| frame.labels.binary_search_by(|(other, _)| other.cmp(label)).ok();
         let label_indexes = Vec::from_iter(self.labels.iter().map(find_label));
         let mut remaining = &self.cells[..];
