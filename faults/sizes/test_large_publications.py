@@ -61,7 +61,7 @@ def test_long_correction_of_one_link_stays_within_memory_budget(cluster, cause):
     processes = start_configured_nodes(cluster, links, engine_settings={"memory_budget_bytes": budget_mib * MIB})
     publish_wide_hours(cluster, hours, LABEL_COUNT)
     expected_bytes, stored_bytes = cluster.get_total_bytes(), measure_stored_bytes(cluster)
-    link_bytes = sum(count for (link, _), count in cluster.get_link_bytes().items() if link == "link0")
+    link_bytes = sum(row["bytes"] for row in query_rows(cluster) if row["link"] == "link0")
     for process in processes.values():
         # Resets VmHWM.
         Path(f"/proc/{process.pid}/clear_refs").write_text("5")
