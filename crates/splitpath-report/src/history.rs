@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
 use utoipa::ToSchema;
@@ -125,12 +126,19 @@ impl HourDiff {
         let mut total = [Counters::default(); 2];
         let mut sums: [BTreeMap<&str, [Counters; 2]>; 3] = Default::default();
         for (side, content) in [old, new].into_iter().enumerate() {
+            // A dense hour has millions of cells, which are summed before their names are compared.
+            let (mut by_class, mut by_tap) = (FxHashMap::default(), FxHashMap::<_, Counters>::default());
             for (key, class, counters) in content.totals.iter_traffic() {
+                by_class.entry(key.class).or_insert((class, Counters::default())).1 += counters;
+                *by_tap.entry(key.tap).or_default() += counters;
+            }
+            for (class, counters) in by_class.into_values() {
                 total[side] += counters;
-                let names = [&class.label, &class.application, &content.tap_names[&key.tap]];
-                sums.iter_mut()
-                    .zip(names)
-                    .for_each(|(sums, name)| sums.entry(name).or_default()[side] += counters);
+                sums[0].entry(&class.label).or_default()[side] += counters;
+                sums[1].entry(&class.application).or_default()[side] += counters;
+            }
+            for (tap, counters) in by_tap {
+                sums[2].entry(&content.tap_names[&tap]).or_default()[side] += counters;
             }
         }
         let [labels, applications, links] = sums.map(rank_changes);

@@ -226,6 +226,15 @@ impl Totals {
             .map(|(key, counters)| (*key, *counters))
     }
 
+    /// Returns the start of the first hour that may have a cell.
+    pub fn find_first_hour(&self) -> Option<u64> {
+        let intervals = (self.runs.keys().map(|key| key.0)).chain(self.outcomes.keys().map(|key| key.interval));
+        intervals
+            .map(Interval::hour_start_ms)
+            .chain(self.sparse.list_hours())
+            .min()
+    }
+
     /// Partitions the runs that have non-zero cells by the start of their hour, in milliseconds.
     pub fn split_by_hour(&self) -> BTreeMap<u64, Totals> {
         let mut hours = BTreeMap::new();

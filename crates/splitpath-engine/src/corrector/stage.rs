@@ -1,6 +1,7 @@
 //! Joins one stage without and with a correction, and stores the difference.
 
 use super::log_reader::{FetchedStep, LogReader, ReadScope, StageJob};
+use super::step_divider::CorrectionStep;
 use crate::join_budget::JoinRole;
 use crate::live_flows::{FlowLoader, StoredFilter, has_same_content};
 use crate::owner::{encode_totals, measure_heads};
@@ -13,8 +14,9 @@ use splitpath_join::{
 };
 use splitpath_record::time::format_time;
 use splitpath_record::{BlobRef, PARTITION_COUNT, PartitionSet};
+use splitpath_report::Totals;
 use splitpath_runtime::get_limits;
-use splitpath_state::processing::{BlobPurpose, CorrectionChange, Part, Patch};
+use splitpath_state::processing::{BlobPurpose, CorrectionChange, Part, Patch, get_closed_until_ms};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +30,11 @@ const FILTER_REWRITE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Larger joins hardly ever agree before their stage ends, so they are not compared after each step.
 const MAX_COMPARED_BYTES: usize = 1 << 20;
+/// The totals of closed hours stay in memory below `target_page_bytes` divided by this.
+const MIN_EARLY_TOTALS_DIVISOR: usize = 32;
+/// The owners of a stage store about one blob before its end for every so many bytes of the control state's budget.
+const STATE_BYTES_PER_EARLY_BLOB: usize = 8192;
+const MIN_EARLY_BLOB_COUNT: usize = 8;
 
 /// Both joins at the end of a stage. They save the next stage from reading a checkpoint.
 pub(super) struct JoinedFlows {
@@ -41,6 +48,9 @@ pub(super) struct StageJoin {
     /// Keeps the rules of the last step compiled.
     rules: [Option<Arc<RuleSet>>; 2],
     filter_writers: Vec<AbortOnDropHandle<()>>,
+    /// The differences that were taken from the joins, but are not stored.
+    taken_totals: Totals,
+    stored_totals: Vec<Part>,
     started_at: Instant,
 }
 
@@ -50,17 +60,19 @@ impl StageJoin {
             job,
             rules: [None, None],
             filter_writers: Vec::new(),
+            taken_totals: Totals::default(),
+            stored_totals: Vec::new(),
             started_at: Instant::now(),
         }
     }
 
     /// Commits the result of `join_stage`, and returns the flows that the next stage may need.
-    pub async fn commit_difference(self, flows: JoinedFlows) -> Result<JoinedFlows> {
+    pub async fn commit_difference(mut self, flows: JoinedFlows) -> Result<JoinedFlows> {
         let JoinedFlows {
             mut difference,
             complete_filter,
         } = flows;
-        let job = &self.job;
+        let job = self.job.clone();
         let services = &*job.services;
         let revision = job.correction.revision;
         let end_ms = job.stage.plan.time_ms.end;
@@ -73,14 +85,8 @@ impl StageJoin {
             difference = services.run_computation(revision, remove_keys).await?;
         }
         let differing_key_count = count_keys(&patch.keys);
-        let take_totals = move || (encode_totals(&difference.take_totals()), difference);
-        let (totals, difference) = services.run_computation(revision, take_totals).await;
-        let totals = Vec::from_iter(
-            totals
-                .into_iter()
-                .map(|content| Ok((job.partitions.clone(), content.into()))),
-        );
-        let totals = self.store_parts(totals.into_iter()).await?;
+        let difference = self.store_totals(difference, 0).await?;
+        let totals = std::mem::take(&mut self.stored_totals);
         let commit = CorrectionChange::CommitStage {
             end_ms,
             owner: services.control.node_id(),
@@ -97,6 +103,44 @@ impl StageJoin {
             difference,
             complete_filter,
         })
+    }
+
+    /// Takes the totals of `difference`, and stores all that were taken if their encoding has at least `min_bytes`.
+    async fn store_totals(&mut self, mut difference: JoinDifference, min_bytes: usize) -> Result<JoinDifference> {
+        let taken = std::mem::take(&mut self.taken_totals);
+        let encode = move || {
+            let mut totals = difference.take_totals();
+            totals.merge(&taken);
+            let contents = encode_totals(&totals);
+            match contents.iter().map(Vec::len).sum::<usize>() >= min_bytes {
+                true => (contents, Totals::default(), difference),
+                false => (Vec::new(), totals, difference),
+            }
+        };
+        let contents;
+        (contents, self.taken_totals, difference) = (self.job.services)
+            .run_computation(self.job.correction.revision, encode)
+            .await;
+        if !contents.is_empty() {
+            let partitions = self.job.partitions.clone();
+            let parts = (contents.into_iter()).map(move |content| Ok((partitions.clone(), content.into())));
+            let mut parts = self.store_parts(parts).await?;
+            self.stored_totals.append(&mut parts);
+        }
+        Ok(difference)
+    }
+
+    /// Whether `step` closes an hour whose totals should not stay in memory until the stage ends.
+    fn may_store_early(&self, step: &CorrectionStep) -> bool {
+        let state = &self.job.state;
+        let [from_ms, until_ms] =
+            [step.time_ms.start, step.time_ms.end].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
+        let owner_count = state.membership.assignment.len().max(1);
+        let max_count =
+            (get_limits().max_state_bytes / STATE_BYTES_PER_EARLY_BLOB / owner_count).max(MIN_EARLY_BLOB_COUNT);
+        from_ms < until_ms
+            && step.time_ms.end < self.job.stage.plan.time_ms.end
+            && self.stored_totals.len() as f64 <= step.completed_fraction * max_count as f64
     }
 
     /// Stores the differing keys and their new flows, for as many partitions at a time as fit into memory. If one
@@ -142,6 +186,7 @@ impl StageJoin {
 
     /// `previous` has the flows of an earlier job.
     pub async fn join_stage(&mut self, previous: Option<JoinedFlows>) -> Result<JoinedFlows> {
+        (self.taken_totals, self.stored_totals) = Default::default();
         let job = self.job.clone();
         let services = &*job.services;
         let revision = job.correction.revision;
@@ -232,6 +277,10 @@ impl StageJoin {
                 self.advance_joiner(new, &step, 1).await?,
             ];
             difference = JoinDifference { joiners, changed_keys };
+            if self.may_store_early(&step.plan) {
+                let min_bytes = get_limits().target_page_bytes / MIN_EARLY_TOTALS_DIVISOR;
+                difference = self.store_totals(difference, min_bytes).await?;
+            }
             services
                 .stage_progress
                 .lock()
@@ -336,7 +385,15 @@ impl StageJoin {
         }
         let mut reader = LogReader::start(&job, joiner.time_ms()..start_ms, ReadScope::Keys(filter.cloned()));
         while let Some(step) = reader.read_step().await? {
-            joiner = self.advance_joiner(joiner, &step, 0).await?;
+            let mut advanced = self.advance_joiner(joiner, &step, 0).await?;
+            let discard_totals = move || {
+                advanced.take_totals();
+                advanced
+            };
+            joiner = job
+                .services
+                .run_computation(job.correction.revision, discard_totals)
+                .await;
         }
         Ok(joiner)
     }

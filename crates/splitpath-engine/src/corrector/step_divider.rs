@@ -4,10 +4,12 @@ use crate::catalog::SliceCatalog;
 use crate::services::Services;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use splitpath_record::time::HOUR_MS;
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     BlockSelection, BlockStatuses, Correction, LabelPolicy, PolicySchedule, StreamPosition, StreamRead,
+    get_closed_until_ms,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -150,6 +152,10 @@ impl<'a> StepDivider<'a> {
         let processing = &self.log.state.processing;
         let policy_ends_ms = self.policies.iter().map(|schedule| schedule.get_period_end_ms(start));
         let limit_ms = policy_ends_ms.fold(end.min(processing.get_status_end_ms(start)), u64::min);
+        // The totals of a step are in memory, and a few records can have cells in many hours.
+        let settings = &self.log.state.settings.join;
+        let get_close_ms = |slice_ms| get_closed_until_ms(slice_ms, settings) + HOUR_MS + settings.get_lookahead_ms();
+        let limit_ms = limit_ms.min(self.catalog.find_first_slice().map_or(u64::MAX, get_close_ms));
         let content = self.catalog.take_step(limit_ms, step_bytes);
         self.remaining_ms.start = content.end_ms;
         let mut step = CorrectionStep {

@@ -28,6 +28,8 @@ use tokio::time::Instant;
 
 /// A page of a dry run ends before the first hour after this many changed rows.
 const MAX_PAGE_CHANGE_COUNT: usize = 20_000;
+/// The same after this time, so that the request does not time out.
+const MAX_PAGE_DURATION: std::time::Duration = std::time::Duration::from_secs(10);
 const UNKNOWN_RULES_NOTE: &str = "The rule changes of this time were not kept, because its log was deleted before \
                                   `nodes finish-upgrade`. Records that arrived since may have the labels of other rules.";
 
@@ -119,20 +121,22 @@ impl Coordinator {
             )));
         }
         let changes = ChangedInput::default();
+        let started_at = Instant::now();
         let mut diffs = Vec::new();
-        let mut change_count = 0;
+        let (mut change_count, mut has_compared) = (0, false);
         let mut reader = DifferenceReader::new(services, dry_run, &changes, 0);
-        for time_ms in BTreeSet::from_iter(
-            dry_run
-                .results
-                .iter()
-                .map(|result| result.end_ms)
-                .chain([dry_run.time_ms.end]),
-        ) {
-            reader.advance_to(time_ms).await?;
-            let differences = take_published_hours(&state, &mut reader.differences, time_ms);
+        let ends_ms = dry_run.results.iter().map(|result| result.end_ms);
+        let mut times_ms = BTreeSet::from_iter(ends_ms.chain([dry_run.time_ms.end]));
+        let skipped_ms = times_ms.extract_if(..=from_ms.unwrap_or(0), |_| true).last();
+        reader.skip_to(skipped_ms.unwrap_or(0));
+        while let Some(&time_ms) = times_ms.first() {
+            let (differences, is_complete) = read_published_hours(&state, &mut reader, time_ms).await?;
+            if is_complete {
+                times_ms.pop_first();
+            }
             for (&hour_start_ms, _) in differences.added.0.range(from_ms.unwrap_or(0)..) {
-                if from_ms.is_some() && change_count >= MAX_PAGE_CHANGE_COUNT {
+                let is_page_full = change_count >= MAX_PAGE_CHANGE_COUNT || started_at.elapsed() >= MAX_PAGE_DURATION;
+                if std::mem::replace(&mut has_compared, true) && from_ms.is_some() && is_page_full {
                     return Ok(DryRunResult::Page {
                         diffs,
                         next_ms: hour_start_ms,
@@ -215,13 +219,19 @@ async fn read_published_hour(services: &Services, hour_start_ms: u64) -> Result<
     ))
 }
 
-/// Removes the published hours that no input from `time_ms` on changes, and returns what their versions take of them.
-fn take_published_hours(state: &ClusterState, differences: &mut HourDifferences, time_ms: u64) -> HourDifferences {
-    let mut published = differences
-        .take_before(get_closed_until_ms(time_ms, &state.settings.join).min(state.archive.published_until_ms));
+/// Advances `reader` towards `time_ms`. Removes the published hours that no further input changes, and returns what their
+/// versions take of them, and whether `reader` has reached `time_ms`.
+async fn read_published_hours(
+    state: &ClusterState,
+    reader: &mut DifferenceReader<'_>,
+    time_ms: u64,
+) -> Result<(HourDifferences, bool)> {
+    let unread_from_ms = reader.advance_towards(time_ms).await?;
+    let until_ms = get_closed_until_ms(time_ms, &state.settings.join).min(state.archive.published_until_ms);
+    let mut published = (reader.differences).take_before(until_ms.min(unread_from_ms.unwrap_or(u64::MAX)));
     published.take_before(state.processing.released.frozen_until_ms);
     published.added.apply_masks(&state.processing.withdrawals.entries);
-    published
+    Ok((published, unread_from_ms.is_none()))
 }
 
 /// Returns the hours that have no part of `slices_ms`, but can have a flow that a record of those slices joins.
@@ -255,10 +265,13 @@ impl SumsEditor<'_> {
                 .chain([u64::MAX]),
         );
         for time_ms in times_ms {
-            reader.advance_to(time_ms).await?;
-            let published = take_published_hours(state, &mut reader.differences, time_ms);
-            for &hour_start_ms in published.added.0.keys() {
-                self.correct_published_hour(hour_start_ms, &[], &published).await?;
+            let mut is_complete = false;
+            while !is_complete {
+                let published;
+                (published, is_complete) = read_published_hours(state, &mut reader, time_ms).await?;
+                for &hour_start_ms in published.added.0.keys() {
+                    self.correct_published_hour(hour_start_ms, &[], &published).await?;
+                }
             }
             if let Some(checkpoint) = live
                 .checkpoints
@@ -296,8 +309,9 @@ impl SumsEditor<'_> {
         let published_until_ms = self.state.archive.published_until_ms;
         let added_ms = (reader.changes.record_counts.keys()).map(|&slice_ms| slice_ms..slice_ms + SLICE_MS);
         let mut changed_ms = SequenceSet::from_iter(added_ms);
-        reader.advance_to(u64::MAX).await?;
-        let mut differences = reader.differences;
+        // This gives every hour its counters. The totals of later hours may follow.
+        let mut unread_from_ms = reader.advance_towards(u64::MAX).await?;
+        let differences = &mut reader.differences;
         let settings = &self.state.settings.join;
         let joinable_from_ms = processing.get_joinable_from_ms_at(u64::MAX) + settings.get_lookahead_ms();
         let policies = services
@@ -353,8 +367,17 @@ impl SumsEditor<'_> {
                 hours_ms.insert(hour_start_ms);
             }
         }
-        for &hour_start_ms in hours_ms.range(..published_until_ms) {
-            self.correct_published_hour(hour_start_ms, &masks, &differences).await?;
+        loop {
+            let until_ms = unread_from_ms.unwrap_or(u64::MAX).min(published_until_ms);
+            let published = reader.differences.take_before(until_ms);
+            hours_ms.extend(published.added.0.keys());
+            for hour_start_ms in Vec::from_iter(hours_ms.extract_if(..until_ms, |_| true)) {
+                self.correct_published_hour(hour_start_ms, &masks, &published).await?;
+            }
+            if unread_from_ms.is_none() {
+                break;
+            }
+            unread_from_ms = reader.advance_towards(u64::MAX).await?;
         }
         let mut sums = HourSums(
             HourSums::load_blobs(services, &processing.expired.sums)
@@ -363,7 +386,7 @@ impl SumsEditor<'_> {
                 .split_off(&published_until_ms),
         );
         sums.apply_masks(&masks);
-        self.apply_differences(&mut sums, &differences, published_until_ms..u64::MAX);
+        self.apply_differences(&mut sums, &reader.differences, published_until_ms..u64::MAX);
         self.store_sums(SumsLocation::ExpiredRecords, &[], sums).await
     }
 
