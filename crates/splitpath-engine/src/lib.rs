@@ -46,7 +46,7 @@ pub use coordinator::moves::MoveRecords;
 #[doc(hidden)]
 pub use coordinator::proof::documents::list_pending_proofs;
 pub use coordinator::withdrawal::{PreviewWithdrawal, WithdrawRecords};
-pub use exporters::{GetLinkProof, LinkEvidence};
+pub use exporters::{GetLinkProof, GetOptionMappings, LinkEvidence};
 pub use interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};
 pub use networks::ChangeNetworks;
 pub use provisional::{fetch_link_rates, fetch_provisional_traffic};

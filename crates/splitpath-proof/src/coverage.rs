@@ -11,6 +11,7 @@ use splitpath_record::{
     combine_ages_ms, select_profile,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 /// All that the result depends on, beside the evidence.
@@ -378,6 +379,9 @@ impl<'a> Evaluation<'a> {
             .runs
             .iter()
             .find_map(|run| run.record_time_ms.as_ref().map(|_| run.first_ms));
+        // The addresses for which each run without an address stands. It proves only one of several routers.
+        let mut claims = BTreeMap::<usize, (&BTreeSet<IpAddr>, Range<u64>)>::new();
+        let successors = BTreeMap::from_iter(self.matching.pairs.iter().map(|&(end, start, _)| (end, start)));
         for ((addresses, domain), periods_ms) in declared_ms {
             let stream = ExportStream {
                 exporter: addresses.first().copied(),
@@ -390,11 +394,21 @@ impl<'a> Evaluation<'a> {
                     let has_address = stream
                         .exporter
                         .map(|address| addresses.is_empty() || addresses.contains(&address));
+                    let is_claimed = claims.get(&index).is_some_and(|(claimed, claimed_ms)| {
+                        claimed_ms.start < period_ms.end
+                            && period_ms.start < claimed_ms.end
+                            && !addresses.is_empty()
+                            && claimed.is_disjoint(addresses)
+                    });
                     stream.domain == domain
-                        && has_address.unwrap_or(true)
+                        && has_address.unwrap_or(!is_claimed)
                         && (last_ms >= period_ms.start || self.is_silence_marked(index))
                 };
                 let first = (0..self.matching.runs.len()).find(is_of_stream);
+                let series = std::iter::successors(first, |end| successors.get(end).copied());
+                for index in series.take(self.matching.runs.len()).filter(|_| !addresses.is_empty()) {
+                    claims.entry(index).or_insert((addresses, period_ms.clone()));
+                }
                 let first_ms = first.map_or(u64::MAX, |index| {
                     let run = &self.matching.runs[index];
                     // Messages from before an early silence prove nothing, since their clock can have been behind.

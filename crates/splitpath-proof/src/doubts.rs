@@ -14,6 +14,14 @@ const MAX_MINIMUM_COUNT: usize = 8;
 /// Beyond this, the marks of the oldest doubts become permanent.
 const MAX_DOUBT_COUNT: usize = 1024;
 
+/// The same two limits for the applied sampling intervals, which every healthy stream has. The oldest ones are dropped.
+const MAX_APPLIED_RANGE_COUNT: usize = 32;
+const MAX_APPLIED_COUNT: usize = 4096;
+
+fn is_applied_setting(cause: Cause) -> bool {
+    matches!(cause, Cause::Assumption(value) if value.is_applied_setting())
+}
+
 /// Returns the whole intervals that `time_ms` overlaps.
 pub(crate) fn align_to_intervals(time_ms: Range<u64>) -> SequenceSet {
     SequenceSet::from(time_ms.start..time_ms.end.min(MAX_TIME_MS)).align_ranges(INTERVAL_MS)
@@ -57,7 +65,7 @@ impl Doubts {
         let (first_ms, last_ms) = (*stated.export_time_ms.start(), *stated.export_time_ms.end());
         let record_time_ms = align_to_intervals(stated.record_time_ms.clone());
         let bounds_ms = record_time_ms.get_bounds();
-        if !bounds_ms.is_empty() {
+        if !bounds_ms.is_empty() && !matches!(stated.value, Assumption::AppliedMapping { .. }) {
             let key = (stated.stream, Cause::Assumption(stated.value));
             self.0.entry(key).or_default().merge_doubt(Doubt {
                 record_time_ms,
@@ -119,6 +127,10 @@ impl Doubts {
         }
         let mut keys = Vec::from_iter(self.0.keys().copied());
         keys.sort_by_key(|key| self.0[key].record_time_ms.get_bounds().end);
+        let applied_keys = Vec::from_iter(keys.extract_if(.., |key| is_applied_setting(key.1)));
+        for key in &applied_keys[..applied_keys.len().saturating_sub(MAX_APPLIED_COUNT)] {
+            self.0.remove(key);
+        }
         for &key in &keys[..keys.len().saturating_sub(MAX_DOUBT_COUNT)] {
             let cause = match key.1 {
                 Cause::Assumption(_) => Cause::Assumption(Assumption::Cold),
@@ -132,10 +144,15 @@ impl Doubts {
     pub fn compact_sets(&mut self) {
         self.0.retain(|_, doubt| !doubt.record_time_ms.is_empty());
         self.limit_doubt_count();
-        for doubt in self.0.values_mut() {
+        for (key, doubt) in &mut self.0 {
+            let max_count = if is_applied_setting(key.1) {
+                MAX_APPLIED_RANGE_COUNT
+            } else {
+                MAX_RANGE_COUNT
+            };
             for time_ms in [&mut doubt.record_time_ms, &mut doubt.export_time_ms] {
-                if time_ms.ranges().len() > MAX_RANGE_COUNT {
-                    *time_ms = time_ms.limit_range_count(MAX_RANGE_COUNT);
+                if time_ms.ranges().len() > max_count {
+                    *time_ms = time_ms.limit_range_count(max_count);
                 }
             }
         }
@@ -185,13 +202,29 @@ impl Doubts {
             let Cause::Assumption(assumption) = cause else {
                 return (stream, cause, doubt.record_time_ms.clone(), SequenceSet::default());
             };
-            let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
-            let confirmed = periods.filter(|(_, profiles)| {
-                select_profile(profiles, stream.exporter, get_domain(stream))
-                    .is_some_and(|(_, profile)| assumption.is_confirmed_by(profile))
-            });
-            let unconfirmed_ms =
-                (doubt.export_time_ms).difference(&confirmed.map(|(period_ms, _)| period_ms).collect());
+            let (cause, unconfirmed_ms) = if let Assumption::AppliedInterval { interval, is_announced } = assumption {
+                // The remedy is that of an assumed interval.
+                let assumed = if interval > 0 {
+                    Assumption::SamplingInterval(interval)
+                } else {
+                    Assumption::Cold
+                };
+                let applied = (stream, interval, is_announced);
+                (
+                    Cause::Assumption(assumed),
+                    self.find_contradicted_ms(applied, &doubt.export_time_ms, exporters),
+                )
+            } else {
+                let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
+                let confirmed = periods.filter(|(_, profiles)| {
+                    select_profile(profiles, stream.exporter, get_domain(stream))
+                        .is_some_and(|(_, profile)| assumption.is_confirmed_by(profile))
+                });
+                (
+                    cause,
+                    (doubt.export_time_ms).difference(&confirmed.map(|(period_ms, _)| period_ms).collect()),
+                )
+            };
             let reached_ms = (unconfirmed_ms.ranges().iter())
                 .map(|time_ms| time_ms.start.saturating_sub(doubt.max_lag_ms)..time_ms.end + doubt.max_lead_ms);
             let marks_ms = doubt.record_time_ms.intersection(&reached_ms.collect());

@@ -4,6 +4,7 @@
 //! [`LinkProof::find_unproven`] is the coverage function.
 
 mod amendment;
+mod applied_settings;
 mod compaction;
 mod coverage;
 mod doubts;
@@ -27,6 +28,7 @@ mod transfer;
 mod withdrawal;
 
 pub use amendment::{Amendment, StreamPattern};
+pub use applied_settings::compare_mappings;
 pub use compaction::MAX_RUN_COUNT;
 pub use coverage::Conditions;
 pub use finding::{Cause, Finding, Rule, unite_marks};

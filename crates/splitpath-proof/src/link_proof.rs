@@ -32,6 +32,9 @@ pub struct LinkProof {
     has_lost_batch: bool,
     /// The greatest time from [`Closure::MissedMessage`]. A withdrawal keeps it, although it removes the standby's marks.
     pub(crate) last_missed_ms: u64,
+    /// See [`get_option_mappings`](Self::get_option_mappings).
+    #[serde(with = "splitpath_record::since_v6")]
+    pub(crate) option_mappings: BTreeSet<splitpath_record::MappingDigest>,
 }
 
 /// The place of a batch among the other changes of its link.
@@ -73,6 +76,7 @@ impl LinkProof {
     ) -> RangeHistory {
         let mut doubts = Doubts::default();
         let mut added = RangeHistory::default();
+        self.add_option_mappings(evidence);
         evidence
             .assumptions
             .iter()

@@ -2,12 +2,14 @@
 
 use crate::doubts::get_domain;
 use crate::profile_keys::{METER_KEYS, format_duration};
-use crate::run::{Ending, Run};
+use crate::run::Ending;
 use crate::{Amendment, Cause, Finding, LinkProof, Setting, StreamPattern};
 use serde::{Deserialize, Serialize};
-use splitpath_record::BOUNDARY_TOLERANCE_MS;
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, align_down, format_time};
-use splitpath_record::{ALL_TIME_MS, Assumption, CounterKind, ExportStream, LinkExporters, Meter, Numbering};
+use splitpath_record::{
+    ALL_TIME_MS, Assumption, CounterKind, ExportStream, LinkExporters, Meter, Numbering, SequenceSet,
+};
+use splitpath_record::{BOUNDARY_TOLERANCE_MS, quote_argument};
 use std::ops::Range;
 
 /// One cause of partial intervals, as `status` shows it.
@@ -32,7 +34,7 @@ impl UnprovenInput {
 
     /// Whether further input will be partial too, until an operator acts.
     pub fn is_ongoing(&self) -> bool {
-        !["gap", "restart", "overlap", "withdrawn", "duplicate", "cold"].contains(&self.cause.as_str())
+        !["gap", "restart", "overlap", "withdrawn", "duplicate", "cold", "mapping"].contains(&self.cause.as_str())
             && (self.cause != "late_start" || self.to.is_none())
     }
 }
@@ -48,17 +50,6 @@ impl std::fmt::Display for UnprovenInput {
     }
 }
 
-/// Quotes `text` for a POSIX shell.
-fn quote_argument(text: &str) -> String {
-    match text
-        .chars()
-        .all(|character| character.is_ascii_alphanumeric() || "-_./:".contains(character))
-    {
-        true => text.to_owned(),
-        false => format!("'{}'", text.replace('\'', r"'\''")),
-    }
-}
-
 /// Returns the name of `assumption`, and what the decoder has assumed.
 fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
     let (name, text) = match assumption {
@@ -66,7 +57,7 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
             "meter",
             "may meter the link's packets twice, and one reading was chosen",
         ),
-        Assumption::SamplingInterval(interval) => {
+        Assumption::SamplingInterval(interval) | Assumption::AppliedInterval { interval, .. } => {
             return (
                 "sampling_interval",
                 format!("was read with the unconfirmed sampling interval {interval}"),
@@ -86,6 +77,10 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
         Assumption::Cold => (
             "cold",
             "has records that depend on messages which their decoder had not read",
+        ),
+        Assumption::AppliedMapping { .. } | Assumption::OutdatedMapping => (
+            "mapping",
+            "was read with other interfaces than the stored ones of its time, because its tap had not learnt of them",
         ),
         Assumption::StartJitter => (
             "has_start_jitter",
@@ -147,7 +142,10 @@ pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> 
             }
             Assumption::MinExportDelay { seconds } => (Setting::new("export_delay", format_seconds(seconds)), true),
             Assumption::Unnumbered => (Setting::new("numbering", Numbering::None.to_string()), false),
-            Assumption::Cold => return None,
+            Assumption::Cold
+            | Assumption::AppliedInterval { .. }
+            | Assumption::AppliedMapping { .. }
+            | Assumption::OutdatedMapping => return None,
             Assumption::StartJitter => (Setting::new("has_start_jitter", true), false),
             Assumption::CompleteRun => (Setting::new("is_continuous", false), false),
             Assumption::OneWay => (Setting::new("is_one_way", true), false),
@@ -197,7 +195,7 @@ struct CommandWriter<'a> {
     link: String,
     exporters: &'a LinkExporters,
     findings: &'a [Finding],
-    runs: &'a [Run],
+    proof: &'a LinkProof,
     /// The export time of the link's last message or row.
     last_ms: u64,
 }
@@ -235,6 +233,7 @@ impl CommandWriter<'_> {
             domain: None,
         };
         let streams = (self
+            .proof
             .runs
             .iter()
             .filter(|run| run.record_time_ms.is_some())
@@ -275,7 +274,7 @@ impl CommandWriter<'_> {
             _ => true,
         };
         let is_replaced = self.findings.iter().any(|other| {
-            matches!(other.cause, Cause::Assumption(later) if later != Assumption::Cold && find_settings(&[assumption, later]).is_none())
+            matches!(other.cause, Cause::Assumption(later) if find_settings(&[later]).is_some() && find_settings(&[assumption, later]).is_none())
                 && other.stream == finding.stream
                 && other.export_time_ms.end > end
         });
@@ -324,8 +323,16 @@ impl CommandWriter<'_> {
                 command.unwrap_or_else(|| self.format_set(&amendment, start..u64::MAX)),
             ));
         }
+        // The bounds of a doubt can enclose time that was read with another value.
+        let doubts = self.proof.doubts.list_unconfirmed(self.exporters);
+        let own = doubts.filter(|(stream, cause, marks_ms, _)| {
+            (*stream, *cause) == (finding.stream, finding.cause) && !marks_ms.is_empty()
+        });
+        let unconfirmed_ms = SequenceSet::from_iter(own.flat_map(|(.., time_ms)| time_ms.ranges().to_vec()));
+        let Range { start, end } = unconfirmed_ms.ranges().first().cloned().unwrap_or(start..end);
         // A live tap would apply the value to the remaining messages of its current interval.
-        let live_runs = (self.runs.iter()).filter(|run| run.stream == finding.stream && run.ending == Ending::Live);
+        let live_runs =
+            (self.proof.runs.iter()).filter(|run| run.stream == finding.stream && run.ending == Ending::Live);
         let received_ms = live_runs.map(|run| align_down(run.last_ms, INTERVAL_MS)).max();
         Some(match received_ms.map_or(end, |received_ms| received_ms.min(end)) {
             end if start < end => Confirmation::Limited(self.format_set(&amendment, start..end)),
@@ -336,7 +343,8 @@ impl CommandWriter<'_> {
     /// Whether the restarts of `stream` can be those of separately numbered files or runs, and not reboots of a router.
     fn may_be_numbered_per_file(&self, stream: ExportStream) -> bool {
         stream.exporter.is_none()
-            || !(self.runs.iter()).any(|run| run.stream == stream && (run.has_live_range || run.ending == Ending::Live))
+            || !(self.proof.runs.iter())
+                .any(|run| run.stream == stream && (run.has_live_range || run.ending == Ending::Live))
     }
 
     fn explain_finding(&self, finding: &Finding) -> UnprovenInput {
@@ -406,6 +414,7 @@ impl CommandWriter<'_> {
                     Some(Confirmation::Lasting(command)) => (cause, format!("{text}. {remedy}"), command),
                     Some(Confirmation::Limited(command)) => (cause, format!("{text}. {remedy}. This confirms it for that time only"), command),
                     Some(Confirmation::Premature) => (cause, format!("{text}. It can be confirmed once that interval has ended, so look again then"), "splitpath status".to_owned()),
+                    None if cause == "mapping" => (cause, format!("{text}. Withdraw the records, and send that time again from files"), self.format_withdrawal(finding)),
                     None => (cause, format!("{text}. Declare its active_timeout with `splitpath exporters set`, withdraw the records, and send their files in order"), self.format_withdrawal(finding)),
                 }
             }
@@ -442,10 +451,10 @@ impl LinkProof {
             .values()
             .map(|doubt| doubt.export_time_ms.get_bounds().end);
         let writer = CommandWriter {
-            link: quote_argument(link),
+            link: quote_argument(link).to_string(),
             exporters,
             findings,
-            runs: &self.runs,
+            proof: self,
             last_ms: self
                 .runs
                 .iter()

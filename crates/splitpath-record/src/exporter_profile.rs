@@ -1,6 +1,6 @@
 //! What an operator declares about a link's exporters, because their messages allow several readings.
 
-use crate::{ALL_TIME_MS, Timeline};
+use crate::{ALL_TIME_MS, MappingDigest, Timeline};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -153,9 +153,28 @@ pub enum Assumption {
     CompleteRun,
     /// A connection had no updates before the first one that was read.
     NoCreationEvents,
+    /// The records were scaled by this interval without a declaration, or by a fraction if it is 0. They are partial only
+    /// while a profile declares another one.
+    AppliedInterval {
+        interval: u32,
+        is_announced: bool,
+    },
+    /// A spool has read its input with this mapping. The export times of the statement are the arrival times.
+    AppliedMapping {
+        digest: MappingDigest,
+        /// When the process that received the input began.
+        started_ms: u64,
+    },
+    /// Replaces an `AppliedMapping` that the stored links contradict. No profile confirms this.
+    OutdatedMapping,
 }
 
 impl Assumption {
+    /// Whether it only says how unambiguous input was read. Batches have such statements from cluster version 6 on.
+    pub fn is_applied_setting(self) -> bool {
+        matches!(self, Self::AppliedInterval { .. } | Self::AppliedMapping { .. })
+    }
+
     pub fn is_confirmed_by(self, profile: &ExporterProfile) -> bool {
         match self {
             Self::Meter {
@@ -168,7 +187,10 @@ impl Assumption {
             Self::MinActiveTimeout { seconds } => profile.active_timeout_ms >= Some(u64::from(seconds) * 1000),
             Self::Unnumbered => profile.numbering == Some(Numbering::None),
             Self::MinExportDelay { seconds } => profile.export_delay_ms >= Some(u64::from(seconds) * 1000),
-            Self::Cold => false,
+            Self::AppliedInterval { interval, .. } => {
+                profile.sampling_interval.is_none_or(|declared| declared == interval)
+            }
+            Self::Cold | Self::AppliedMapping { .. } | Self::OutdatedMapping => false,
             Self::StartJitter => profile.has_start_jitter == Some(true),
             Self::CompleteRun => profile.is_continuous == Some(false),
             Self::OneWay => profile.is_one_way == Some(true),

@@ -112,7 +112,8 @@ impl PendingEvidence {
                 .retain(|closure| matches!(closure, Closure::Retired { .. } | Closure::Interrupted { .. }));
         }
         self.evidence.ranges.extend(added.ranges);
-        self.evidence.assumptions.extend(added.assumptions);
+        let assumptions = added.assumptions.into_iter();
+        (self.evidence.assumptions).extend(assumptions.filter(|stated| !stated.value.is_applied_setting()));
         self.evidence.closures.extend(added.closures);
         self.evidence = self.evidence.take_joined();
     }

@@ -19,8 +19,8 @@ use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{
-    AlarmKind, Batch, BatchBuilder, Closure, RunStart, SequenceSet, Source, SourceProgress, SourceQuality, StreamId,
-    TapDiagnostics, TapId,
+    AlarmKind, Assumption, Batch, BatchBuilder, Closure, RunStart, SequenceSet, Source, SourceProgress, SourceQuality,
+    StreamId, TapDiagnostics, TapId,
 };
 use splitpath_runtime::{Environment, Host, NEWEST_CLUSTER_VERSION, Worker};
 use splitpath_storage::protocol::SavedPrefix;
@@ -175,6 +175,17 @@ impl SourceState {
             position: self.extra_delay.extend_position(&position),
             ..*progress
         });
+        let assumptions = &mut batch.header.evidence.assumptions;
+        assumptions.retain(|stated| self.cluster_version >= 6 || !stated.value.is_applied_setting());
+        // Mappings are stored by the cluster's clock. A tap whose clock is ahead would seem to apply each change late.
+        let lead_ms = limits.wall_time_ms.saturating_sub(limits.watermark_bound.clock_ms);
+        for stated in assumptions {
+            if let Assumption::AppliedMapping { started_ms, .. } = &mut stated.value {
+                let (first_ms, last_ms) = stated.export_time_ms.clone().into_inner();
+                stated.export_time_ms = first_ms.saturating_sub(lead_ms)..=last_ms.saturating_sub(lead_ms);
+                *started_ms = started_ms.saturating_sub(lead_ms);
+            }
+        }
         if self.cluster_version < 5 {
             (batch.header.blocks.iter_mut()).for_each(|block| block.counters.bytes_without_packets = 0);
             batch.header.totals.gaps_ms = SequenceSet::default();

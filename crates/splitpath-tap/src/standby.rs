@@ -9,6 +9,7 @@ use crate::retry::retry_operation;
 use crate::run::{CLOCK_REFRESH_INTERVAL, find_tap};
 use crate::{FencedError, TapConfig, TapObserver, TapSummary, run_tap};
 use anyhow::Result;
+use splitpath_archive::fetch_exporters;
 use splitpath_control::{ControlClient, ProcessRole};
 use splitpath_record::{InputOverrunError, Source};
 use splitpath_runtime::{Environment, WorkClass};
@@ -87,6 +88,8 @@ async fn follow_active_tap(
     let started_at = Instant::now();
     let mut unsaved_losses = Vec::new();
     let (mut clock, mut clock_due_at) = (None, started_at);
+    // The version of the link settings whose declarations `source` has.
+    let mut links_version = 0;
     loop {
         let (state, tap) = retry_operation(&activity, None, || find_tap(client, &config.name)).await?;
         let next_epoch = state.streams.taps[&tap].next_epoch;
@@ -116,7 +119,21 @@ async fn follow_active_tap(
                 if let Some(clock) = clock {
                     source.set_cluster_time(clock.get_time_ms());
                 }
-                if unsaved_losses.is_empty() {
+                let latest_version = if state.cluster_version < 5 {
+                    0
+                } else {
+                    state.links.get_version()
+                };
+                if links_version != latest_version
+                    && let Ok(Ok(exporters)) =
+                        tokio::time::timeout(SILENCE_TIMEOUT, fetch_exporters(client, &config.name)).await
+                {
+                    if let Err(error) = source.set_exporters(exporters.into()) {
+                        tracing::warn!("{error:#}");
+                    }
+                    links_version = latest_version;
+                }
+                if unsaved_losses.is_empty() && links_version == latest_version {
                     let follow_position = move || {
                         source
                             .follow_position(&get_source_position(&saved_prefix.source_position))

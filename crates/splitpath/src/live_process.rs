@@ -16,14 +16,22 @@ use splitpath_deployment::signals::wait_for_termination;
 use splitpath_netflow::LinkOptions;
 use splitpath_snmp::Poller;
 use splitpath_source::FileOptions;
-use splitpath_source::live::SpoolSource;
+use splitpath_source::live::{FileAdmission, SpoolSource};
 use splitpath_tap::TapConfig;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
+use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-/// How long a tap without a copy of its stored links waits for the cluster, before it listens.
+/// How long a tap waits for its stored links before it reads with its copy of them, or else with its options.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a tap that has a copy, and loses datagrams meanwhile.
+const UDP_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same for a tap whose only input is a pipe, which can wait.
+const PIPE_FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the command line gives a live tap.
 pub struct LiveCommand<'a> {
@@ -61,12 +69,14 @@ pub async fn run_live_process(
         settings,
         spool_directory,
     )?;
-    // A spool that is in use without a copy is from a release that stored no links.
     let is_new_spool = std::fs::read_dir(spool_directory).map_or(true, |mut entries| entries.next().is_none());
     let is_watching = command.live.watch.is_some();
-    if is_new_spool || is_watching {
-        stored.refresh_inputs(FIRST_FETCH_TIMEOUT).await;
-    }
+    let fetch_timeout = match command.live {
+        live if !live.listen_udp.is_empty() && stored.is_known() => UDP_FETCH_TIMEOUT,
+        live if live.stdin && !live.has_socket() => PIPE_FETCH_TIMEOUT,
+        _ => FIRST_FETCH_TIMEOUT,
+    };
+    stored.refresh_inputs(fetch_timeout).await;
     let plan = stored.create_first_plan()?;
     let (poller_sender, pollers) = mpsc::unbounded();
     poller_sender
@@ -137,9 +147,10 @@ impl LiveProcess<'_> {
         let (link_sender, added_links) = mpsc::unbounded();
         let (client, termination) = (self.stored.client.clone(), self.termination.clone());
         let observer = self.command.sender.create_save_observer();
+        let assignment = self.stored.assignment.subscribe();
         tokio::select! {
             biased;
-            summaries = run_live_tap(&client, links, added_links, input, observer, termination) => summaries,
+            summaries = run_live_tap(&client, links, added_links, assignment, input, observer, termination) => summaries,
             Err(error) = self.follow_changes(spool, link_sender, may_lack_links) => Err(error),
         }
     }
@@ -150,53 +161,82 @@ impl LiveProcess<'_> {
         link_sender: UnboundedSender<(ControlClient, TapLink)>,
         mut may_lack_links: bool,
     ) -> Result<Infallible> {
+        let mut removed_links = BTreeSet::<String>::new();
         loop {
             spool.set_configuration_alarms(self.plan.alarms.clone());
             let plan = self.stored.poll_plan(&self.plan).await;
             let previous = self.replace_plan(plan);
             if self.plan.options != previous.options {
-                if may_lack_links {
+                // From version 6 on, the proof finds the input that was read with other interfaces.
+                if may_lack_links && self.stored.cluster_version < 6 {
                     tracing::warn!("the input so far is partial, because the stored interfaces were unknown");
                     spool.mark_received_input();
                 }
                 spool.change_mappings(&self.plan.options)?;
                 let known_links = list_links(&self.command.config, &previous.options);
+                removed_links.extend(known_links.iter().map(|link| link.config.name.clone()));
                 for link in list_links(&self.command.config, &self.plan.options) {
+                    removed_links.remove(&link.config.name);
                     if known_links.iter().all(|known| known.config.name != link.config.name) {
                         link_sender.unbounded_send((self.stored.client.clone(), link))?;
                     }
                 }
             }
+            // The last read of a removed link can end after the first of these calls.
+            removed_links.iter().try_for_each(|link| spool.remove_link(link))?;
             may_lack_links &= !self.stored.is_known();
         }
     }
 
-    /// Returns once the mappings have changed.
-    async fn wait_for_change(&mut self) {
+    /// Admits the files to which the plan applies. Returns with the next plan, once all links have finished those files.
+    async fn wait_for_change(&mut self, admission: &FileAdmission) {
         loop {
-            let plan = self.stored.poll_plan(&self.plan).await;
-            if self.replace_plan(plan).options != self.plan.options {
+            let end_ms = self.stored.find_plan_end_ms();
+            admit_files(admission, end_ms.min(self.stored.get_known_until_ms())).await;
+            let has_ended = end_ms <= self.stored.get_time_ms().min(self.stored.get_known_until_ms());
+            let plan = tokio::select! {
+                biased;
+                () = wait_until_drained(admission), if has_ended => self.stored.plan_for_arrival(end_ms, &self.plan),
+                plan = self.stored.poll_plan(&self.plan) => plan,
+            };
+            if plan.options != self.plan.options {
+                admit_files(admission, 0).await;
+                wait_until_drained(admission).await;
+                self.replace_plan(plan);
                 return;
             }
+            self.replace_plan(plan);
         }
     }
 
-    /// A directory keeps its files, so a change of the mappings opens it again.
+    /// A directory keeps its files, so it is opened again for each mapping that applies to one of them.
     async fn run_directory(&mut self) -> Result<Option<LinkSummaries>> {
+        let mut is_first_run = true;
         loop {
             let (links, mut input) = self.open_input()?;
+            let LiveInput::Directory(sources) = &mut input else {
+                unreachable!("--watch opens a directory")
+            };
+            let admission = sources[0].get_admission();
+            admit_files(&admission, 0).await;
             let (client, termination) = (self.stored.client.clone(), self.termination.clone());
             let (options, observer) = (self.plan.options.clone(), self.command.sender.create_save_observer());
+            let assignment = self.stored.assignment.subscribe();
             let prepare_links = async {
-                while !self.stored.is_known() {
+                while !self.stored.is_fetched() {
                     let plan = self.stored.poll_plan(&self.plan).await;
                     self.replace_plan(plan);
                 }
-                match &mut input {
-                    LiveInput::Directory(sources) if self.plan.options == options => {
-                        prepare_watched_links(&client, &links, sources).await
-                    }
-                    _ => Ok(()),
+                if std::mem::take(&mut is_first_run) {
+                    let (now_ms, admission) = (self.stored.get_time_ms(), admission.clone());
+                    let oldest_ms = spawn_blocking(move || admission.find_oldest_arrival_ms()).await?;
+                    let plan = self.stored.plan_for_arrival(oldest_ms.unwrap_or(now_ms), &self.plan);
+                    self.replace_plan(plan);
+                }
+                let assignment = assignment.borrow().clone();
+                match self.plan.options == options {
+                    true => prepare_watched_links(&client, &links, &assignment, sources).await,
+                    false => Ok(()),
                 }
             };
             tokio::select! {
@@ -205,12 +245,30 @@ impl LiveProcess<'_> {
                 () = termination.clone() => return Ok(Some(Vec::new())),
             }
             if self.plan.options == options {
-                let stop = futures::future::select(termination.clone(), Box::pin(self.wait_for_change())).map(drop);
-                let summaries = run_live_tap(&client, links, mpsc::unbounded().1, input, observer, stop).await?;
+                let change = Box::pin(self.wait_for_change(&admission));
+                let stop = futures::future::select(termination.clone(), change).map(drop);
+                let added_links = mpsc::unbounded().1;
+                let summaries = run_live_tap(&client, links, added_links, assignment, input, observer, stop).await?;
                 if self.plan.options == options || termination.now_or_never().is_some() {
                     return Ok(summaries);
                 }
             }
         }
+    }
+}
+
+/// Admits the files that have arrived before `end_ms`.
+async fn admit_files(admission: &FileAdmission, end_ms: u64) {
+    let admission = admission.clone();
+    _ = spawn_blocking(move || admission.set_end_ms(end_ms)).await;
+}
+
+async fn wait_until_drained(admission: &FileAdmission) {
+    loop {
+        let admission = admission.clone();
+        if spawn_blocking(move || admission.is_drained()).await.unwrap_or(false) {
+            return;
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
 }

@@ -1,6 +1,7 @@
 //! The process of a live tap: runs all its links, and stops without leaving its sockets unread for long.
 
 use crate::arguments::LiveInput;
+use crate::stored_links::LinkAssignment;
 use anyhow::{Context, Result};
 use futures::channel::mpsc::UnboundedReceiver;
 use futures::future::BoxFuture;
@@ -10,7 +11,7 @@ use splitpath_control::ControlClient;
 use splitpath_netflow::LinkOptions;
 use splitpath_record::Source;
 use splitpath_source::{SharedPositionSource, SourceKind};
-use splitpath_tap::{TapConfig, TapEvent, TapObserver, TapSummary, run_resuming_tap, run_standby_tap};
+use splitpath_tap::{FencedError, TapConfig, TapEvent, TapObserver, TapSummary, run_resuming_tap, run_standby_tap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,10 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSED_SOCKET_TIMEOUT: Duration = Duration::from_secs(3);
 /// A live tap saves a batch every second, so the cluster is unavailable if the latest one is older than this.
 const MAX_SAVE_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// How long a stored link that another process has fenced waits before it continues. If that process replaces this one,
+/// it has fenced the first link too by then, which ends this process.
+const FENCED_LINK_DELAY: Duration = Duration::from_secs(10);
 
 /// One link of a tap process.
 pub struct TapLink {
@@ -58,6 +63,7 @@ pub async fn run_live_tap(
     client: &ControlClient,
     links: Vec<TapLink>,
     mut added_links: UnboundedReceiver<(ControlClient, TapLink)>,
+    assignment: watch::Receiver<LinkAssignment>,
     mut input: LiveInput,
     save_observer: TapObserver,
     termination: impl Future<Output = ()>,
@@ -81,7 +87,7 @@ pub async fn run_live_tap(
     });
     let mut start_link = |client: &ControlClient, link: &TapLink| {
         let (run, name) = (
-            create_link_run(client, link, &mut input, &observer, &stop_waiting),
+            create_link_run(client, link, &mut input, &observer, &stop_waiting, assignment.clone()),
             link.config.name.clone(),
         );
         async move {
@@ -145,12 +151,14 @@ fn create_link_run(
     input: &mut LiveInput,
     observer: &TapObserver,
     stop_waiting: &CancellationToken,
+    assignment: watch::Receiver<LinkAssignment>,
 ) -> BoxFuture<'static, Result<TapSummary>> {
     let config = TapConfig {
         startup_timeout: None,
         ..link.config.clone()
     };
     let is_standby = matches!(input, LiveInput::Spool { is_standby: true, .. });
+    let is_extra_spool_link = link.options.extra_link_name().is_some() && matches!(input, LiveInput::Spool { .. });
     let create_source: Box<dyn Fn() -> Box<dyn Source> + Send> = match input {
         LiveInput::Directory(sources) => {
             let source = sources.remove(0);
@@ -171,17 +179,72 @@ fn create_link_run(
             })
         }
     };
-    let (environment, client, observer) = (client.environment().clone(), client.clone(), observer.clone());
-    match is_standby {
-        true => run_standby_tap(
-            environment,
-            client,
-            config,
-            create_source,
-            observer,
-            stop_waiting.clone(),
-        )
-        .boxed(),
-        false => run_resuming_tap(environment, client, config, create_source, observer).boxed(),
+    let (client, observer, stop_waiting) = (client.clone(), observer.clone(), stop_waiting.clone());
+    let (name, create_source) = (config.name.clone(), Arc::new(parking_lot::Mutex::new(create_source)));
+    let waiting_end = if is_standby {
+        stop_waiting.clone()
+    } else {
+        CancellationToken::new()
+    };
+    let start_run = move || {
+        let (environment, client, config, observer) = (
+            client.environment().clone(),
+            client.clone(),
+            config.clone(),
+            observer.clone(),
+        );
+        let shared = create_source.clone();
+        let create_source = move || shared.lock()();
+        match is_standby {
+            true => run_standby_tap(
+                environment,
+                client,
+                config,
+                create_source,
+                observer,
+                stop_waiting.clone(),
+            )
+            .boxed(),
+            false => run_resuming_tap(environment, client, config, create_source, observer).boxed(),
+        }
+    };
+    match is_extra_spool_link {
+        true => run_while_assigned(name, assignment, waiting_end, start_run).boxed(),
+        false => start_run(),
+    }
+}
+
+/// Runs the extra link `name` once the cluster has told its `assignment`, and until it is stored for another tap. A copy
+/// of the stored links can be outdated, and would then fence that tap.
+async fn run_while_assigned(
+    name: String,
+    mut assignment: watch::Receiver<LinkAssignment>,
+    stop_waiting: CancellationToken,
+    start_run: impl Fn() -> BoxFuture<'static, Result<TapSummary>>,
+) -> Result<TapSummary> {
+    let is_fed = |assignment: &LinkAssignment| assignment.as_ref()?.get(&name).copied();
+    let wait_for_fetch = async { _ = assignment.wait_for(Option::is_some).await };
+    if stop_waiting.run_until_cancelled(wait_for_fetch).await.is_none() {
+        return Ok(TapSummary::default());
+    }
+    let latest = assignment.clone();
+    let run_link = async {
+        loop {
+            match start_run().await {
+                Err(error) if error.is::<FencedError>() && is_fed(&latest.borrow()).is_some() => {
+                    tracing::warn!("link {name:?}: {error:#}; it continues if it is still stored for this tap");
+                    tokio::time::sleep(FENCED_LINK_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = async { _ = assignment.wait_for(|assignment| is_fed(assignment) == Some(false)).await } => {
+            tracing::info!("link {name:?} is stored for another tap, so this one no longer feeds it");
+            Ok(TapSummary::default())
+        }
+        result = run_link => result,
     }
 }

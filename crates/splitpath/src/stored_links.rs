@@ -1,12 +1,13 @@
 //! Follows the mappings that the cluster stores for a live tap, and keeps a copy beside its spool.
 
 use crate::tap_settings::TapSettings;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
-use splitpath_netflow::LinkOptions;
-use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{ALL_TIME_MS, LinkInputs};
+use splitpath_engine::{GetLinkProof, GetOptionMappings};
+use splitpath_netflow::{InterfaceMapping, LinkOptions, StoredName};
+use splitpath_record::time::{INTERVAL_MS, align_down};
+use splitpath_record::{ALL_TIME_MS, LinkInputs, find_next_input_change_ms, overrides_interface, resolve_interfaces};
 use splitpath_runtime::{Authorize, Peer, WorkClass};
 use splitpath_state::Command;
 use splitpath_state::streams::StreamsCommand;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 const COPY_FILE_NAME: &str = "stored-links.json";
@@ -30,6 +32,9 @@ pub struct LinkPlan {
     pub options: LinkOptions,
     pub alarms: Vec<String>,
 }
+
+/// By link with a stored mapping: whether this process feeds it. `None` until the cluster has told that.
+pub type LinkAssignment = Option<BTreeMap<String, bool>>;
 
 pub struct StoredLinks<'a> {
     cluster: &'a ClusterArguments,
@@ -50,8 +55,16 @@ pub struct StoredLinks<'a> {
     planned_ms: u64,
     /// The registered links that no tap has fed yet.
     pending_links: BTreeSet<String>,
-    /// The stored links that this process has run. One that is no longer stored continues without interfaces.
+    /// The stored links that this process has run. One that is no longer stored for any tap continues without interfaces.
     started_links: BTreeSet<String>,
+    /// That of the latest plan.
+    pub assignment: watch::Sender<LinkAssignment>,
+    /// 0 until the first fetch.
+    pub cluster_version: u8,
+    /// When the latest successful fetch began.
+    fetched_ms: u64,
+    /// The arrival time of the input for which plans are made. `None` for the present.
+    arrival_ms: Option<u64>,
 }
 
 impl<'a> StoredLinks<'a> {
@@ -84,6 +97,10 @@ impl<'a> StoredLinks<'a> {
             planned_ms: 0,
             pending_links: BTreeSet::new(),
             started_links: BTreeSet::new(),
+            assignment: watch::Sender::default(),
+            cluster_version: 0,
+            fetched_ms: 0,
+            arrival_ms: None,
         })
     }
 
@@ -92,7 +109,12 @@ impl<'a> StoredLinks<'a> {
         self.version.is_some() || self.copied_inputs.is_some()
     }
 
-    fn get_time_ms(&self) -> u64 {
+    /// Whether the cluster has told them to this process.
+    pub fn is_fetched(&self) -> bool {
+        self.version.is_some()
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
         self.client.environment().host.get_wall_time_ms()
     }
 
@@ -104,8 +126,10 @@ impl<'a> StoredLinks<'a> {
     }
 
     async fn fetch_inputs(&mut self) -> Result<()> {
+        let started_ms = self.get_time_ms();
         let state = self.client.poll_links().await?;
         let version = state.links.get_version();
+        self.cluster_version = state.cluster_version;
         (self.config.links_version).send_if_modified(|known| std::mem::replace(known, version) != version);
         if self.version != Some(version) {
             self.inputs = match (state.cluster_version, version) {
@@ -114,6 +138,7 @@ impl<'a> StoredLinks<'a> {
             };
             self.version = Some(version);
         }
+        self.fetched_ms = started_ms;
         let pending = state.streams.taps.values().filter(|tap| tap.is_pending());
         self.pending_links = pending.map(|tap| tap.name.clone()).collect();
         Ok(())
@@ -137,10 +162,23 @@ impl<'a> StoredLinks<'a> {
     fn create_plan(&mut self) -> Result<LinkPlan> {
         let now_ms = self.get_time_ms();
         self.planned_ms = now_ms;
-        let current =
-            (self.inputs.iter()).filter_map(|(link, timeline)| Some((link.as_str(), timeline.get_value(now_ms)?)));
-        let own = current.filter(|(_, input)| input.tap == self.settings.name);
-        let mut stored = BTreeMap::from_iter(own.map(|(link, input)| (link, &input.interfaces[..])));
+        let assigned = (self.inputs.iter()).filter_map(|(link, timeline)| Some((link, timeline.get_value(now_ms)?)));
+        let assignment =
+            BTreeMap::from_iter(assigned.map(|(link, input)| (link.clone(), input.tap == self.settings.name)));
+        // Running the link of another tap would fence that tap.
+        let is_foreign = |link: &str| assignment.get(link) == Some(&false) && link != self.settings.name;
+        self.started_links.retain(|link| !is_foreign(link));
+        let mut stored = resolve_interfaces(&self.inputs, &self.settings.name, self.arrival_ms.unwrap_or(now_ms));
+        stored.retain(|link, _| !is_foreign(link));
+        // A link that was added after the input arrived runs without interfaces.
+        for (link, _) in assignment.iter().filter(|(_, is_fed)| **is_fed) {
+            if !stored.contains_key(link.as_str()) && self.holder.authorize_tap(link).is_ok() {
+                self.started_links.insert(link.clone());
+            }
+        }
+        let mut own_settings = self.settings.clone();
+        let foreign_options = (own_settings.mappings).extract_if(.., |mapping| mapping.link().is_some_and(is_foreign));
+        let foreign_options = Vec::from_iter(foreign_options);
         if stored.keys().any(|link| self.holder.authorize_tap(link).is_err())
             && let Ok(credential) = self.cluster.read_credential()
             && credential.certificate.peer != self.holder
@@ -164,7 +202,12 @@ impl<'a> StoredLinks<'a> {
         {
             stored.entry(link).or_default();
         }
-        let (settings, mut alarms) = self.settings.override_mappings(&stored);
+        let (settings, mut alarms) = own_settings.override_mappings(&stored);
+        alarms.extend(
+            foreign_options.iter().map(|option| {
+                format!("the link of --interface {option} is stored for another tap; remove that option")
+            }),
+        );
         alarms.extend(settings.list_conflicts());
         if !uncovered_links.is_empty() {
             alarms.push(format!(
@@ -172,14 +215,36 @@ impl<'a> StoredLinks<'a> {
                  with one from `splitpath credential issue --extra-links`"
             ));
         }
-        let options = settings.to_link_options()?;
+        let mut options = settings.to_link_options()?;
+        options.stored_names = self.list_stored_names(self.arrival_ms.unwrap_or(now_ms)).into();
         self.started_links.extend(
             options
                 .mappings()
                 .iter()
                 .filter_map(|mapping| mapping.link().map(str::to_owned)),
         );
+        self.assignment.send_replace(self.version.map(|_| assignment));
         Ok(LinkPlan { options, alarms })
+    }
+
+    /// Returns the names by which this tap's interfaces of `time_ms` were selected.
+    fn list_stored_names(&self, time_ms: u64) -> Vec<StoredName> {
+        let periods = self
+            .inputs
+            .values()
+            .flat_map(|timeline| timeline.iter_periods(ALL_TIME_MS));
+        let current =
+            periods.filter(|(period_ms, input)| period_ms.contains(&time_ms) && input.tap == self.settings.name);
+        Vec::from_iter(current.flat_map(|(period_ms, input)| {
+            input.interfaces.iter().filter_map(move |interface| {
+                Some(StoredName {
+                    exporter: interface.exporter,
+                    index: interface.index,
+                    name: interface.name.clone()?,
+                    since_ms: period_ms.start,
+                })
+            })
+        }))
     }
 
     /// Waits for a poll or a scheduled change, and returns the plan for that time. `current` must be in effect.
@@ -191,15 +256,7 @@ impl<'a> StoredLinks<'a> {
         if let Ok(Err(error)) = timeout(poll_interval, self.activate_links(&current.options)).await {
             tracing::warn!("cannot activate a pending link: {error:#}");
         }
-        let periods = self
-            .inputs
-            .values()
-            .flat_map(|timeline| timeline.iter_periods(ALL_TIME_MS));
-        let boundaries_ms = periods.flat_map(|(time_ms, _)| [time_ms.start, time_ms.end]);
-        let next_change_ms = boundaries_ms
-            .filter(|&time_ms| time_ms > self.planned_ms)
-            .min()
-            .unwrap_or(u64::MAX);
+        let next_change_ms = find_next_input_change_ms(&self.inputs, self.planned_ms);
         match next_change_ms.saturating_sub(self.get_time_ms()) {
             // A scheduled change must not wait for the cluster.
             delay_ms if delay_ms <= 2 * POLL_INTERVAL_MS => sleep(Duration::from_millis(delay_ms + 1)).await,
@@ -211,10 +268,34 @@ impl<'a> StoredLinks<'a> {
                 self.refresh_inputs(poll_interval).await;
             }
         }
+        self.update_plan(current)
+    }
+
+    fn update_plan(&mut self, current: &LinkPlan) -> LinkPlan {
         self.create_plan().unwrap_or_else(|error| LinkPlan {
             options: current.options.clone(),
             alarms: vec![format!("its stored links cannot be applied: {error:#}")],
         })
+    }
+
+    /// Makes this and later plans those of the files that have arrived at `arrival_ms`.
+    pub fn plan_for_arrival(&mut self, arrival_ms: u64, current: &LinkPlan) -> LinkPlan {
+        // Without options, the tap's first stored mapping also applies to the files that have waited for it.
+        let own_periods =
+            (self.inputs.get(&self.settings.name)).map(|timeline| timeline.iter_periods(0..self.get_time_ms()));
+        let first_ms = (own_periods.into_iter().flatten().next()).filter(|_| self.settings.mappings.is_empty());
+        self.arrival_ms = Some(arrival_ms.max(first_ms.map_or(0, |(period_ms, _)| period_ms.start)));
+        self.update_plan(current)
+    }
+
+    /// Returns the first arrival time for which the latest plan does not hold.
+    pub fn find_plan_end_ms(&self) -> u64 {
+        find_next_input_change_ms(&self.inputs, self.arrival_ms.unwrap_or(self.planned_ms))
+    }
+
+    /// Returns the arrival time from which a change can be unknown for longer than a poll takes.
+    pub fn get_known_until_ms(&self) -> u64 {
+        self.fetched_ms + POLL_INTERVAL_MS + POLL_INTERVAL_MS / 3
     }
 
     async fn write_copy(&mut self) -> Result<()> {
@@ -237,48 +318,97 @@ impl<'a> StoredLinks<'a> {
         let links = BTreeSet::from_iter(used.map(|mapping| mapping.link().unwrap_or(&self.settings.name)));
         for link in Vec::from_iter(links.into_iter().filter(|&link| self.pending_links.contains(link))) {
             let now_ms = self.client.fetch_clock().await?.get_time_ms().max(self.get_time_ms());
-            let command = StreamsCommand::ChangeTap {
-                name: link.to_owned(),
-                change_index: 1,
-                change: TapChange {
-                    kind: TapChangeKind::Added,
-                    time_ms: (now_ms + ACTIVATION_MARGIN_MS).next_multiple_of(INTERVAL_MS),
-                },
-            };
-            self.client.propose(Command::Streams(command)).await?;
+            let from_ms = (now_ms + ACTIVATION_MARGIN_MS).next_multiple_of(INTERVAL_MS);
+            activate_link(&self.client, link, from_ms).await?;
             self.pending_links.remove(link);
         }
         Ok(())
     }
 }
 
-/// Returns `settings` with the stored interfaces of their link, which must never have changed.
-pub async fn apply_to_files(client: &ControlClient, settings: TapSettings) -> Result<TapSettings> {
+/// Makes reports wait for the pending `link` from `from_ms` on.
+async fn activate_link(client: &ControlClient, link: &str, from_ms: u64) -> Result<()> {
+    let command = StreamsCommand::ChangeTap {
+        name: link.to_owned(),
+        change_index: 1,
+        change: TapChange {
+            kind: TapChangeKind::Added,
+            time_ms: from_ms,
+        },
+    };
+    client.propose(Command::Streams(command)).await?;
+    Ok(())
+}
+
+/// If `link` is pending and files have given it records, makes reports wait for it from the first of those on.
+pub async fn activate_fed_link(client: &ControlClient, link: &str) -> Result<()> {
+    let state = client.fetch_state().await?;
+    let tap = state.streams.require_tap(link)?;
+    let saved_ms = (state.streams.list_streams(tap)).map(|(_, stream)| &stream.saved_prefix.totals.time_ms);
+    let starts_ms = saved_ms
+        .filter(|time_ms| !time_ms.is_empty())
+        .map(|time_ms| time_ms.start);
+    match starts_ms.min() {
+        Some(start_ms) if state.streams.taps[&tap].is_pending() => {
+            activate_link(client, link, align_down(start_ms, INTERVAL_MS)).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns `settings` with the stored interfaces of their link, and with those of its tap's other links that override
+/// them. Fails unless those select the same records at all times, since files have no arrival time.
+/// Also returns the time until which a live tap has used other options, or 0.
+pub async fn apply_to_files(client: &ControlClient, settings: TapSettings) -> Result<(TapSettings, u64)> {
     let (state, name) = (client.fetch_state().await?, settings.name.as_str());
     if state.cluster_version < 5 || state.links.get_version() == 0 {
-        return Ok(settings);
+        return Ok((settings, 0));
     }
-    let inputs = splitpath_archive::fetch_link_inputs(client, name).await?;
-    let periods = inputs
-        .get(name)
-        .into_iter()
-        .flat_map(|timeline| timeline.iter_periods(ALL_TIME_MS));
-    match Vec::from_iter(
-        periods
-            .map(|(_, input)| &input.interfaces[..])
-            .filter(|interfaces| !interfaces.is_empty()),
-    )[..]
-    {
-        [] => Ok(settings),
-        [interfaces] => {
-            tracing::info!(
-                "using the stored interfaces of link {name:?}; records without interfaces need --all-interfaces"
-            );
-            Ok(settings.override_mappings(&[(name, interfaces)].into()).0)
+    let mut inputs = splitpath_archive::fetch_link_inputs(client, name).await?;
+    let Some(timeline) = inputs.get(name).cloned() else {
+        return Ok((settings, 0));
+    };
+    for tap in BTreeSet::from_iter(timeline.iter_periods(ALL_TIME_MS).map(|(_, input)| &input.tap)) {
+        if tap != name {
+            inputs.extend(splitpath_archive::fetch_link_inputs(client, tap).await?);
         }
-        _ => bail!(
-            "the stored interfaces of link {name:?} have changed over time; give those of the files' time with \
-             --interface, or --all-interfaces if all records belong to the link"
-        ),
     }
+    let mut variants = BTreeMap::new();
+    for (period_ms, input) in (timeline.iter_periods(ALL_TIME_MS)).filter(|(_, input)| !input.interfaces.is_empty()) {
+        let mut time_ms = period_ms.start;
+        while time_ms < period_ms.end {
+            let mut mappings = Vec::new();
+            for (link, interfaces) in resolve_interfaces(&inputs, &input.tap, time_ms) {
+                let relevant = interfaces.iter().filter(|interface| {
+                    link == name
+                        || (input.interfaces.iter()).any(|own| overrides_interface(interface.get_key(), own.get_key()))
+                });
+                mappings.extend(relevant.map(|interface| InterfaceMapping::new(interface, link)));
+            }
+            variants.insert(LinkOptions::new(name, &mappings)?.selection_digest, mappings);
+            time_ms = find_next_input_change_ms(&inputs, time_ms);
+        }
+    }
+    let remedy =
+        "give those of the files' time with --interface, or --all-interfaces if all records belong to the link";
+    let Some((digest, mappings)) = variants.pop_first() else {
+        bail!("link {name:?} is stored without interfaces; {remedy}");
+    };
+    ensure!(
+        variants.is_empty(),
+        "the stored interfaces of link {name:?}, or those of other links that override them, have changed over time; {remedy}"
+    );
+    tracing::info!("using the stored interfaces of link {name:?}; records without interfaces need --all-interfaces");
+    let option_mappings = match state.cluster_version {
+        ..6 => BTreeSet::new(),
+        _ => {
+            client
+                .call_any(&GetOptionMappings(name.to_owned()), GetLinkProof::TIMEOUT)
+                .await?
+        }
+    };
+    let has_other_options = option_mappings.iter().any(|&other| other != digest);
+    let first_period = timeline.iter_periods(ALL_TIME_MS).next().filter(|_| has_other_options);
+    let mapped_from_ms = first_period.map_or(0, |(period_ms, _)| period_ms.start);
+    Ok((TapSettings { mappings, ..settings }, mapped_from_ms))
 }

@@ -1,16 +1,19 @@
 //! Handles a change of the links of a watched directory, before any file is read.
 
 use crate::live_tap::TapLink;
+use crate::stored_links::LinkAssignment;
 use anyhow::{Result, ensure};
 use splitpath_control::ControlClient;
 use splitpath_source::live::DirectorySource;
 use splitpath_tap::{TapConfig, fetch_sibling_exporter_state, is_link_active};
 use std::collections::BTreeSet;
 
-/// Fails if `links` lacks an active link of the previous run. Gives added links the exporter state of the others.
+/// Fails if `links` lacks an active link of the previous run that no other tap feeds.
+/// Gives added links the exporter state of the others.
 pub async fn prepare_watched_links(
     client: &ControlClient,
     links: &[TapLink],
+    assignment: &LinkAssignment,
     sources: &mut [DirectorySource],
 ) -> Result<()> {
     let configs = Vec::from_iter(links.iter().map(|link| TapConfig {
@@ -19,7 +22,8 @@ pub async fn prepare_watched_links(
     }));
     let names = BTreeSet::from_iter(configs.iter().map(|config| config.name.clone()));
     let previous = sources[0].read_link_list()?;
-    for name in previous.names.difference(&names) {
+    let is_foreign = |name: &String| assignment.as_ref().and_then(|links| links.get(name)) == Some(&false);
+    for name in previous.names.difference(&names).filter(|name| !is_foreign(name)) {
         ensure!(
             !is_link_active(client, &configs[0], name).await?,
             "the previous run also sent this directory's files to link {name:?}, which would lose its records; give \

@@ -92,7 +92,7 @@ fn check_samples(state: &ClusterState, link: &str, samples: &CounterSamples) -> 
 
 impl Coordinator {
     /// Returns `None` on the leader.
-    async fn forward_to_leader<R: Rpc>(&self, request: &Request<R>) -> Result<Option<R::Response>> {
+    pub(super) async fn forward_to_leader<R: Rpc>(&self, request: &Request<R>) -> Result<Option<R::Response>> {
         let control = &self.services.control;
         if control.is_leader() {
             return Ok(None);

@@ -106,6 +106,10 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     });
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetLinkProof>| handle.clone().serve_link_proof(request.header));
+    let handle = coordinator.clone();
+    router.register_handler(move |request: Request<crate::GetOptionMappings>| {
+        handle.clone().serve_option_mappings(request)
+    });
     async move {
         let control = &coordinator.services.control;
         control.wait_until_ready().await;

@@ -75,7 +75,7 @@ pub(super) fn merge_last_intervals(left: [u64; 2], right: [u64; 2]) -> [u64; 2] 
     [earlier.max().unwrap_or(0), last]
 }
 
-fn escape_name(name: &[u8]) -> String {
+pub(super) fn escape_name(name: &[u8]) -> String {
     name[..name.len().min(MAX_NAME_BYTES)].escape_ascii().to_string()
 }
 

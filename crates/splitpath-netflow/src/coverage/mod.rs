@@ -9,6 +9,7 @@ mod monitor;
 mod options;
 mod record_spans;
 mod row_files;
+mod stored_names;
 mod withdrawn_silences;
 
 pub use findings::CoverageFindings;
@@ -16,3 +17,4 @@ pub(crate) use findings::DomainTraffic;
 pub use monitor::CoverageMonitor;
 pub use options::CoverageOptions;
 pub use row_files::{FileRows, RowFiles};
+pub use stored_names::StoredName;

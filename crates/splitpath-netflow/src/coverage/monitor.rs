@@ -98,6 +98,11 @@ impl CoverageMonitor {
         self.domains.is_empty()
     }
 
+    /// Whether a domain of `exporter` has announced a name for the mapped `index`.
+    pub(super) fn has_interface_name(&self, exporter: Option<IpAddr>, index: u32) -> bool {
+        (self.domains.iter()).any(|(key, domain)| key.exporter == exporter && domain.interfaces.contains_key(&index))
+    }
+
     fn iter_stream_domains(&self, stream: ExportStream) -> impl Iterator<Item = &DomainCoverage> {
         let has_stream = move |key: &ExportDomain| (key.exporter, key.id) == (stream.exporter, stream.domain);
         (self.domains.iter()).filter_map(move |(key, domain)| has_stream(key).then_some(domain))

@@ -228,6 +228,9 @@ impl FlowSet<'_> {
         } else if current_rate.is_some() && stated_sampling.is_none() {
             profile.announced_rate_used_ms = profile.announced_rate_used_ms.max(self.time.unix_ms);
         }
+        if stated_sampling.is_none() {
+            destination.assume(sampling.to_applied_interval(announced.is_some()), self.time.unix_ms);
+        }
         let is_estimate = self.is_unconfirmed || warning.is_some();
         warning.into_iter().for_each(|warning| profile.raise_warning(warning));
         let is_declared = stated_sampling.is_some() && destination.options.sampling_interval.is_none();

@@ -4,7 +4,7 @@ use super::LinkOptions;
 use crate::ExportedRun;
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{
-    CoverageEvidence, ExportStream, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times,
+    Assumption, CoverageEvidence, ExportStream, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times,
 };
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ pub struct LinkEvidence {
     record_time_ms: Option<Range<u64>>,
     /// The assumptions that apply to those records.
     undated_assumptions: Vec<StatedAssumption>,
+    /// Covers the records, of any link or none, that were mapped since the last `Assumption::AppliedMapping`.
+    mapped_time_ms: Option<Range<u64>>,
 }
 
 /// Whether `stream` can have records of the link that `options` select.
@@ -27,6 +29,13 @@ fn may_concern_link(options: &LinkOptions, stream: ExportStream) -> bool {
 }
 
 impl LinkEvidence {
+    /// Takes a run before its records are selected. Another mapping could select any of them.
+    #[inline]
+    pub fn add_mapped_run(&mut self, ExportedRun { summary, .. }: &ExportedRun) {
+        let time_ms = summary.min_start_ms..summary.max_end_ms.max(summary.min_start_ms + 1);
+        self.mapped_time_ms = cover_times(self.mapped_time_ms.take(), Some(time_ms));
+    }
+
     /// Takes the `selected` records of `run`.
     #[inline]
     pub fn add_records(&mut self, run: &ExportedRun, RecordRun { columns, rows, .. }: RecordRun) {
@@ -52,7 +61,18 @@ impl LinkEvidence {
 
     /// See [`RecordOutput::state_assumption`](crate::RecordOutput::state_assumption).
     pub fn state_assumption(&mut self, options: &LinkOptions, stated: StatedAssumption) {
-        if stated.record_time_ms.is_empty() {
+        if let Assumption::AppliedMapping { started_ms, .. } = stated.value {
+            // The decoder knows the arrival time, and only the link knows its mapping.
+            let completed = self.mapped_time_ms.take().map(|record_time_ms| StatedAssumption {
+                record_time_ms,
+                value: Assumption::AppliedMapping {
+                    digest: options.selection_digest,
+                    started_ms,
+                },
+                ..stated
+            });
+            self.finished.assumptions.extend(completed);
+        } else if stated.record_time_ms.is_empty() {
             if !self.undated_assumptions.contains(&stated) {
                 self.undated_assumptions.push(stated);
             }

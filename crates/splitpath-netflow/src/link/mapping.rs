@@ -1,10 +1,10 @@
 //! Which interfaces belong to which link.
 
-use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation};
+use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation, StoredName};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Address, DatedQuality};
-use splitpath_record::{LinkExporters, LinkInterface, MAX_VLAN_ID};
+use splitpath_record::{LinkExporters, LinkInterface, MAX_VLAN_ID, MappingDigest};
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
@@ -168,9 +168,13 @@ pub struct LinkOptions {
     pub(super) digest: u64,
     /// A bit for each index modulo 64 that can concern the selected link.
     pub(super) index_bits: u64,
+    /// Identifies the records of the selected link.
+    pub selection_digest: MappingDigest,
     pub coverage: CoverageOptions,
     /// The declarations of the selected link.
     pub exporters: Arc<LinkExporters>,
+    /// Those of all links of a live tap.
+    pub stored_names: Arc<[StoredName]>,
 }
 
 /// The ledger identifies options by this text. That of `ExporterOptions` has the profiles.
@@ -224,13 +228,23 @@ impl LinkOptions {
             .filter(is_relevant)
             .fold(1 | 1 << 63, |bits, mapping| bits | 1u64.wrapping_shl(mapping.index));
         let encoded = postcard::to_vec(&(&mappings, &selected_link)).expect("mappings are serializable");
+        let iter_keys = |is_own: bool| {
+            let used = mappings.iter().filter(|mapping| !mapping.is_unused());
+            let selected_link = &selected_link;
+            (used.filter(move |mapping| (mapping.link == *selected_link) == is_own)).map(InterfaceMapping::get_key)
+        };
         Self {
+            selection_digest: match mappings.is_empty() {
+                true => MappingDigest::default(),
+                false => MappingDigest::new(&iter_keys(true).collect(), iter_keys(false)),
+            },
             mappings,
             selected_link,
             digest: xxhash_rust::xxh3::xxh3_64(&encoded),
             index_bits,
             coverage: CoverageOptions::default(),
             exporters: Arc::default(),
+            stored_names: Arc::default(),
         }
     }
 
@@ -248,6 +262,7 @@ impl LinkOptions {
             .into_iter()
             .map(|selected_link| Self {
                 coverage: self.coverage.clone(),
+                stored_names: self.stored_names.clone(),
                 ..Self::from_sorted(self.mappings.clone(), selected_link)
             })
             .collect()
@@ -267,6 +282,7 @@ impl LinkOptions {
         *self = Self {
             coverage: std::mem::take(&mut self.coverage),
             exporters: std::mem::take(&mut self.exporters),
+            stored_names: std::mem::take(&mut self.stored_names),
             ..Self::from_sorted(mappings, self.selected_link.take())
         };
     }
@@ -299,7 +315,8 @@ impl LinkOptions {
     }
 
     /// Updates the selected link's `monitor`, and returns its new marks and retractions.
-    pub fn apply_coverage(&self, monitor: &mut CoverageMonitor, findings: CoverageFindings) -> Vec<DatedQuality> {
+    pub fn apply_coverage(&self, monitor: &mut CoverageMonitor, mut findings: CoverageFindings) -> Vec<DatedQuality> {
+        findings.add_stored_names(&self.stored_names, monitor);
         monitor.apply_findings(findings, &self.coverage, |domain, index| self.is_mapped(domain, index))
     }
 

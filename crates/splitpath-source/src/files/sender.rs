@@ -53,6 +53,8 @@ pub struct FileOptions {
     pub decode: DecodeOptions,
     /// The stored exporter state of another link of the same files, for a link that has none.
     pub sibling_exporter_state: Bytes,
+    /// The mappings of `decode` hold from this time on. A file with an earlier record is an error, unless it is not scanned.
+    pub mapped_from_ms: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -414,6 +416,13 @@ impl FileSender {
         match result {
             Ok(None) => {}
             Ok(Some(times)) => {
+                anyhow::ensure!(
+                    times.time_ms.is_empty() || times.time_ms.get_bounds().start >= self.options.mapped_from_ms,
+                    "{} has records from before {}, when the stored interfaces replaced the tap's options; give those of \
+                     the file's time with --interface, or --all-interfaces if all records belong to the link",
+                    file.version.path.display(),
+                    format_time(self.options.mapped_from_ms)
+                );
                 if !times.time_ms.is_empty() {
                     self.last_scanned_ms = Some(times.time_ms.clone());
                 }

@@ -1,6 +1,7 @@
 //! Sends the files that appear in a directory. Files can be read again, so they are not spooled.
 
 mod commit_history;
+mod file_admission;
 mod link_list;
 mod manifest;
 mod nested_files;
@@ -13,6 +14,7 @@ use crate::Defects;
 use crate::files::{FileOptions, FileSender, FileVersion, SenderEvent, UnreadablePart, get_position_suffix};
 use anyhow::{Context, Result};
 use bytes::Bytes;
+pub use file_admission::FileAdmission;
 use link_list::LinkList;
 use refusal_marks::RefusalMarks;
 use splitpath_netflow::Defect;
@@ -66,6 +68,10 @@ pub struct DirectorySource {
 impl DirectorySource {
     pub fn get_spool_directory(&self) -> &Path {
         &self.options.spool_directory
+    }
+
+    pub fn get_admission(&self) -> FileAdmission {
+        FileAdmission(self.directory.clone())
     }
 
     pub fn read_link_list(&self) -> Result<LinkList> {
@@ -143,12 +149,15 @@ impl DirectorySource {
             (file.inode, absent_ms.copied().unwrap_or(previous_listing_ms))
         };
         self.absent_times_ms = files.iter().map(find_absent_time).collect();
-        let young_files = files.extract_if(.., |file| is_being_written(file));
+        let is_held_back =
+            |file: &FileVersion| is_being_written(file) || !self.directory.admission.lock().admit_file(file);
+        let young_files = files.extract_if(.., |file| is_held_back(file));
         let oldest = young_files
             .map(|file| (self.absent_times_ms[&file.inode], file.path))
             .min();
         self.listed_ms = oldest.as_ref().map_or(now_ms, |(absent_ms, _)| *absent_ms);
-        self.growing_file = oldest.map(|(_, path)| {
+        let is_growing = |path: &Path| FileVersion::read_entry(path).is_ok_and(|file| is_being_written(&file));
+        self.growing_file = oldest.filter(|(_, path)| is_growing(path)).map(|(_, path)| {
             let previous = self.growing_file.take().filter(|(previous, _)| *previous == path);
             previous.unwrap_or((path, Instant::now()))
         });

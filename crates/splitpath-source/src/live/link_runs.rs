@@ -10,6 +10,8 @@ pub(super) struct LinkRuns {
     /// The runs that may have unsaved input for each link. The link that has the tap's name is never omitted.
     run_ids: BTreeMap<String, BTreeSet<u64>>,
     current_links: BTreeSet<String>,
+    /// Those of `current_links` that had no unsaved input when this run began.
+    finished_links: BTreeSet<String>,
 }
 
 impl LinkRuns {
@@ -31,6 +33,11 @@ impl LinkRuns {
             ids.retain(|id| stored_run_ids.contains(id));
             !ids.is_empty()
         });
+        let finished_links = current_links
+            .iter()
+            .filter(|link| !run_ids.contains_key(*link))
+            .cloned()
+            .collect();
         for link in &current_links {
             // A spool of format 2 has no such file, so any of its runs may have fed the link.
             run_ids
@@ -38,7 +45,11 @@ impl LinkRuns {
                 .or_insert_with(|| stored_run_ids.clone())
                 .insert(run_id);
         }
-        let runs = Self { run_ids, current_links };
+        let runs = Self {
+            run_ids,
+            current_links,
+            finished_links,
+        };
         if !runs.current_links.is_empty() {
             runs.write_file(directory)?;
         }
@@ -59,6 +70,19 @@ impl LinkRuns {
             self.run_ids.entry(link.clone()).or_default().insert(run_id);
             self.current_links.insert(link);
         }
+        self.write_file(directory)
+    }
+
+    /// Records that another process feeds `link` instead of the run `run_id`. Earlier runs keep their unsaved input.
+    pub fn remove_link(&mut self, directory: &SpoolDirectory, run_id: u64, link: &str) -> Result<()> {
+        if !self.current_links.remove(link) {
+            return Ok(());
+        }
+        let is_finished = self.finished_links.remove(link);
+        if let Some(ids) = self.run_ids.get_mut(link) {
+            ids.retain(|&id| id != run_id && !is_finished);
+        }
+        self.run_ids.retain(|_, ids| !ids.is_empty());
         self.write_file(directory)
     }
 

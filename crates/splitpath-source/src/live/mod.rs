@@ -39,7 +39,7 @@ mod unsaved_deliveries;
 mod unsent_input;
 
 pub use declared_delay::DeclaredDelay;
-pub use directory_source::DirectorySource;
+pub use directory_source::{DirectorySource, FileAdmission};
 pub use intake::IntakeHandle;
 pub use intake_threads::LiveInputs;
 pub use receiver::is_exporter_allowed;

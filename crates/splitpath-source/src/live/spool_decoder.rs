@@ -2,7 +2,7 @@
 
 use super::LiveOptions;
 use super::clock::MAX_CLOCK_DIFFERENCE_MS;
-use super::spool_directory::FORMAT_VERSION;
+use super::spool_directory::{FORMAT_VERSION, RUN_ID_RANDOM_BITS};
 use super::spool_entry::{RunSettings, SpoolEntry};
 use super::spool_position::SpoolOffset;
 use super::spool_reader::{LaterMessages, SpoolFrame};
@@ -17,7 +17,7 @@ use splitpath_netflow::{
     Output, PipedStreams, RecordOutput, RunBuffer, TextChunk, report_uncounted_totals,
 };
 use splitpath_record::time::HOUR_MS;
-use splitpath_record::{LinkExporters, Record, with_schema_version};
+use splitpath_record::{Assumption, LinkExporters, Record, StatedAssumption, with_schema_version};
 use std::sync::Arc;
 
 /// Precedes the spool's format version. A snapshot of format 1 is a collector's state alone.
@@ -177,8 +177,49 @@ impl SpoolDecoder {
         Some((runs, end))
     }
 
-    /// Decodes the `runs` that begin with `frame`, or else that alone. Returns the watermark that then holds, or 0.
+    /// Decodes the `runs` that begin with `frame`, or else that alone, and states the mapping of their records. Returns
+    /// the watermark that then holds, or 0.
     pub fn decode_frames(
+        &mut self,
+        frame: SpoolFrame,
+        runs: Option<MessageRuns>,
+        options: &LiveOptions,
+        output: EntryOutput,
+    ) -> Result<u64> {
+        let arrival_ms = match frame.entry {
+            Some(SpoolEntry::Message { received_ms, .. }) => received_ms,
+            _ => self.drained_ms,
+        };
+        let started_ms = frame.end.segment.run_id >> RUN_ID_RANDOM_BITS;
+        let (records, is_shared) = (output.records, output.is_shared);
+        let output = EntryOutput {
+            records: &mut *records,
+            defects: &mut *output.defects,
+            progress: &mut *output.progress,
+            ..output
+        };
+        let watermark_ms = self.decode_input(frame, runs, options, output)?;
+        let stated = StatedAssumption {
+            stream: <_>::default(),
+            export_time_ms: arrival_ms..=arrival_ms,
+            record_time_ms: 0..0,
+            value: Assumption::AppliedMapping {
+                digest: <_>::default(),
+                started_ms,
+            },
+        };
+        let filter = &mut self.filter;
+        if is_shared {
+            records.state_assumption(stated);
+        } else if filter.options.has_input() {
+            filter.findings.evidence.state_assumption(&filter.options, stated);
+        } else {
+            filter.findings.evidence = <_>::default();
+        }
+        Ok(watermark_ms)
+    }
+
+    fn decode_input(
         &mut self,
         frame: SpoolFrame,
         runs: Option<MessageRuns>,

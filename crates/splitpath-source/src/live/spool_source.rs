@@ -174,8 +174,8 @@ impl SpoolSource {
         }
     }
 
-    /// Applies the mappings of `options` to the input that arrives from now on. They must include all earlier links, and
-    /// each added one needs a source.
+    /// Applies the mappings of `options` to the input that arrives from now on. Each added link needs a source, and
+    /// each omitted one a call of `remove_link`.
     pub fn change_mappings(&self, options: &LinkOptions) -> Result<()> {
         let (intake, mut current) = (&self.spool.intake, self.spool.link_options.lock());
         if current.mappings() != options.mappings() && !intake.is_stopping() {
@@ -192,7 +192,26 @@ impl SpoolSource {
             intake.append_entry(&SpoolEntry::Mappings(options.mappings().to_vec()), &[]);
             *current = options.clone();
         }
+        current.stored_names = options.stored_names.clone();
         Ok(())
+    }
+
+    /// Stops keeping this run's input for the extra link `link`, which has no source any more.
+    pub fn remove_link(&self, link: &str) -> Result<()> {
+        let (intake, key) = (&self.spool.intake, Some(link.to_owned()));
+        self.spool.needed_segments.lock().remove(&key);
+        self.spool.withdrawals.lock().remove(&key);
+        self.publish_withdrawals();
+        (self.spool.link_runs.lock()).remove_link(&intake.directory, intake.run_id, link)
+    }
+
+    /// Tells the intake the withdrawn time, once all links have opened a stream.
+    fn publish_withdrawals(&self) {
+        let withdrawals = self.spool.withdrawals.lock();
+        if withdrawals.len() == self.spool.needed_segments.lock().len() {
+            let ranges = withdrawals.values().flat_map(SequenceSet::ranges);
+            self.spool.intake.withdrawn_ms.get_or_init(|| ranges.cloned().collect());
+        }
     }
 
     /// Marks the records that the run has received so far, on each of its present links.
@@ -218,6 +237,7 @@ impl SpoolSource {
             if options.decode.link.mappings() != current.mappings() {
                 options.decode.link.set_mappings(current.mappings().to_vec());
             }
+            options.decode.link.stored_names = current.stored_names.clone();
         }
     }
 
@@ -430,12 +450,8 @@ impl Source for SpoolSource {
     fn attach_ledger(&mut self, store: Arc<dyn LedgerStore>) {
         self.epoch = store.get_run_start().epoch;
         let link = self.options.get_extra_link_name().map(str::to_owned);
-        let mut withdrawals = self.spool.withdrawals.lock();
-        withdrawals.insert(link, store.get_run_start().status.ledger.get_all_withdrawn_ms());
-        if withdrawals.len() == self.spool.needed_segments.lock().len() {
-            let ranges = withdrawals.values().flat_map(SequenceSet::ranges);
-            self.spool.intake.withdrawn_ms.get_or_init(|| ranges.cloned().collect());
-        }
+        (self.spool.withdrawals.lock()).insert(link, store.get_run_start().status.ledger.get_all_withdrawn_ms());
+        self.publish_withdrawals();
     }
 
     fn set_cluster_version(&mut self, cluster_version: u8) {

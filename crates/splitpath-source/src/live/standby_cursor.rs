@@ -49,6 +49,12 @@ impl StandbyState {
         let may_retain = now_ms < since_ms + MAX_RETENTION_MS
             && spool_bytes < (first_spool_bytes + MAX_FOLLOWING_BYTES).min(cursor.options.max_spool_bytes / 4 * 3)
             && !cursor.intake.is_spool_full.load(Ordering::Acquire);
+        // The state with which this process takes over must be that of the active tap's declarations.
+        if std::mem::take(&mut cursor.has_new_exporters) {
+            cursor
+                .decoder
+                .set_exporters(cursor.options.decode.link.exporters.clone());
+        }
         let mut losses = Defects::default();
         self.is_retaining = false;
         let handover = Handover::for_standby(&cursor.position.progress);

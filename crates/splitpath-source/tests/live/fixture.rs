@@ -158,6 +158,7 @@ impl LiveFixture {
         let mut batch = builder.finish(&progress);
         self.ledger.save_batch(&batch);
         self.evidence.ranges.append(&mut batch.header.evidence.ranges);
+        (batch.header.evidence.assumptions).retain(|stated| !stated.value.is_applied_setting());
         self.evidence.assumptions.append(&mut batch.header.evidence.assumptions);
         self.evidence.closures.append(&mut batch.header.evidence.closures);
         for block in &batch.header.blocks {

@@ -21,13 +21,13 @@ const DEFAULT_MAX_DELAY_MS: u64 = 600_000;
 pub struct LiveArguments {
     /// Receive IPFIX, NetFlow v9 and NetFlow v5 on this UDP address, such as 127.0.0.1:4739
     #[arg(long, value_name = "ADDRESS", group = "live")]
-    listen_udp: Vec<SocketAddr>,
+    pub listen_udp: Vec<SocketAddr>,
     /// Receive IPFIX on this TCP address
     #[arg(long, value_name = "ADDRESS", group = "live")]
     listen_tcp: Vec<SocketAddr>,
     /// Read records from standard input
     #[arg(long, group = "live")]
-    stdin: bool,
+    pub stdin: bool,
     /// Send each complete file that appears in this directory, then move it to DIR/sent
     #[arg(long, value_name = "DIR", group = "live", conflicts_with_all = ["listen_udp", "listen_tcp", "stdin"])]
     pub watch: Option<PathBuf>,
@@ -150,7 +150,7 @@ impl LiveArguments {
         self.max_delay_ms.unwrap_or(DEFAULT_MAX_DELAY_MS)
     }
 
-    fn has_socket(&self) -> bool {
+    pub fn has_socket(&self) -> bool {
         !self.listen_udp.is_empty() || !self.listen_tcp.is_empty()
     }
 

@@ -3,7 +3,7 @@
 use crate::arguments::{DecodeArguments, LiveArguments};
 use crate::live_process::{LiveCommand, run_live_process};
 use crate::live_tap::{TapLink, list_links};
-use crate::stored_links::apply_to_files;
+use crate::stored_links::{activate_fed_link, apply_to_files};
 use crate::tap_settings::TapSettings;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -20,6 +20,7 @@ use splitpath_tap::{
     TapConfig, TapObserver, TapSummary, WatermarkOptions, check_final_watermark, fetch_clock, fetch_join_settings,
     fetch_sibling_exporter_state, run_tap,
 };
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -102,6 +103,7 @@ pub async fn run_with_client(
         is_single_pass: arguments.single_pass,
         decode: arguments.decode.to_options(),
         sibling_exporter_state: <_>::default(),
+        mapped_from_ms: 0,
     };
     arguments.live.check_options()?;
     let mut settings = arguments.build_settings(&options.decode);
@@ -125,13 +127,22 @@ pub async fn run_with_client(
         }
         return Ok(());
     }
-    if settings.mappings.is_empty() && !arguments.files.is_empty() && !arguments.all_interfaces {
+    let uses_stored_links = settings.mappings.is_empty() && !arguments.files.is_empty() && !arguments.all_interfaces;
+    if uses_stored_links {
         fetch_join_settings(&client, &config).await?;
-        settings = apply_to_files(&client.for_tap(&config.name), settings).await?;
+        (settings, options.mapped_from_ms) = apply_to_files(&client.for_tap(&config.name), settings).await?;
+        options.is_single_pass &= options.mapped_from_ms == 0;
     }
     settings.validate_settings()?;
     options.decode.link = settings.to_link_options()?;
-    let links = list_links(&config, &options.decode.link);
+    let links = match uses_stored_links {
+        // The other links' interfaces only keep their records from this one.
+        true => vec![TapLink {
+            config,
+            options: options.decode.link.clone(),
+        }],
+        false => list_links(&config, &options.decode.link),
+    };
     send_files(&client, &links, arguments, options, create_observer).await
 }
 
@@ -181,6 +192,15 @@ async fn send_files(
     }
     let configs = Vec::from_iter(links.iter().map(|link| link.config.clone()));
     options.sibling_exporter_state = fetch_sibling_exporter_state(client, &configs).await?;
+    let mut pending_links = BTreeSet::new();
+    for TapLink { config, .. } in links {
+        let streams = &client.for_tap(&config.name).fetch_state().await?.streams;
+        pending_links.extend(
+            streams.taps[&streams.require_tap(&config.name)?]
+                .is_pending()
+                .then_some(&config.name),
+        );
+    }
     let send_link_records = async |TapLink { config, options: link }: &TapLink| {
         let environment = client.environment().clone();
         let files = arguments.files.clone();
@@ -197,8 +217,15 @@ async fn send_files(
         } else {
             Arc::new(|_| {})
         };
-        let summary = run_tap(environment, client.clone(), config.clone(), source, observer).await?;
+        let result = run_tap(environment, client.clone(), config.clone(), source, observer).await;
+        // A command that fails can have saved records too.
+        let activation = match pending_links.contains(&config.name) {
+            true => activate_fed_link(&client.for_tap(&config.name), &config.name).await,
+            false => Ok(()),
+        };
+        let summary = result?;
         log_summary(&config.name, &summary);
+        activation.with_context(|| format!("link {:?} is still pending; repeat this command", config.name))?;
         anyhow::Ok(summary)
     };
     // A link that fails does not interrupt the others, which then seal their streams.

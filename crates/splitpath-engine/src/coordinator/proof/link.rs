@@ -80,7 +80,9 @@ impl TrackedLink {
     }
 
     pub fn add_evidence(&mut self, evidence: &CoverageEvidence, context: BatchContext) {
-        self.has_evidence |= !evidence.ranges.is_empty() || !evidence.assumptions.is_empty();
+        let mut assumptions = evidence.assumptions.iter();
+        self.has_evidence |=
+            !evidence.ranges.is_empty() || assumptions.any(|stated| !stated.value.is_applied_setting());
         let added = self.current.proof.add_evidence(evidence, context, &mut self.history);
         self.pending.merge_history(added);
         self.record_change();

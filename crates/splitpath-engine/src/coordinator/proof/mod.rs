@@ -14,9 +14,11 @@ use crate::exporters::{GetLinkProof, LinkEvidence};
 use crate::services::Retry;
 use anyhow::{Context, Result};
 use link::LinkResult;
+use splitpath_record::MappingDigest;
 use splitpath_record::{StreamId, TapId};
+use splitpath_runtime::{Authorize, Request};
 use splitpath_state::{ClusterState, Command};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -43,6 +45,8 @@ pub(super) struct ProofSummary {
     /// Those of the latest checkpoint.
     marks: Arc<DerivedMarks>,
     pub links: BTreeMap<TapId, Arc<LinkResult>>,
+    /// False until the leader's first round has ended.
+    is_loaded: bool,
 }
 
 impl ProofSummary {
@@ -166,6 +170,7 @@ impl Coordinator {
                 inputs: (!tracker.has_stale_marks).then(|| inputs.clone()),
                 marks: tracker.get_saved_marks(),
                 links: tracker.list_results(),
+                is_loaded: true,
             });
             let next_round_at = Instant::now() + ROUND_INTERVAL;
             let wait_for_inputs = async {
@@ -179,6 +184,26 @@ impl Coordinator {
                 () = tokio::time::sleep_until(due_at.unwrap_or(next_round_at)), if due_at.is_some() => {}
             }
         }
+    }
+
+    /// Answers from the latest round, since the input in question precedes the link's first stored mapping.
+    pub(super) async fn serve_option_mappings(
+        self: Arc<Self>,
+        request: Request<crate::GetOptionMappings>,
+    ) -> Result<BTreeSet<MappingDigest>> {
+        request.peer.authorize_tap(&request.header.0)?;
+        if let Some(response) = self.forward_to_leader(&request).await? {
+            return Ok(response);
+        }
+        let tap = self
+            .services
+            .control
+            .get_state()
+            .streams
+            .require_tap(&request.header.0)?;
+        let mut summaries = self.proofs.summary.subscribe();
+        let summary = summaries.wait_for(|summary| summary.is_loaded).await?;
+        Ok((summary.links.get(&tap)).map_or_else(BTreeSet::new, |link| link.proof.get_option_mappings().clone()))
     }
 
     pub(super) async fn serve_link_proof(self: Arc<Self>, request: GetLinkProof) -> Result<LinkEvidence> {

@@ -1,6 +1,7 @@
 //! The files of a watched directory, which the sources of all links of a process share.
 
 use super::commit_history::CommitHistory;
+use super::file_admission::AdmissionState;
 use super::manifest::Manifest;
 use super::nested_files::{NestedFiles, schedule_next_search};
 use crate::files::FileVersion;
@@ -43,6 +44,7 @@ pub(super) struct WatchedDirectory {
     pub legacy_refused_files: Vec<FileVersion>,
     /// The files that some links have finished: the outcomes by link index.
     outcomes: Mutex<BTreeMap<FileVersion, BTreeMap<usize, FileOutcome>>>,
+    pub admission: Mutex<AdmissionState>,
     commits: Mutex<CommitHistory>,
     manifest: Mutex<Manifest>,
     unmoved_files: Mutex<Manifest>,
@@ -191,6 +193,7 @@ impl WatchedDirectory {
             _directory_lock: directory_lock,
             link_count,
             outcomes: Mutex::default(),
+            admission: Mutex::default(),
             unverified_paths: Mutex::default(),
             commits: CommitHistory::open(path)
                 .with_context(|| format!("cannot read the commit history of {}", path.display()))?
@@ -216,6 +219,14 @@ impl WatchedDirectory {
         }
         outcomes.retain(|file, _| files.binary_search(file).is_ok());
         files.retain(|file| !outcomes.get(file).is_some_and(|links| links.contains_key(&link_index)));
+        Ok(files)
+    }
+
+    /// Returns the files that any link has yet to finish.
+    pub fn list_unfinished_files(&self) -> io::Result<Vec<FileVersion>> {
+        let outcomes = self.outcomes.lock();
+        let mut files = self.list_waiting_files()?;
+        files.retain(|file| outcomes.get(file).is_none_or(|links| links.len() < self.link_count));
         Ok(files)
     }
 
