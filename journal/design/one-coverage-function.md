@@ -25,7 +25,7 @@ asks for the gaps of a traffic report, so it needs no request that 0.5.0 lacks.
 | Hours in `proof.stale_ms` | Not pending | It also has open hours whose version 1 is already right, so healthy hours would be partial just after each publication |
 | A bill with `--allow-incomplete` during a correction | `is_complete` is false, and its samples are those of the versions | Store the pending time: a new billing format for one flag. Refuse: a steady stream of late records delays a correction by up to an hour |
 | The period of an issued bill becomes partial | `adjustment_error`, which every output and `issue --all` already show | An adjustment of 0: it would use a number, and need another when the mark is lifted |
-| Which mark overrides a declared outage | Only a counter mismatch, or a pending correction | Any loss: a site without power loses its tap too, and the declaration is the remedy |
+| Which mark overrides a declared outage | A counter mismatch, a pending correction, or a loss of saved records. The first version of this rule lacked the last (OT9) | Any loss: a site without power loses its tap too, and the declaration is the remedy |
 | Coverage changes without a version, and exported files are final | `coverage/` has one file for each month, publication and version of the link settings | A version for each change of a capacity: a backdated one would copy years. One file for all time: hourly runs would repeat all gaps |
 
 ## Records outside a link's life

@@ -36,7 +36,7 @@ pub struct RangeContext {
     pub notes: Vec<String>,
     /// Empty for a query that reproduces an earlier result.
     pub pending_ms: PendingTimes,
-    /// Neither interface counters in a declared outage nor records in inactive time make an interval partial. This
+    /// A declared outage is always measured, and inactive time is never a sample. This
     /// reproduces the bills of releases up to 0.5.0.
     pub has_legacy_rules: bool,
     /// The start of an hour before the range that has records which could not be joined.

@@ -128,7 +128,7 @@ impl IntervalFlags {
     const LOSS: u8 = 32;
     /// A correction will change the interval.
     const PENDING: u8 = 64;
-    /// The interface counters show traffic in a declared outage.
+    /// The interface counters show traffic in a declared outage, or the cluster may have lost records of it.
     const CONTRADICTED: u8 = 128;
 
     fn contains(self, flag: u8) -> bool {
@@ -203,7 +203,11 @@ impl LinkCoverage {
             set_flag(time_ms, IntervalFlags::OUTAGE);
         }
         for periods in settings.restored_periods.get(name).iter() {
-            (periods.iter_periods(published_ms())).for_each(|(time_ms, _)| set_flag(time_ms, IntervalFlags::LOSS));
+            let flag = match context.has_legacy_rules {
+                true => IntervalFlags::LOSS,
+                false => IntervalFlags::LOSS | IntervalFlags::CONTRADICTED,
+            };
+            (periods.iter_periods(published_ms())).for_each(|(time_ms, _)| set_flag(time_ms, flag));
         }
         let pending_ms = context.pending_ms.get(&tap).cloned().unwrap_or_default();
         for time_ms in pending_ms.ranges() {

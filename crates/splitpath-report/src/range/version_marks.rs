@@ -9,12 +9,15 @@ use crate::plausibility::{DirectionBytes, SERIES_SECTION, find_excess_bytes};
 use crate::version::{CellSection, TapCounterSection, decode_section};
 use crate::{Interval, SectionReader};
 
+/// Begins the note of a loss that the cluster has reported, after a restore or a release of lost data.
+const LOSS_NOTE_PREFIX: &str = "Data loss: ";
+
 /// What a version shows of the selected links, given the link settings of a query.
 pub(super) struct VersionMarks {
     pub counters: TapCounterSection,
     /// The bytes of the intervals above their link's capacity.
     pub excess_bytes: BTreeMap<(Interval, TapId), DirectionBytes>,
-    /// The intervals of declared outages in which the interface counters show traffic.
+    /// The intervals of declared outages in which the interface counters show traffic, or saved records may be lost.
     pub contradicted_outages: BTreeSet<(Interval, TapId)>,
 }
 
@@ -48,10 +51,13 @@ impl VersionMarks {
             let outages = context.links.outages.get(&context.taps[&tap].name);
             outages.is_some_and(|outages| outages.get_value(interval.start_ms()).is_some())
         };
-        // A mismatch is also a loss mark.
-        let marked = (counters.1.keys()).filter(|key| is_selected(key.1) && is_outage(key));
+        // Both causes are loss marks. So is a stopped tap, which the declaration explains.
+        let marked = (counters.1.iter())
+            .filter(|(key, quality)| quality.loss_marks > 0 && is_selected(key.1) && is_outage(key))
+            .map(|(key, _)| key);
+        let has_data_loss = (version.get_header().notes.iter()).any(|note| note.starts_with(LOSS_NOTE_PREFIX));
         let mut contradicted_outages = BTreeSet::from_iter(marked.filter(|_| !context.has_legacy_rules).copied());
-        if !contradicted_outages.is_empty() {
+        if !contradicted_outages.is_empty() && !has_data_loss {
             let checks = version.read_counter_checks()?;
             contradicted_outages.retain(|(interval, tap)| {
                 (checks.get(tap)).is_some_and(|check| check.list_mismatches().contains(&interval.start_ms()))
