@@ -61,7 +61,7 @@ impl Archive {
     }
 
     /// Returns a version of the link settings of `state`, which the catalog must have reached.
-    pub(crate) fn find_links(&self, state: &ClusterState, version: u32) -> Option<Arc<LinkSettings>> {
+    pub fn find_links(&self, state: &ClusterState, version: u32) -> Option<Arc<LinkSettings>> {
         state
             .links
             .find_version(version)

@@ -268,6 +268,9 @@ impl FlowConverter<'_, '_> {
             run.process_index = self.destination.identity.process_index;
             (run.stream, run.export_ms) = (self.destination.stream, time.unix_ms);
             self.emit_run(&run, &reader.get_chunk());
+            if layout.may_omit_replies(&reader.get_chunk(), is_collected) {
+                self.report_omitted_replies(&run);
+            }
             if declares_totals && !options.has_running_totals {
                 let value = Assumption::Counters(splitpath_record::CounterKind::Totals);
                 self.destination.assume_at(
@@ -319,6 +322,17 @@ impl FlowConverter<'_, '_> {
         {
             self.assume_export_delay(run, delay);
         }
+    }
+
+    #[cold]
+    fn report_omitted_replies(&mut self, run: &ExportedRun) {
+        self.destination.output.report_defect(&Defect {
+            kind: DefectKind::Loss(&SourceQuality::new_mark()),
+            cause: "elements 23/24 differ from 1/2; give --field reverse_bytes=23 --field reverse_packets=24 if they are \
+                    the reply, or else --field ignore=23",
+            content: &[],
+            time_ms: Some(run.summary.min_start_ms..run.summary.max_end_ms.max(run.summary.min_start_ms + 1)),
+        });
     }
 
     /// Marks the time in which the records of `run` are counted, and that which they can belong to.

@@ -15,6 +15,7 @@ use super::bill::{IssuedBill, IssuedCharges, SampleChange};
 use super::charges::{Charges, check_packet_counts, compute_charges};
 use super::contract::Contract;
 use super::period::{BillingBasis, BillingPeriod, clip_timelines, parse_month};
+use super::smoothed_rates::describe_smoothed_rates;
 use super::store::BillingStore;
 
 /// One pass over a period reads about this many links. Their samples take 40 MB.
@@ -193,7 +194,7 @@ impl BillingStore<'_> {
             basis.links.capacities.clear();
             bases.push(basis);
         }
-        let mut digests = Vec::new();
+        let mut mismatches = Vec::new();
         for has_legacy_rules in [false, true] {
             for basis in &bases {
                 let options = CoverageOptions {
@@ -202,11 +203,12 @@ impl BillingStore<'_> {
                 };
                 let mut evaluation = self.evaluate_basis(basis.clone(), options).await?;
                 if evaluation.charges.samples_digest != issue.charges.samples_digest {
-                    digests.push(evaluation.charges.samples_digest);
+                    mismatches.push((evaluation.charges.samples_digest, evaluation.coverage.notes));
                     continue;
                 }
                 let coverage = &mut evaluation.coverage;
-                if !digests.is_empty() {
+                if let Some((_, notes)) = mismatches.first() {
+                    coverage.notes.clone_from(notes);
                     coverage.notes.push(EARLIER_RULES_NOTE.to_owned());
                 }
                 if evaluation.charges.is_complete && !issue.charges.is_complete {
@@ -218,16 +220,20 @@ impl BillingStore<'_> {
         }
         bail!(
             "the issued samples have digest {}, expected {}",
-            digests[0],
+            mismatches[0].0,
             issue.charges.samples_digest
         )
     }
 
     async fn evaluate_basis(self, basis: BillingBasis, options: CoverageOptions) -> Result<Evaluation> {
-        Ok(self
+        let settings = self.archive.find_links(self.state, basis.links.version);
+        let cause = settings.and_then(|settings| describe_smoothed_rates(&basis, &settings));
+        let mut evaluations = self
             .evaluate_batch(vec![basis], options, |_, evaluation| evaluation)
-            .await?
-            .remove(0)?)
+            .await?;
+        let mut evaluation = evaluations.remove(0)?;
+        (evaluation.coverage.notes).extend(cause.map(|cause| format!("The billable rate can be too low: {cause}.")));
+        Ok(evaluation)
     }
 
     /// Adds the restored periods, which a stored bill has only in the version of its link settings.

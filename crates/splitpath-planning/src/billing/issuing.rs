@@ -16,6 +16,7 @@ use super::double_billing::describe_double_billing;
 use super::evaluation::{ChargeRequest, LatestCharges};
 use super::outcome::{ActionPlan, BillEffect, BillingOutcome};
 use super::period::{BillingPeriod, format_month, parse_month};
+use super::smoothed_rates::describe_smoothed_rates;
 use super::store::{BillingStore, PeriodBills, build_last_number_document};
 
 const MAX_REASON_BYTES: usize = 1000;
@@ -28,6 +29,10 @@ pub struct IssueOptions {
     #[arg(long)]
     #[serde(default)]
     pub allow_incomplete: bool,
+    /// Issue even if an exporter's declared active timeout exceeds 5 minutes, which smooths the rates. The bill then says so
+    #[arg(long)]
+    #[serde(default, with = "splitpath_record::since_v6")]
+    pub allow_smoothed_rates: bool,
 }
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize, ToSchema)]
@@ -167,6 +172,16 @@ impl BillingStore<'_> {
                 unissued = Err(QueryError(format!(
                     "bill {} of {} has a part of this period, and that month's currency has changed: void it first",
                     other.number, other.month
+                )));
+            }
+            // A request has the option only from cluster version 6 on.
+            if let Ok(Some(charges)) = &unissued
+                && self.state.cluster_version >= 6
+                && !options.allow_smoothed_rates
+                && let Some(cause) = describe_smoothed_rates(&charges.basis, &self.archive.get_links(self.state))
+            {
+                unissued = Err(QueryError(format!(
+                    "{cause}; if both parties accept that, issue it with --allow-smoothed-rates"
                 )));
             }
             match unissued {

@@ -19,6 +19,7 @@ mod period;
 mod queries;
 mod savings;
 mod schedule;
+mod smoothed_rates;
 mod statement;
 mod store;
 

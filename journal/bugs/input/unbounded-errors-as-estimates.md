@@ -1,0 +1,19 @@
+# An error without a bound is only an estimate (J8, J18)
+
+**Found by** the review of the manual's admissions, and reproduced by the model reviewer of the code.
+
+| input | symptom | state |
+|---|---|---|
+| Elements 23/24 with other bytes than 1/2 | 1 instead of 100 Mbit/s was billed, as an estimate | Fixed: the tap marks those intervals, until they are sent again with `--field` |
+| A declared active timeout above 5 minutes | Flattened peaks were billed without a word | Fixed: `bills issue` needs `--allow-smoothed-rates`, and the bill has a note |
+| Uptimes without a boot time | Bytes shift into the next interval | Open |
+| Long records without a profile | As above | Open. The refusal of undeclared bills will cover it |
+
+**Cause.** The decoder called these records estimates, which block no bill.
+
+The acceptance is an option of the bill, not a key of the profile. A key would change the link settings, the spool's position and the decoder's state, which all
+hold profiles. Uptimes need such a key, or a flag in the version: a mark that nothing can accept would block a healthy exporter's bills for ever.
+
+**Cost.** An exporter whose elements 23/24 rightly differ, as after an encapsulation, needs `--field ignore=23`. Only templates with both elements pay one more pass over their rows.
+
+**Tests.** faults/review/test_review_bills.py: `test_reply_bytes_in_element_23_…` and `test_long_declared_timeout_…`.
