@@ -144,3 +144,84 @@ def test_late_files_lift_all_marks(cluster: Cluster, gap_count: int) -> None:
     send_files(cluster, [index for index in indexes if index not in missing_indexes])
     send_files(cluster, missing_indexes)
     assert_exact_and_complete(cluster, INTERVAL_BYTES)
+
+
+def withdraw_hour(cluster: Cluster) -> None:
+    time_range = ["--from", START, "--to", START + HOUR]
+    cluster.run_command("records", "withdraw", "--tap", "a", *time_range, "--reason", "test", "--confirm")
+
+
+@pytest.mark.parametrize("missing_index", [0, MISSING_INDEX, 12], ids=["first", "middle", "last"])
+@pytest.mark.parametrize("is_declared", [False, True], ids=["undeclared", "declared"])
+def test_omitted_file_lifts_its_mark_when_it_is_resent(cluster: Cluster, is_declared: bool, missing_index: int) -> None:
+    start_cluster(cluster, is_declared)
+    send_files(cluster, ALL_INDEXES)
+    withdraw_hour(cluster)
+    send_files(cluster, [index for index in ALL_INDEXES if index != missing_index])
+    assert_measured_intervals_exact(cluster, INTERVAL_BYTES)
+    send_files(cluster, [missing_index])
+    assert_exact_and_complete(cluster, INTERVAL_BYTES)
+
+
+def send_router_files(cluster: Cluster, router: int, indexes: Iterable[int]) -> None:
+    names = []
+    for index in indexes:
+        ends = range(START + index * INTERVAL + 5, START + (index + 1) * INTERVAL, 10)
+        columns = {"ip4_router": f"192.0.2.{router}"}
+        rows = [build_nfdump_row(end - 1, end, 1000, build_key(router * DAY + end % DAY), **columns) for end in ends]
+        names.append(cluster.write_file(f"router{router}-{index + 100}.json", encode_nfdump(rows)))
+    cluster.run_tap("--time-zone", "UTC", *names)
+
+
+@pytest.mark.parametrize("last_index", [11, 14], ids=["last-hour", "later-files"])
+def test_router_that_is_not_resent_is_marked(cluster: Cluster, last_index: int) -> None:
+    start_cluster(cluster)
+    for router in (1, 2):
+        send_router_files(cluster, router, range(-4, last_index + 1))
+    withdraw_hour(cluster)
+    send_router_files(cluster, 1, range(12))
+    assert_measured_intervals_exact(cluster, 60_000)
+    assert cluster.is_complete(start=START - 4 * INTERVAL, end=START)
+    send_router_files(cluster, 2, range(12))
+    assert_exact_and_complete(cluster, 60_000)
+
+
+def test_withdrawn_router_of_other_link_is_not_missing(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    for router in (1, 2):
+        send_router_files(cluster, router, range(12))
+    withdraw_hour(cluster)
+    send_router_files(cluster, 1, range(12))
+    assert_exact_and_complete(cluster, 30_000)
+
+
+def test_idle_file_of_next_day_does_not_replace_missing_one(cluster: Cluster) -> None:
+    start_cluster(cluster)
+    send_files(cluster, OTHER_INDEXES)
+    indexes = [index + DAY // INTERVAL for index in ALL_INDEXES]
+    names = [write_file(cluster, index, is_idle=index == indexes[MISSING_INDEX]) for index in indexes]
+    cluster.run_tap("--time-zone", "UTC", *names)
+    assert_measured_intervals_exact(cluster, INTERVAL_BYTES)
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["in-order", "late"])
+def test_idle_files_of_two_days_leave_no_mark(cluster: Cluster, is_late: bool) -> None:
+    start_cluster(cluster)
+    for first_index in (-DAY // INTERVAL, 0):
+        offsets = [*OTHER_INDEXES, MISSING_INDEX] if is_late else ALL_INDEXES
+        names = [write_file(cluster, first_index + offset, is_idle=offset == MISSING_INDEX) for offset in offsets]
+        cluster.run_tap("--time-zone", "UTC", *names)
+    send_files(cluster, [MISSING_INDEX - 1])
+    cluster.publish_hours()
+    assert cluster.is_complete(start=START - DAY, end=START - DAY + HOUR)
+    assert cluster.is_complete(start=START, end=START + HOUR)
+
+
+def test_other_input_lifts_only_its_own_end_of_gap(cluster: Cluster) -> None:
+    """CSV replaces the second of three missing files."""
+    start_cluster(cluster)
+    send_files(cluster, [index for index in ALL_INDEXES if index not in (5, 6, 7)])
+    ends = range(START + 6 * INTERVAL, START + 7 * INTERVAL)
+    records = [build_record(end - 60, RECORD_BYTES, build_key(end % DAY), duration=60) for end in ends]
+    cluster.send_file("other.csv", encode_csv(records))
+    assert_measured_intervals_exact(cluster, INTERVAL_BYTES)

@@ -120,7 +120,7 @@ With `--stdin`, the first row waits up to 10 s for the profiles, and those of th
 
 Names are consecutive if a counter, a time of day or a timestamp in them advances by 1, or by the least step of at least three
 files. Separators, UTC offsets, month ends and daylight saving time skip nothing. After a declaration, the link's next file
-decides the marks of the last 2,048 files again.
+decides the marks of the last 2,048 files again. [Missing files of nfdump](missing-row-files.md#which-time-an-input-explains) says which time each input explains.
 
 | input | reading |
 |---|---|

@@ -155,6 +155,10 @@ impl SeriesSteps {
 
 /// Returns whether `number` lies between `previous` and `next` under a reading.
 pub(super) fn is_between(previous: u64, number: u64, next: u64) -> bool {
+    // The steps of timestamps wrap at a day, which only a clock that steps back needs.
+    if previous < next && parse_compact_time_ms(previous).is_some() && number < previous {
+        return false;
+    }
     (measure_steps(previous, number)
         .into_iter()
         .zip(measure_steps(previous, next)))

@@ -27,6 +27,14 @@ impl MarkSet {
         self.first_interval = self.first_interval.max(remove_old_ranges(&mut intervals));
         self.intervals = intervals;
     }
+
+    /// Like `replace_intervals`, for a set that no position holds. It makes no mark final, and returns the changes.
+    pub fn replace_all_intervals(&mut self, intervals: SequenceSet) -> Vec<DatedQuality> {
+        let mut changes = Vec::new();
+        append_changes(&self.intervals, &intervals, &mut changes);
+        self.intervals = intervals;
+        changes
+    }
 }
 
 /// Like `append_mark_changes`, for the numbers of intervals.

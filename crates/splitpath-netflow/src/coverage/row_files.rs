@@ -1,69 +1,19 @@
 //! Marks the time of a file that is missing from a series of another collector's files.
 //!
-//! Rows have no sequence numbers. If the rotation period is declared, each period needs a file. Otherwise a silence between
-//! the rows of two files is a gap, unless the numbers in their names are consecutive.
+//! Any input explains only its own time, and only until it is withdrawn.
 
-use super::file_numbers::{FileNumber, SeriesSteps, is_between};
-use super::mark_set::{MarkSet, remove_old_ranges};
+use super::file_numbers::FileNumber;
+use super::file_rows::{FileRows, RowTimes};
+use super::mark_set::MarkSet;
+use super::row_gaps::{FileGap, GapFinder, RowFile};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, INTERVAL_MS, format_time};
+use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_record::{AlarmKind, DatedQuality, LinkExporters, SequenceSet};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::IpAddr;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-/// A week of 5-minute files of one exporter. The marks of older files are final.
+/// A week of 5-minute files of one exporter. The marks of older files are final. It also bounds the ranges of each set.
 const MAX_ENTRY_COUNT: usize = 2048;
-/// An idle timeout, by which a row can end before those of an earlier file. Files that are further apart can reuse a name.
-const MAX_IDLE_TIMEOUT_MS: u64 = HOUR_MS / 2;
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct RowTimes {
-    first_start_ms: u64,
-    first_end_ms: u64,
-    last_end_ms: u64,
-    /// When the collector received the first and the last row, which decides their file. 0 if that is unknown.
-    #[serde(with = "splitpath_record::since_v5")]
-    received_ms: [u64; 2],
-}
-
-/// The rows of one exporter in one file.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct RowFile {
-    name: Option<FileNumber>,
-    exporter: Option<IpAddr>,
-    /// `None` for a file without any record.
-    times: Option<RowTimes>,
-    /// The further numbers of its name.
-    #[serde(with = "splitpath_record::since_v5")]
-    other_numbers: Vec<FileNumber>,
-}
-
-impl RowFile {
-    fn iter_numbers(&self) -> impl Iterator<Item = &FileNumber> {
-        self.name.iter().chain(&self.other_numbers)
-    }
-
-    fn find_number(&self, series_id: u64) -> Option<u64> {
-        self.iter_numbers()
-            .find(|name| name.series_id == series_id)
-            .map(|name| name.number)
-    }
-}
-
-impl RowTimes {
-    /// Returns the times at which the file was open for its first and its last row.
-    fn get_received_ms(&self) -> [u64; 2] {
-        self.received_ms
-            .map(|time_ms| if time_ms > 0 { time_ms } else { self.last_end_ms })
-    }
-}
-
-/// The files of one exporter that have a number of one series.
-struct Series {
-    files: Vec<(u64, RowTimes)>,
-    steps: SeriesSteps,
-}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RowFiles {
@@ -71,7 +21,7 @@ pub struct RowFiles {
     files: VecDeque<RowFile>,
     /// The times of files without rows, which can replace a missing one.
     replaced_ms: SequenceSet,
-    /// Covers the files that were sent before this list began, or were dropped from it.
+    /// The times of the files that were sent before this list began, or were dropped from it.
     unlisted_ms: SequenceSet,
     /// Their marks return only with a file next to their gap.
     withdrawn_intervals: SequenceSet,
@@ -80,125 +30,201 @@ pub struct RowFiles {
     pub(crate) has_continued_rows: bool,
 }
 
-/// The times of one file's rows, by exporter.
-#[derive(Clone, Default)]
-pub struct FileRows(BTreeMap<Option<IpAddr>, RowTimes>);
-
-impl FileRows {
-    pub(crate) fn add_row(&mut self, exporter: Option<IpAddr>, start_ms: u64, end_ms: u64, received_ms: Option<u64>) {
-        let times = self.0.entry(exporter).or_insert(RowTimes {
-            first_start_ms: start_ms,
-            first_end_ms: end_ms,
-            last_end_ms: end_ms,
-            received_ms: [0; 2],
-        });
-        if let Some(received_ms) = received_ms {
-            let [first_ms, last_ms] = times.received_ms;
-            let first_ms = if first_ms > 0 {
-                first_ms.min(received_ms)
-            } else {
-                received_ms
-            };
-            times.received_ms = [first_ms, last_ms.max(received_ms)];
-        }
-        times.first_start_ms = times.first_start_ms.min(start_ms);
-        times.first_end_ms = times.first_end_ms.min(end_ms);
-        times.last_end_ms = times.last_end_ms.max(end_ms);
-    }
-}
-
-/// Returns whether a file fits between `previous` and `next`. Adjacent ones overlap by the exporter's idle timeout.
-fn has_silence(previous: RowTimes, next: RowTimes) -> bool {
-    let span_ms = [previous, next].map(|times| times.last_end_ms - times.first_end_ms);
-    previous.last_end_ms + 1 + span_ms[0].min(span_ms[1]) / 2 < next.first_end_ms
+/// What else is known about the link of a file.
+pub struct LinkHistory<'a> {
+    /// The times in which live input counts.
+    pub live_ms: SequenceSet,
+    /// The times of all withdrawals that were not cancelled.
+    pub withdrawn_ms: SequenceSet,
+    pub exporters: &'a LinkExporters,
 }
 
 fn to_intervals(time_ms: &Range<u64>) -> Range<u64> {
     time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS)
 }
 
+fn collect_intervals<'a>(files: impl IntoIterator<Item = &'a RowFile>) -> SequenceSet {
+    let times_ms = files.into_iter().map(RowFile::get_record_ms);
+    (times_ms.filter(|time_ms| !time_ms.is_empty()))
+        .map(|time_ms| to_intervals(&time_ms))
+        .collect()
+}
+
 impl RowFiles {
     /// Adds the file `name`, whose records on the link are in `record_ms`. Returns the new marks and retractions.
-    /// `live_ms` has the times of the link's live input.
     pub fn add_file(
         &mut self,
         name: &[u8],
-        rows: FileRows,
+        rows: &FileRows,
         record_ms: &SequenceSet,
-        live_ms: &SequenceSet,
-        exporters: &LinkExporters,
+        history: &LinkHistory,
     ) -> Vec<DatedQuality> {
-        let numbers = FileNumber::list_numbers(name);
-        let create_file = |exporter, times| RowFile {
-            name: Some(numbers[0]),
-            exporter,
-            times,
-            other_numbers: numbers[1..].to_vec(),
-        };
-        let mut added = Vec::from_iter(
-            rows.0
-                .into_iter()
-                .map(|(exporter, times)| create_file(exporter, Some(times))),
-        );
-        if added.is_empty() && record_ms.is_empty() {
-            added.push(create_file(None, None));
-        } else if added.is_empty() {
-            self.replaced_ms = self.replaced_ms.union(record_ms);
-            let dropped_ms = (0..remove_old_ranges(&mut self.replaced_ms)).into();
-            self.unlisted_ms = self.unlisted_ms.union(&dropped_ms);
-        }
-        self.files.retain(|file| !added.contains(file));
-        self.files.extend(added.iter().cloned());
+        let added_times = self.insert_entries(name, rows, record_ms);
+        let other_ms = self.replaced_ms.union(&history.live_ms);
+        let gaps = GapFinder::new(&self.files).find_gaps(history.exporters);
         let mut intervals = SequenceSet::default();
-        for bounds @ [previous, next] in self.find_gaps(exporters) {
-            let lead_ms = next.first_end_ms - next.first_start_ms;
-            // The middle of a long gap is unmeasured, or marked as the silence of one exporter.
-            let (start_ms, end_ms) = (previous.last_end_ms, next.first_end_ms.max(previous.last_end_ms + 1));
-            let margin_ms = (lead_ms + 2 * INTERVAL_MS).min(end_ms - start_ms);
-            let ends_ms = [
-                start_ms.saturating_sub(lead_ms)..start_ms + margin_ms,
-                end_ms - margin_ms..end_ms + lead_ms * u64::from(self.has_continued_rows),
-            ];
-            let mut gap = SequenceSet::from_iter(ends_ms.iter().map(to_intervals));
-            if !self.unlisted_ms.is_disjoint(&(start_ms + 1..end_ms).into()) {
-                gap = gap.intersection(&self.marks.intervals);
+        for gap in &gaps {
+            if added_times.iter().any(|times| gap.bounds.contains(times)) {
+                let edges = self.list_edge_intervals(gap, &SequenceSet::default());
+                self.withdrawn_intervals = self.withdrawn_intervals.difference(&edges);
             }
-            if added
-                .iter()
-                .flat_map(|file| &file.times)
-                .any(|times| bounds.contains(times))
-            {
-                self.withdrawn_intervals = self.withdrawn_intervals.difference(&gap);
-            }
-            let middle_ms = previous.last_end_ms.midpoint(next.first_end_ms);
-            if !self.replaced_ms.contains(middle_ms) && !live_ms.contains(middle_ms) {
-                intervals = intervals.union(&gap);
-            }
+            intervals = intervals.union(&self.list_edge_intervals(gap, &other_ms));
         }
-        let mut changes = Vec::new();
-        self.marks
-            .replace_intervals(intervals.difference(&self.withdrawn_intervals), &mut changes);
-        let dropped = self.files.drain(..self.files.len().saturating_sub(MAX_ENTRY_COUNT));
-        for times in dropped.filter_map(|file| file.times) {
-            self.unlisted_ms.insert_range(times.first_end_ms..times.last_end_ms + 1);
-            let near = to_intervals(&(times.first_start_ms.saturating_sub(1)..times.last_end_ms + 1));
-            let kept = self
-                .marks
-                .intervals
-                .ranges()
-                .iter()
-                .filter(|marked| marked.end <= near.start || near.end <= marked.start);
-            self.marks.intervals = kept.cloned().collect();
-        }
-        self.unlisted_ms = self.unlisted_ms.limit_range_count(1);
+        let unsent_intervals = self.list_unsent_intervals(&other_ms, history);
+        let intervals = intervals.difference(&self.withdrawn_intervals).union(&unsent_intervals);
+        let changes = self.marks.replace_all_intervals(intervals);
+        self.drop_old_entries(&gaps, &history.withdrawn_ms);
         changes
     }
 
-    /// Takes the times of the link's earlier files, unless the list has begun.
-    pub fn set_earlier_times(&mut self, time_ms: SequenceSet) {
-        if self.files.is_empty() {
-            self.unlisted_ms = time_ms;
+    /// Appends the entries of a file in place of those of its earlier delivery, and returns their times.
+    fn insert_entries(&mut self, name: &[u8], rows: &FileRows, record_ms: &SequenceSet) -> Vec<RowTimes> {
+        let numbers = FileNumber::list_numbers(name);
+        let idle_file = RowFile {
+            name: Some(numbers[0]),
+            exporter: None,
+            times: None,
+            other_numbers: numbers[1..].to_vec(),
+            record_ms: None,
+            is_withdrawn: false,
+        };
+        let mut added = Vec::from_iter(rows.iter_times().map(|(exporter, times)| {
+            let row_ms = (times.first_start_ms..times.last_end_ms + 1).into();
+            RowFile {
+                exporter,
+                times: Some(times),
+                record_ms: Some(record_ms.intersection(&row_ms).get_bounds()),
+                ..idle_file.clone()
+            }
+        }));
+        let added_times = Vec::from_iter(added.iter().flat_map(|file| file.times));
+        if added.is_empty() && record_ms.is_empty() {
+            // An idle file of the same name that precedes a file with rows can be that of another day.
+            let idle_files = self.files.iter().rev().take_while(|file| file.times.is_none());
+            if let Some(distance) = idle_files.into_iter().position(|file| file.name == idle_file.name) {
+                self.files.remove(self.files.len() - 1 - distance);
+            }
+            added.push(idle_file);
+        } else if added.is_empty() {
+            self.replaced_ms = self.replaced_ms.union(record_ms).limit_range_count(MAX_ENTRY_COUNT);
+        } else {
+            let get_key = |file: &RowFile| (file.name, file.exporter, file.times);
+            // An entry stays before the idle files that it dates.
+            for index in 1..self.files.len() {
+                let is_copy = |file: &RowFile| get_key(file) == get_key(&self.files[index - 1]);
+                if self.files[index].times.is_none()
+                    && let Some(added_index) = added.iter().position(is_copy)
+                {
+                    self.files[index - 1] = added.remove(added_index);
+                }
+            }
+            (self.files).retain(|file| added.iter().all(|other| get_key(other) != get_key(file)));
         }
+        self.files.extend(added);
+        added_times
+    }
+
+    /// Returns the intervals at those ends of `gap` that neither `other_ms` nor unlisted files continue.
+    /// The middle of a long gap is unmeasured, or marked as the silence of one exporter.
+    fn list_edge_intervals(&self, gap: &FileGap, other_ms: &SequenceSet) -> SequenceSet {
+        let (Range { start, end }, lead_ms) = (gap.time_ms.clone(), gap.lead_ms);
+        let silence_start_ms = gap.bounds[0].last_end_ms;
+        let margin_ms = (lead_ms + 2 * INTERVAL_MS).min(end - silence_start_ms);
+        let depth_ms = (end - silence_start_ms).min(INTERVAL_MS) / 2;
+        let lag_ms = lead_ms * u64::from(self.has_continued_rows);
+        let edges = [
+            (
+                start.saturating_sub(lead_ms)..silence_start_ms + margin_ms,
+                silence_start_ms + depth_ms,
+            ),
+            (end - margin_ms..end + lag_ms, end - depth_ms),
+        ];
+        let unlisted_ms = (self.unlisted_ms).intersection(&(silence_start_ms + 1..gap.bounds[1].first_end_ms).into());
+        let mut intervals = SequenceSet::default();
+        for (edge_ms, _) in edges.into_iter().filter(|(_, inner_ms)| !other_ms.contains(*inner_ms)) {
+            let edge = SequenceSet::from(to_intervals(&edge_ms));
+            intervals = intervals.union(&match unlisted_ms.is_disjoint(&edge_ms.into()) {
+                true => edge,
+                false => edge.intersection(&self.marks.intervals),
+            });
+        }
+        intervals
+    }
+
+    /// Returns the withdrawn intervals for which some files were sent again, and which lack others.
+    fn list_unsent_intervals(&self, other_ms: &SequenceSet, history: &LinkHistory) -> SequenceSet {
+        let (withdrawn, counted): (Vec<_>, Vec<_>) = self.files.iter().partition(|file| file.is_withdrawn);
+        let candidates = SequenceSet::from_iter(history.withdrawn_ms.ranges().iter().map(to_intervals))
+            .intersection(&collect_intervals(withdrawn.iter().copied()))
+            .intersection(&collect_intervals(counted.iter().copied()));
+        if candidates.is_empty() {
+            return candidates;
+        }
+        let gaps = GapFinder::new(counted.iter().copied()).find_gaps(history.exporters);
+        let explained_ms = other_ms.union(&self.unlisted_ms);
+        let explained = SequenceSet::from_iter(explained_ms.ranges().iter().map(to_intervals));
+        let mut intervals = SequenceSet::default();
+        for exporter in BTreeSet::from_iter(withdrawn.iter().map(|file| file.exporter)) {
+            let [withdrawn, counted] = [&withdrawn, &counted]
+                .map(|files| Vec::from_iter(files.iter().copied().filter(|file| file.exporter == exporter)));
+            let mut missing = SequenceSet::default();
+            for gap in gaps.iter().filter(|gap| gap.exporter == exporter) {
+                let inner = gap.time_ms.start.div_ceil(INTERVAL_MS)..gap.time_ms.end / INTERVAL_MS;
+                missing = (missing.union(&SequenceSet::from(inner).difference(&explained)))
+                    .union(&self.list_edge_intervals(gap, other_ms));
+            }
+            // No gap shows the first and the last files of a series. An exporter without any other file may not belong
+            // to the link, and a file with the same name may have corrected times.
+            let counted_times = counted.iter().flat_map(|file| file.times);
+            let counted_ms =
+                SequenceSet::from_iter(counted_times.map(|times| times.first_end_ms..times.last_end_ms + 1));
+            let is_outside = |file: &&RowFile| {
+                let middle_ms = file
+                    .times
+                    .map_or(0, |times| times.first_end_ms.midpoint(times.last_end_ms));
+                !(counted_ms.is_empty()
+                    || counted_ms.get_bounds().contains(&middle_ms)
+                    || explained_ms.contains(middle_ms))
+                    && counted.iter().all(|other| other.name != file.name)
+            };
+            intervals = (intervals.union(&collect_intervals(withdrawn.iter().copied().filter(is_outside))))
+                .union(&missing.intersection(&collect_intervals(withdrawn)));
+        }
+        intervals.intersection(&candidates)
+    }
+
+    /// Moves the entries beyond `MAX_ENTRY_COUNT` to `unlisted_ms`, which makes the marks beside them final.
+    fn drop_old_entries(&mut self, gaps: &[FileGap], withdrawn_ms: &SequenceSet) {
+        while self.files.len() > MAX_ENTRY_COUNT
+            && let Some(file) = self.files.pop_front()
+        {
+            let Some(times) = file.times else { continue };
+            // Without a gap, the series is complete up to the exporter's next file.
+            let others = (self.files.iter()).filter(|other| other.exporter == file.exporter);
+            let next_ms = (others.flat_map(|other| other.times))
+                .filter(|other| other.last_end_ms > times.last_end_ms && gaps.iter().all(|gap| gap.bounds[0] != times))
+                .map(|other| other.first_end_ms)
+                .min();
+            let mut time_ms = SequenceSet::from(times.first_end_ms..next_ms.unwrap_or(0).max(times.last_end_ms + 1));
+            if file.is_withdrawn {
+                time_ms = time_ms.difference(withdrawn_ms);
+            } else {
+                let near = to_intervals(&(times.first_start_ms.saturating_sub(1)..times.last_end_ms + 1));
+                let marked = self.marks.intervals.ranges().iter().cloned();
+                self.marks.intervals =
+                    (marked.filter(|marked| marked.end <= near.start || near.end <= marked.start)).collect();
+            }
+            self.unlisted_ms = self.unlisted_ms.union(&time_ms).limit_range_count(MAX_ENTRY_COUNT);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    /// Takes the times of the link's input before the list begins.
+    pub fn set_earlier_times(&mut self, time_ms: &SequenceSet) {
+        self.unlisted_ms = time_ms.limit_range_count(MAX_ENTRY_COUNT);
     }
 
     pub(crate) fn remove_withdrawn_times(&mut self, withdrawn_ms: &SequenceSet) {
@@ -208,7 +234,14 @@ impl RowFiles {
             .intersection(&withdrawn_ms.ranges().iter().map(to_intervals).collect());
         self.marks.intervals = self.marks.intervals.difference(&withdrawn);
         self.withdrawn_intervals = self.withdrawn_intervals.union(&withdrawn);
-        remove_old_ranges(&mut self.withdrawn_intervals);
+        if let Some(dropped) = self.withdrawn_intervals.ranges().iter().nth_back(MAX_ENTRY_COUNT) {
+            self.withdrawn_intervals.take_before(dropped.end);
+        }
+        self.replaced_ms = self.replaced_ms.difference(withdrawn_ms);
+        self.unlisted_ms = self.unlisted_ms.difference(withdrawn_ms);
+        for file in &mut self.files {
+            file.is_withdrawn |= !withdrawn_ms.is_disjoint(&file.get_record_ms().into());
+        }
     }
 
     /// Returns the alarm that lasts while a listed gap is marked.
@@ -220,147 +253,5 @@ impl RowFiles {
             format_time(first_ms)
         );
         Some((AlarmKind::LostInput, text))
-    }
-
-    /// Returns the rows on both sides of each missing file.
-    fn find_gaps(&self, exporters: &LinkExporters) -> Vec<[RowTimes; 2]> {
-        let mut files_by_exporter = BTreeMap::<_, Vec<_>>::new();
-        for (index, file) in self.files.iter().enumerate() {
-            let files = files_by_exporter.entry(file.exporter).or_default();
-            files.extend(file.times.map(|times| (index, times)));
-        }
-        let mut gaps = Vec::new();
-        for (exporter, mut files) in files_by_exporter {
-            files.sort_by_key(|&(index, times)| (times.last_end_ms, self.files[index].name.map(|name| name.number)));
-            let all_series = self.collect_series(&files);
-            let find_period_ms = |time_ms| exporters.find_profile(exporter, None, time_ms)?.file_period_ms;
-            for (pair_index, &[(previous_index, previous), (next_index, next)]) in files.array_windows().enumerate() {
-                let indexes = [previous_index, next_index];
-                if has_silence(previous, next)
-                    && find_period_ms(previous.get_received_ms()[1]).is_none()
-                    && !self.are_numbered_consecutively(indexes, [previous, next], &all_series)
-                    && files[pair_index + 1..]
-                        .iter()
-                        .all(|(_, times)| times.first_end_ms >= next.first_end_ms)
-                {
-                    gaps.push([previous, next]);
-                }
-            }
-            files.sort_by_key(|(_, times)| times.get_received_ms());
-            let mut received_until_ms = 0;
-            for &[(previous_index, previous), (next_index, next)] in files.array_windows() {
-                received_until_ms = received_until_ms.max(previous.get_received_ms()[1]);
-                let missing_count = find_period_ms(received_until_ms).map_or(0, |period_ms| {
-                    (next.get_received_ms()[0] / period_ms).saturating_sub(received_until_ms / period_ms + 1)
-                });
-                if missing_count > 0 && self.count_idle_files([previous_index, next_index]) < missing_count {
-                    gaps.push([previous, next]);
-                }
-            }
-        }
-        gaps
-    }
-
-    /// `files` has the index and the times of each file of one exporter, in the order of those times.
-    fn collect_series(&self, files: &[(usize, RowTimes)]) -> BTreeMap<u64, Series> {
-        let mut files_by_series = BTreeMap::<_, Vec<_>>::new();
-        for &(index, times) in files {
-            for name in self.files[index].iter_numbers() {
-                files_by_series
-                    .entry(name.series_id)
-                    .or_default()
-                    .push((name.number, times));
-            }
-        }
-        let create_series = |(series_id, files): (_, Vec<(u64, _)>)| {
-            let steps = SeriesSteps::new(&Vec::from_iter(files.iter().map(|&(number, _)| number)));
-            (series_id, Series { files, steps })
-        };
-        files_by_series.into_iter().map(create_series).collect()
-    }
-
-    /// Returns the id and both numbers of each series that has the files at `indexes`.
-    fn iter_shared_series(&self, [previous, next]: [usize; 2]) -> impl Iterator<Item = (u64, [u64; 2])> {
-        self.files[previous].iter_numbers().filter_map(move |name| {
-            Some((
-                name.series_id,
-                [name.number, self.files[next].find_number(name.series_id)?],
-            ))
-        })
-    }
-
-    /// Returns the files that lack the exporter of the files at `indexes`, and have no rows outside the time of those.
-    fn iter_idle_files(&self, indexes: [usize; 2]) -> impl Iterator<Item = (usize, &RowFile)> {
-        let [previous, next] = indexes.map(|index| &self.files[index]);
-        self.files
-            .iter()
-            .enumerate()
-            .filter(move |(_, file)| match (file.times, previous.times.zip(next.times)) {
-                (Some(times), Some((previous_times, next_times))) => {
-                    file.exporter != previous.exporter
-                        && previous_times.last_end_ms < times.last_end_ms
-                        && times.first_end_ms < next_times.first_end_ms
-                }
-                _ => true,
-            })
-    }
-
-    /// Returns the number of such files between those at `indexes`: by their numbers, or else in the order of their delivery.
-    fn count_idle_files(&self, indexes: [usize; 2]) -> u64 {
-        let shared_series = Vec::from_iter(self.iter_shared_series(indexes));
-        let is_inside = |(index, file): &(usize, &RowFile)| match &shared_series[..] {
-            [] => {
-                (indexes[0] + 1..indexes[1]).contains(index)
-                    && indexes.iter().all(|&other| self.files[other].name != file.name)
-            }
-            _ => shared_series.iter().any(|&(series_id, [previous, next])| {
-                file.find_number(series_id)
-                    .is_some_and(|number| is_between(previous, number, next))
-            }),
-        };
-        let names = self
-            .iter_idle_files(indexes)
-            .filter(is_inside)
-            .flat_map(|(_, file)| file.name);
-        BTreeSet::from_iter(names.map(|name| (name.series_id, name.number))).len() as u64
-    }
-
-    /// Returns whether a series has a file for each step between the files at `indexes`, whose times are `previous` and `next`.
-    fn are_numbered_consecutively(
-        &self,
-        indexes: [usize; 2],
-        [previous, next]: [RowTimes; 2],
-        all_series: &BTreeMap<u64, Series>,
-    ) -> bool {
-        let may_change_clock = next.first_end_ms <= previous.last_end_ms + HOUR_MS / 2;
-        self.iter_shared_series(indexes)
-            .any(|(series_id, [first_number, last_number])| {
-                let Series { files, steps } = &all_series[&series_id];
-                // If an exporter has few rows, the order of their ends can differ from that of the files.
-                let is_reordered_neighbour = |&(number, times): &(u64, RowTimes)| {
-                    previous.last_end_ms < times.last_end_ms + MAX_IDLE_TIMEOUT_MS
-                        && times.first_end_ms < next.first_end_ms + MAX_IDLE_TIMEOUT_MS
-                        && (steps.is_successor(first_number, number)
-                            || steps.is_successor(number, first_number) && times.last_end_ms > previous.last_end_ms)
-                };
-                if steps.may_be_consecutive(first_number, last_number, may_change_clock)
-                    || files.iter().any(is_reordered_neighbour)
-                {
-                    return true;
-                }
-                let mut numbers = Vec::from_iter(
-                    self.iter_idle_files(indexes)
-                        .filter_map(|(_, file)| file.find_number(series_id)),
-                );
-                numbers.retain(|&number| is_between(first_number, number, last_number));
-                numbers.sort_by_key(|&number| (number < first_number, number));
-                numbers.dedup();
-                let chain = [&[first_number], &numbers[..], &[last_number]].concat();
-                // The steps of a series with two files are those of its chain.
-                let chain_steps = SeriesSteps::new(&chain);
-                let steps = if files.len() == 2 { &chain_steps } else { steps };
-                (chain.array_windows())
-                    .all(|&[previous, next]| steps.may_be_consecutive(previous, next, may_change_clock))
-            })
     }
 }

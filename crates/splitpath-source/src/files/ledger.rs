@@ -14,7 +14,7 @@ use crate::tally::get_digest_limit;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{Collector, CountedPoints, DomainTemplates, FileRows};
+use splitpath_netflow::{Collector, CountedPoints, DomainTemplates, FileRows, LinkHistory};
 use splitpath_record::time::format_time;
 use splitpath_record::{
     DatedQuality, Ledger, LedgerContent, LedgerStatus, LedgerStore, LinkExporters, Record, RunStart, SequenceSet,
@@ -298,9 +298,26 @@ impl LedgerRound {
     /// Returns the part of `time_ms` in which an entry may still have records.
     pub async fn find_counted_times(&mut self, time_ms: &SequenceSet) -> Result<SequenceSet> {
         let entries = self.find_entries(time_ms).await?;
-        let counted_ms =
-            (entries.iter()).flat_map(|entry| entry.summary.get_counted_ms(&self.ledger).ranges().to_vec());
-        Ok(time_ms.intersection(&counted_ms.collect()))
+        Ok(time_ms.intersection(&self.collect_counted_times(entries.iter().map(Arc::as_ref))))
+    }
+
+    fn collect_counted_times<'a>(&self, entries: impl IntoIterator<Item = &'a FileEntry>) -> SequenceSet {
+        (entries.into_iter())
+            .flat_map(|entry| entry.summary.get_counted_ms(&self.ledger).ranges().to_vec())
+            .collect()
+    }
+
+    /// Like `get_entry_times_ms`, but with the counted times of the entries in the pages that this round has read.
+    fn estimate_counted_times(&self) -> SequenceSet {
+        let moves = Vec::from_iter(FileEntry::list_incoming_moves(&self.ledger));
+        let entries = self.new_entries.iter().map(Arc::as_ref);
+        let time_ms = self.collect_counted_times(entries.chain(&self.live_history.entries).chain(&moves));
+        self.ledger.content.pages.iter().fold(time_ms, |time_ms, page| {
+            time_ms.union(&match self.pages.get_cached_page(page) {
+                Some(entries) => self.collect_counted_times(entries.iter().map(Arc::as_ref)),
+                None => page.time_ms.clone(),
+            })
+        })
     }
 
     /// Adds the file at `path`, whose records are in `record_ms`, to the series of nfdump's files. Returns the new marks and
@@ -313,12 +330,16 @@ impl LedgerRound {
         exporters: &LinkExporters,
     ) -> Vec<DatedQuality> {
         let name = path.file_name().unwrap_or_default().as_encoded_bytes();
-        let live_ranges_ms = (self.live_history.entries.iter()).flat_map(|entry| entry.summary.time_ms.ranges());
-        let live_ms = live_ranges_ms.cloned().collect();
-        let earlier_ms = self.get_entry_times_ms();
-        let row_files = &mut self.exporter_states.current.row_files;
-        row_files.set_earlier_times(earlier_ms);
-        let changes = row_files.add_file(name, rows, record_ms, &live_ms, exporters);
+        let history = LinkHistory {
+            live_ms: self.collect_counted_times(&self.live_history.entries),
+            withdrawn_ms: self.ledger.get_all_withdrawn_ms(),
+            exporters,
+        };
+        if self.exporter_states.current.row_files.is_empty() {
+            let earlier_ms = self.estimate_counted_times();
+            self.exporter_states.current.row_files.set_earlier_times(&earlier_ms);
+        }
+        let changes = (self.exporter_states.current.row_files).add_file(name, &rows, record_ms, &history);
         for dated in changes.iter().filter(|dated| !dated.quality.is_retraction()) {
             let [from, to] = [dated.time_ms.start, dated.time_ms.end].map(format_time);
             tracing::warn!(

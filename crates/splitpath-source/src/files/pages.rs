@@ -69,6 +69,11 @@ impl PageStore {
         }
     }
 
+    pub fn get_cached_page(&self, page: &LedgerPage) -> Option<&Entries> {
+        let (_, entries) = (self.cache.iter()).find(|(cached, _)| Some(cached) == page.entries.as_ref())?;
+        Some(entries)
+    }
+
     /// Repeated calls return the same allocations.
     pub async fn read_page(&mut self, page: &LedgerPage, ledger: &Ledger) -> Result<&Entries> {
         let blobs = page.entries.clone().unwrap_or_default();

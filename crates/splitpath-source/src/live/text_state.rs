@@ -138,8 +138,7 @@ impl<'a> TextState<'a> {
         stored.runs.drain(..stored.runs.len().saturating_sub(MAX_RUN_COUNT));
         let mut collector = Collector::decode(&stored.previous_state).unwrap_or_default();
         stored.runs.push((digest, collector.is_empty()));
-        let latest_ms = collector.get_latest_row_ms();
-        let is_old = end_ms + MAX_ROW_OVERLAP_MS < latest_ms;
+        let is_old = end_ms + MAX_ROW_OVERLAP_MS < collector.get_row_clock_ms();
         if run_index.is_none() && is_old && !self.continues_rows(input, collector.clone()) {
             // The stored totals would hide those of older rows, such as withdrawn ones.
             self.known_until_ms = Some(0);
@@ -162,7 +161,7 @@ impl<'a> TextState<'a> {
     /// Returns whether the old rows of `input` are those of idle flows, which `collector` has not had yet.
     fn continues_rows(&self, mut input: &[u8], mut collector: Collector) -> bool {
         let options = &self.intake.options.decode;
-        let latest_ms = collector.get_latest_row_ms();
+        let latest_ms = collector.get_row_clock_ms();
         let mut decoder = create_format_decoder(input, options);
         decoder.swap_collector(&mut collector);
         let mut ends_ms = Vec::new();
