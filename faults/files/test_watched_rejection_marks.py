@@ -1,5 +1,6 @@
 """The marks of a watched directory cover the times of the input that it has rejected, and no other months."""
 
+import gzip
 import subprocess
 from collections.abc import Mapping
 
@@ -70,3 +71,65 @@ def test_compressed_refused_file_keeps_its_marks(cluster: Cluster, options: list
     cluster.wait_until_saved(tap)
     tap.stop_process()
     assert_measured_intervals_exact(cluster, INTERVAL_BYTES)
+
+
+def pipe_records(cluster: Cluster, records: list[Record]) -> None:
+    cluster.run_tap("--stdin", "--max-delay", "1d", stdin=encode_csv(records).decode())
+
+
+def test_piped_row_with_surplus_field_marks_its_own_intervals(cluster: Cluster) -> None:
+    cluster.start_nodes()
+    cluster.send_file("first.csv", encode_csv(RECORDS[:100]))
+    invalid = build_record(START + 25 * 60, 9_000_000, duration=30 * 60, content_type="text/html, text/html")
+    pipe_records(cluster, [*RECORDS[100:110], invalid, *RECORDS[110:]])
+    cluster.publish_hours()
+    partial_minutes = {minute for minute, coverage, _ in list_samples(cluster) if coverage == "partial"}
+    assert partial_minutes >= set(range(25, 55, 5))
+
+
+@pytest.mark.parametrize("route", ["watch", "pipe"])
+def test_row_without_times_beside_old_record_marks_only_its_neighbours(cluster: Cluster, route: str) -> None:
+    cluster.start_nodes()
+    times = range(START - DAY, START, INTERVAL)
+    cluster.send_file("days.csv", encode_csv([build_record(time, RECORD_BYTES) for time in times]))
+    extra_records = [RECORDS[0] | {"start": "never", "end": "never"}, build_record(UNSET_CLOCK_TIME, RECORD_BYTES)]
+    if route == "watch":
+        watch_last_rotation(cluster, *extra_records)
+    else:
+        pipe_records(cluster, [*RECORDS[100:110], *extra_records, *RECORDS[110:]])
+    cluster.publish_hours(timeout=100)
+    assert cluster.is_complete(start=START - DAY, end=START - 2 * HOUR)
+    assert (55, "partial", INTERVAL_BYTES) in list_samples(cluster)
+
+
+@pytest.mark.parametrize("is_padded", [False, True], ids=["separator", "padded-rows"])
+def test_thousands_separator_before_empty_column_is_refused(cluster: Cluster, is_padded: bool) -> None:
+    """If all rows have a blank surplus field, the same row has 1 byte and the note 200."""
+    cluster.start_nodes()
+    prefix = f"{START},{START},udp,192.0.2.1,1000,198.51.100.1,53"
+    rows = [f"{prefix},500,{',' * is_padded}", f"{prefix},1,200,"]
+    content = "\n".join(["start,end,protocol,src_ip,src_port,dst_ip,dst_port,bytes,note", *rows, ""])
+    result = cluster.send_file("flows.csv", content.encode(), check=False)
+    assert (result.returncode == 0) == is_padded, result.stderr
+    assert ("expected 9 fields" in result.stderr) != is_padded
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["decompressed", "deleted"])
+def test_decompressed_refused_file_keeps_its_marks_until_it_is_deleted(cluster: Cluster, is_deleted: bool) -> None:
+    cluster.start_nodes()
+    invalid_content = gzip.compress(encode_csv(RECORDS).replace(b"start", b"begin"))
+    tap = watch_files(cluster, {"probe1.csv": encode_csv(RECORDS), "probe2.csv.gz": invalid_content})
+
+    def send_next_file(index: int) -> None:
+        path = cluster.add_watched_file(f"{index}.csv", encode_csv([build_record(START + HOUR + index, RECORD_BYTES)]))
+        cluster.wait_until(lambda: not path.exists(), "the file to be sent")
+
+    subprocess.run(["gunzip", cluster.watched_directory / "refused/probe2.csv.gz"], check=True)
+    send_next_file(0)
+    if is_deleted:
+        (cluster.watched_directory / "refused/probe2.csv").unlink()
+        send_next_file(1)
+    cluster.wait_until_saved(tap)
+    tap.stop_process()
+    cluster.publish_hours()
+    assert cluster.is_complete() == is_deleted

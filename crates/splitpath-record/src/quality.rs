@@ -1,7 +1,7 @@
 //! What a tap could not count exactly, and the event times that it concerns.
 
 use crate::SequenceSet;
-use crate::time::{DAY_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, SLICE_MS, align_down};
+use crate::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, SLICE_MS, align_down};
 use crate::{BlockInfo, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -282,7 +282,7 @@ pub(crate) struct BatchQuality {
     gap_counts: BTreeMap<u64, SourceQuality>,
     /// Waits for a batch with a watermark or a record, which gives it a time.
     undated: SourceQuality,
-    /// The slices of the latest batch that has records, until the watermark passes them.
+    /// The slices of the largest group in the latest batch that has records, until the watermark passes them.
     recent_time_ms: Range<u64>,
     /// That of the previous batch.
     watermark_ms: u64,
@@ -387,9 +387,10 @@ impl BatchQuality {
             self.add_dated(time_ms, SourceQuality::new_mark());
         }
         // Input without a time belongs near its neighbours.
-        let time_ms = match (blocks.first(), blocks.last()) {
-            (Some(first), Some(last)) => {
-                self.recent_time_ms = first.slice_start_ms..last.slice_start_ms + SLICE_MS;
+        let mut groups_ms = list_block_groups(blocks);
+        let time_ms = match groups_ms.pop() {
+            Some(largest_ms) => {
+                self.recent_time_ms = largest_ms;
                 self.recent_time_ms.clone()
             }
             _ if self.recent_time_ms.is_empty() => watermark_ms..watermark_ms,
@@ -398,6 +399,9 @@ impl BatchQuality {
             }
             _ => self.recent_time_ms.clone(),
         };
+        if self.undated.has_loss() {
+            (groups_ms.into_iter()).for_each(|time_ms| self.insert_range(time_ms, SourceQuality::new_mark()));
+        }
         // After records that are behind the watermark, the input can have either time.
         if blocks.is_empty() && !time_ms.is_empty() && time_ms.end <= watermark_ms && self.undated.has_loss() {
             self.insert_range(watermark_ms..watermark_ms, SourceQuality::new_mark());
@@ -431,6 +435,15 @@ impl BatchQuality {
             });
         entries.chain(gap_entries).chain(self.retractions.drain(..)).collect()
     }
+}
+
+/// Returns the times of the groups of `blocks` that are over an hour apart, in ascending order of their record counts.
+fn list_block_groups(blocks: &[BlockInfo]) -> Vec<Range<u64>> {
+    let mut groups =
+        Vec::from_iter(blocks.chunk_by(|left, right| right.slice_start_ms <= left.slice_start_ms + HOUR_MS));
+    groups.sort_by_cached_key(|group| group.iter().map(|block| u64::from(block.record_count)).sum::<u64>());
+    let get_time_ms = |group: &[BlockInfo]| group[0].slice_start_ms..group[group.len() - 1].slice_start_ms + SLICE_MS;
+    groups.into_iter().map(get_time_ms).collect()
 }
 
 /// Returns the valid slices that `time_ms` overlaps, and at least one.

@@ -14,6 +14,8 @@ use crate::sink::RecordSink;
 use crate::{DecodeOptions, DecodeResult, Decoder, Defects, InvalidRecord, MAX_UNIT_BYTES};
 use memchr::{memchr, memchr2};
 use splitpath_netflow::{Collector, ExporterOptions, RecordOutput};
+use splitpath_record::MAX_RECORD_DURATION_MS;
+use std::ops::Range;
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -28,6 +30,34 @@ impl<'a> Fields<'a> for RowFields<'a> {
     fn get_field(&self, column: Column) -> TextField<'a> {
         self.row.get_field(self.header.get_field_index(column))
     }
+}
+
+/// Returns the event times of a `row` with the wrong number of fields. The fields before the error are at the indexes of
+/// `header`, and those after it at the same distance from the end. Two joined rows have times of both kinds.
+fn read_misaligned_times(parser: &mut RecordParser, row: CsvRow, header: &Header) -> Option<Range<u64>> {
+    let shifts = [0, row.field_count() as isize - header.field_count as isize];
+    let times_ms = shifts.into_iter().filter_map(|shift| {
+        let [start_ms, end_ms] = [Column::Start, Column::End].map(|column| {
+            // nfdump can state a duration instead of the end.
+            let column = if header.get_field_index(column) < header.field_count {
+                column
+            } else {
+                Column::Start
+            };
+            let index = header.get_field_index(column).checked_add_signed(shift)?;
+            parser.times.parse_field(row.get_field(index)).ok()
+        });
+        Some(start_ms?..end_ms?).filter(|time_ms| time_ms.start <= time_ms.end)
+    });
+    (times_ms.reduce(|first, second| first.start.min(second.start)..first.end.max(second.end)))
+        .filter(|time_ms| time_ms.end - time_ms.start <= MAX_RECORD_DURATION_MS)
+}
+
+/// Returns whether the surplus fields of `row` can come from unquoted thousands separators in its bytes, as in `1,200`.
+fn may_have_split_bytes(row: CsvRow, header: &Header) -> bool {
+    let index = header.get_field_index(Column::Bytes);
+    let [first, second] = [index, index + 1].map(|index| row.get_field(index).trim_whitespace());
+    (1..=3).contains(&first.len()) && second.len() == 3 && first.iter().chain(second).all(u8::is_ascii_digit)
 }
 
 /// Returns whether `row` has an IP address. Such a row is never skipped as a title or comment.
@@ -48,6 +78,10 @@ pub(crate) struct CsvDecoder {
     title_line_number: Option<usize>,
     /// The last line of the latest nfdump footer, or 0.
     footer_line_number: usize,
+    /// The line after the header.
+    first_row_line_number: usize,
+    /// A row after the header has had blank surplus fields, so that is how their writer ends a row.
+    has_padded_rows: bool,
 }
 
 impl CsvDecoder {
@@ -62,6 +96,8 @@ impl CsvDecoder {
             line_number: 1,
             title_line_number: None,
             footer_line_number: 0,
+            first_row_line_number: 0,
+            has_padded_rows: false,
         }
     }
 
@@ -75,6 +111,7 @@ impl CsvDecoder {
         self.splitter.evidence_indexes =
             [Column::AppProtocol, Column::ServerName, Column::ContentType].map(|column| header.get_field_index(column));
         self.header = Some(header);
+        (self.first_row_line_number, self.has_padded_rows) = (self.line_number, false);
     }
 
     #[inline(never)]
@@ -97,10 +134,17 @@ impl CsvDecoder {
             return self.find_header(input, is_last);
         };
         let mut field_error = None;
+        let has_commas = self.splitter.delimiter == b',';
         if !header.may_hide_comment(input)
             && let Ok(Some(row)) = self.splitter.split_row(input, is_last)
             && (row.field_count() == header.field_count
-                || row.field_count() > header.field_count && row.is_blank_from(header.field_count))
+                || row.field_count() > header.field_count && row.is_blank_from(header.field_count) && {
+                    self.has_padded_rows = self.has_padded_rows
+                        || !has_commas
+                        || self.line_number == self.first_row_line_number
+                        || !may_have_split_bytes(row, header);
+                    self.has_padded_rows
+                })
         {
             field_error = parse_row(&mut self.parser, &mut self.nfdump, &RowFields { row, header }).err();
             if field_error.is_none() {
@@ -177,7 +221,7 @@ impl CsvDecoder {
                     cause,
                     length,
                     byte_count: None,
-                    time_ms: None,
+                    time_ms: read_misaligned_times(&mut self.parser, row, header),
                 })
             }
         })
