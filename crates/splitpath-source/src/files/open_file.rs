@@ -2,7 +2,7 @@
 
 use super::comparison::FilePlan;
 use super::content::LeadingBytes;
-use super::entry::{FileSummary, MAX_RANGE_COUNT, UNMARKED_ID};
+use super::entry::{EntryKind, FileEntry, FileSummary, MAX_RANGE_COUNT, UNMARKED_ID};
 use super::reader::FileReader;
 use super::repeated_evidence::Novelty;
 use crate::Defects;
@@ -29,6 +29,8 @@ pub(super) struct OpenFile {
     pub pushed_count: u64,
     /// The file has made or lifted a mark.
     pub has_marks: bool,
+    /// The builder has rejected records that `tally` has, because they are in the future.
+    pub has_rejected_records: bool,
     /// See [`Novelty::apply_to`].
     pub changed_ms: SequenceSet,
     /// Of the unit that is being read, whose records can need several batches.
@@ -47,6 +49,7 @@ impl OpenFile {
             ..
         } = self;
         let previous_count = tally.record_count;
+        let rejection_count = builder.count_future_rejections();
         let mut skipped_count = 0;
         let create_mark = |time_ms| DatedQuality {
             time_ms,
@@ -115,12 +118,35 @@ impl OpenFile {
                 });
             }
         }
+        self.has_rejected_records |= sink.builder.count_future_rejections() > rejection_count;
         self.reader.defects.dated_quality.append(&mut unreported_marks);
         self.pushed_count += self.tally.record_count - previous_count - skipped_count;
         has_more
     }
 
+    /// Returns the entry with `summary`, and with the records of the tally if all of them are saved.
+    pub fn take_entry(&mut self, summary: FileSummary) -> FileEntry {
+        match self.has_rejected_records {
+            true => self.summarize_read_part().into(),
+            false => FileEntry {
+                summary,
+                digests: std::mem::take(&mut self.tally.digests),
+                records: std::mem::take(&mut self.tally.records),
+            },
+        }
+    }
+
     pub fn summarize_read_part(&self) -> FileSummary {
+        // Only the log then tells which records of the file are saved.
+        if self.has_rejected_records {
+            return FileSummary {
+                kind: EntryKind::Unidentified,
+                record_count: u64::MAX,
+                time_ms: self.tally.get_time_ms().limit_range_count(MAX_RANGE_COUNT),
+                withdrawal_count: self.withdrawal_count,
+                ..FileSummary::default()
+            };
+        }
         let prefix = self.reader.records.input.compute_prefix();
         FileSummary {
             record_count: self.tally.record_count,

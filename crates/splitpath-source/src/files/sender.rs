@@ -5,7 +5,7 @@ mod skipped_state;
 use super::comparison::{FilePlan, plan_file};
 use super::concurrent_input::find_duplicated_intervals;
 use super::content::LeadingBytes;
-use super::entry::{EntryKind, FileEntry, FileSummary, MAX_RANGE_COUNT};
+use super::entry::{EntryKind, FileSummary, MAX_RANGE_COUNT};
 use super::file_times::FileTimes;
 use super::ledger::{LedgerRound, RoundPosition};
 use super::open_file::OpenFile;
@@ -585,6 +585,7 @@ impl FileSender {
             withdrawal_count: round.ledger.count_withdrawals(),
             pushed_count: 0,
             has_marks: false,
+            has_rejected_records: false,
             changed_ms: round.ledger.get_changed_ms(0),
             unit_novelty: <_>::default(),
         });
@@ -723,15 +724,12 @@ impl FileSender {
                 file.plan.continued_ids.extend(times.findings.sequence_id);
                 file.plan.continued_ids.extend(times.findings.list_boundary_ids());
             }
-            round.add_entry(FileEntry {
-                summary: FileSummary {
-                    kind: EntryKind::Complete,
-                    continued_ids: std::mem::take(&mut file.plan.continued_ids),
-                    ..summary
-                },
-                digests: std::mem::take(&mut file.tally.digests),
-                records: std::mem::take(&mut file.tally.records),
-            });
+            let summary = FileSummary {
+                kind: EntryKind::Complete,
+                continued_ids: std::mem::take(&mut file.plan.continued_ids),
+                ..summary
+            };
+            round.add_entry(file.take_entry(summary));
         }
         let tally = std::mem::take(&mut file.tally);
         let path = version.path.display();
@@ -798,12 +796,8 @@ impl FileSender {
     /// Everything that was read must be saved.
     fn begin_commit(&mut self) {
         let mut round = self.round.take().expect("a round has begun");
-        if let Some(file) = self.open_file.take().filter(|file| !file.plan.repeats.is_file_saved) {
-            round.add_entry(FileEntry {
-                summary: file.summarize_read_part(),
-                digests: file.tally.digests,
-                records: file.tally.records,
-            });
+        if let Some(mut file) = self.open_file.take().filter(|file| !file.plan.repeats.is_file_saved) {
+            round.add_entry(file.take_entry(file.summarize_read_part()));
         }
         self.task = Some(Task::new(async {
             round.commit_entries().await.map(|()| TaskResult::Committed)

@@ -23,6 +23,9 @@ pub(super) const REFUSED_DIRECTORY: &str = "refused";
 const REFUSAL_MARKER_NAME: &str = ".splitpath-refusals";
 /// A symbolic link with such a name, before any extension, follows the files of its writer.
 const IGNORED_LINK_NAMES: [&str; 2] = ["latest", "current"];
+const COMPRESSION_EXTENSIONS: [&str; 12] = [
+    "gz", "zst", "zstd", "xz", "bz2", "lz4", "lz", "lzma", "lzo", "br", "zip", "Z",
+];
 const TEMPORARY_LINK_NAME: &str = ".splitpath-link.tmp";
 /// The manifest, in the spool directory, of the sent files that could not be moved.
 const UNMOVED_MANIFEST_NAME: &str = "unmoved-manifest-1";
@@ -142,6 +145,19 @@ fn iter_moved_files(directory: &Path) -> impl Iterator<Item = (u64, FileVersion)
 /// Returns two ids of a refused file. The first survives a rename, and the second a copy.
 fn get_file_ids(file: &FileVersion) -> [u64; 2] {
     [file.inode, hash_file_name(REFUSED_DIRECTORY, &file.path)]
+}
+
+/// Returns the name ids that `file` may have had in `refused/` before it was compressed, decompressed or both.
+fn iter_former_ids(file: &FileVersion) -> impl Iterator<Item = u64> {
+    let mut paths = vec![file.path.clone()];
+    while let Some(path) = paths.last()
+        && (path.extension()).is_some_and(|extension| COMPRESSION_EXTENSIONS.iter().any(|name| extension == *name))
+    {
+        paths.push(path.with_extension(""));
+    }
+    let plain_path = paths[paths.len() - 1].clone();
+    paths.extend(COMPRESSION_EXTENSIONS.map(|extension| plain_path.with_added_extension(extension)));
+    paths.into_iter().map(|path| hash_file_name(REFUSED_DIRECTORY, &path))
 }
 
 /// Returns the path in `destination` with the name of `file`, and a copy number if that name is taken.
@@ -343,6 +359,7 @@ impl WatchedDirectory {
         // An operator may have moved a file back between the two listings.
         let waiting_files = self.list_waiting_files()?;
         let mut ids = BTreeSet::from_iter(files.iter().chain(&waiting_files).flat_map(get_file_ids));
+        ids.extend(files.iter().chain(&waiting_files).flat_map(iter_former_ids));
         // A refused file waits until the other links have finished it.
         ids.extend(waiting_files.iter().flat_map(|file| self.predict_refused_ids(file)));
         Ok(ids)
