@@ -1,5 +1,7 @@
 """A forced quorum from a former voter is refused, or keeps the reports that a stopped node has."""
 
+import re
+import shutil
 import time
 
 import pytest
@@ -46,3 +48,28 @@ def test_override_from_replaced_voter_without_observer_loses_no_report(cluster, 
         assert f'["node-{observer_index}"] do not answer' in results[-1].stderr
         cluster.start_node(observer_index)
         cluster.wait_until(lambda: not force_quorum() and "former voter" in results[-1].stderr, "the refusal")
+
+
+def test_override_from_replaced_voter_asks_node_that_joined_later(cluster):
+    """J3: node-6 and node-7 join after node-5 has stopped, and no configuration lists them. The observer runs."""
+    cluster.start_nodes(node_count=7)
+    cluster.run_command("nodes", "remove", "node-6", "node-7", timeout=120)
+    cluster.stop_nodes()
+    for index in (6, 7):
+        shutil.rmtree(cluster.data_directory / f"node-{index}")
+        address = f'"127.0.0.1:{cluster.base_port + 4 * (index - 1)}"'
+        for path in cluster.data_directory.glob("*.toml"):
+            path.write_text(re.sub(rf",\s*{address}", "", path.read_text()))
+    for index in (1, 2, 3, 4, 6, 7):
+        cluster.start_node(index)
+    cluster.wait_until(cluster.has_leader, "a leader")
+    cluster.wait_until(lambda: len(set(list_voters(cluster)) - {5}) == 5, "a new voter", timeout=90)
+    cluster.wait_until(lambda: 5 not in list_voters(cluster), "the replacement of node-5")
+    publish_hour(cluster, START)
+    voters = list_voters(cluster)
+    (observer_index,) = {6, 7} - set(voters)
+    wait_for_stored_voters(cluster, observer_index)
+    cluster.destroy_nodes(*voters)
+    cluster.start_node(5)
+    command = ["nodes", "force-quorum"]
+    cluster.wait_until(lambda: "former voter" in cluster.run_command(*command, check=False).stderr, "the refusal")

@@ -153,7 +153,7 @@ After an error that is not permanent, the delay before the next attempt is an ei
 | rule texts, link settings, contracts, bills, notes of old losses | they are *documents*: within a second or two they move into the report archive, and share its copies and backups |
 | parts of checkpoints, patches, results of long corrections | only the newest checkpoints list their parts. The others refer to a [manifest](../../docs/internals/storage.md#manifests) |
 | streams of file commands | a command that ends normally leaves its stream to the tap's next command |
-| streams of live or interrupted taps | each stays until its records leave retention. Above 8,192 of them, retention shortens; an alarm precedes that |
+| streams of live or interrupted taps | each stays until its records leave retention. Above 8,192 of them, retention shortens or, with an object store, the restarting taps wait; an alarm precedes that |
 | source positions | only each tap's latest ones |
 | removed nodes, revoked credentials, restores | they stay for ever, at 10 to 32 bytes each |
 

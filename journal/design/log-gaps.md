@@ -17,7 +17,7 @@ of the gap. The patch at that point is dropped, with a note if it had flows. The
 Its batches join those that readers skip. No replay or recovery starts before a gap.
 
 A batch of the outage can have late records of earlier time, which a correction has counted. Nodes keep such batches until the store is back. Starting the gap at the oldest
-of those records was the first idea, but one late file would then cost weeks. If they are over half of the batches, the gap would free too little, and the floor advances as before.
+of those records was the first idea, but one late file would then cost weeks. Up to 0.5.0, the floor advanced instead if they were over half of the batches. Now the nodes delete only the gap's blocks of them (stored-history.md).
 
 ## Withdrawals behind a waiting one
 One correction applied all pending withdrawals, so one of evicted time delayed the report of an open hour with another. A second correction now takes those from a time on that no earlier

@@ -38,8 +38,8 @@ source, and 0.4.0's command line still works.
 so dropping them after a restore was rejected. 0.4.0 let the sealing host decide between two nodes' clocks, but that host can be one of the two. The seal now waits,
 with a message, until a majority of the answering nodes agrees. This costs time only if a loss, a missing third node and a wrong clock coincide.
 
-**Remains.** The refusal prints the host's own time. An operator who copies it unchecked confirms a wrong clock. Printing a placeholder would prevent that, but
-`date` would fill it with the same value.
+The refusal prints a placeholder for the time, and a refused time gets only its distance from the clock. Up to 0.5.0 both printed the host's own time (J17).
+**Remains.** `date` on the same host fills the placeholder with the same wrong value.
 
 ## Which nodes exist (N573)
 
@@ -51,7 +51,7 @@ so in a young cluster that list was empty, and only the seeds were asked. The me
 
 With half of the voters no list is needed. Replacing a voter takes a majority of the old ones, so one of those that answer has that entry.
 
-**Remains.** A node that joined after the former voter stopped, and is in no seeds and not in the client's `nodes`, is unknown.
+**Remains.** A node that joined after the former voter stopped, and is in no seeds and not in the client's `nodes`, is unknown while it is stopped. One that runs is found by its polls (J3).
 
 ## Late records before the backup (K4)
 

@@ -14,7 +14,7 @@ use crate::raft::state_machine::StateMachine;
 use crate::raft::store::RaftStore;
 use crate::raft::{self, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::demotion::CommittedGroup;
-use crate::recovery::{self, gate::RecoveryGate};
+use crate::recovery::{self, gate::RecoveryGate, separation::SeedFilter};
 use crate::service::ControlService;
 use crate::{bootstrap, follower, leader, standby_leader, upgrade};
 use anyhow::{Context, anyhow, ensure};
@@ -47,7 +47,7 @@ pub struct Control {
 
 impl Control {
     /// Opens the directory and registers the handlers. Does not wait for a quorum.
-    pub async fn start(environment: Environment, config: ControlConfig, router: &Router) -> anyhow::Result<Self> {
+    pub async fn start(mut environment: Environment, config: ControlConfig, router: &Router) -> anyhow::Result<Self> {
         let stored_identity = Identity::read_file(&environment, &config).await?;
         let identity = stored_identity.unwrap_or_else(|| Identity::generate(&environment));
         let node = NodeDescriptor {
@@ -63,6 +63,11 @@ impl Control {
         if stored_identity.is_none() {
             identity.write_file(&environment, &config.directory).await?;
         }
+
+        let restore_mode = recovery::restore::read_marker(&environment, &config.directory).await?;
+        let seeds = config.seeds.iter().chain([&config.address]).cloned().collect();
+        let seed_filter = Arc::new(SeedFilter::new(environment.network, seeds, restore_mode.is_some()));
+        environment.network = seed_filter.clone();
 
         let store = RaftStore::open(
             environment.clone(),
@@ -95,7 +100,8 @@ impl Control {
 
         let service = Arc::new(ControlService {
             request_lock: Default::default(),
-            restore_mode: recovery::restore::read_marker(&environment, &config.directory).await?,
+            restore_mode,
+            seed_filter,
             reported_group: watch::Sender::new(CommittedGroup::read_file(&environment, &config.directory).await),
             locator: Locator::new(environment.clone(), config.seeds.clone()),
             environment,
@@ -119,6 +125,7 @@ impl Control {
             leader: Default::default(),
             last_leader_contact: Default::default(),
             last_member_call: Default::default(),
+            searching_members: Default::default(),
             standby_lease: Default::default(),
             is_ready: Default::default(),
             failure: Default::default(),

@@ -10,7 +10,7 @@ use crate::locator::REQUEST_TIMEOUT;
 use crate::paging::PagedContent;
 use crate::protocol::{Announcement, Follow, FollowResponse, POLL_DURATION, Update};
 use crate::raft::EncodedCommand;
-use crate::recovery::restore;
+use crate::recovery::{restore, separation};
 use crate::service::ControlService;
 use crate::upgrade::check_state_version;
 use anyhow::{Context, Result, ensure};
@@ -62,6 +62,7 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
         is_connected: false,
         accepts_pages: true,
         padding: Bytes::new(),
+        restore_id: None,
     };
     let mut next_padding_at = Instant::now();
     let mut rejection_count = 0;
@@ -94,6 +95,8 @@ pub async fn follow_leader(service: &ControlService, polls: &mpsc::Sender<PollRe
                     "the cluster refuses this node: {cause}"
                 );
                 tracing::warn!("the cluster refuses this node: {cause}");
+                // A seed can belong to another cluster.
+                service.locator.skip_first_address();
                 sleep(POLL_DURATION).await;
                 None
             }
@@ -130,7 +133,9 @@ async fn poll_leader(service: &ControlService, request: &Follow) -> Result<Follo
     };
     if let StateChange::State(state) = &update {
         check_state_version(state)?;
+        separation::check_restore_id(service, state).await?;
         restore::check_local_log(service, state).await?;
+        separation::store_restore_id(service, state).await?;
     }
     Ok(FollowResponse {
         leader,
@@ -207,6 +212,7 @@ async fn record_response(
                     .await?;
                 *service.identity.lock() = identity;
             }
+            request.restore_id = state.settings.get_restore_id();
             request.version = state.version;
             request.history_checksum = state.history_checksum;
         }

@@ -117,6 +117,11 @@ impl Locator {
         }
     }
 
+    pub fn skip_first_address(&self) {
+        let addresses = &mut self.candidates.lock().addresses;
+        addresses.rotate_left(addresses.len().min(1));
+    }
+
     pub fn accept_announcement(&self, Announcement { term, address }: Announcement) {
         self.term.send_if_modified(|highest_term| {
             if term < *highest_term {

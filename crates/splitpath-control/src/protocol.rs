@@ -75,6 +75,9 @@ pub struct Follow {
     pub accepts_pages: bool,
     /// Returned in the response, so that the heartbeat fails on a path that drops only large packets.
     pub padding: Bytes,
+    /// That of the state which the node has accepted.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub restore_id: Option<u64>,
 }
 
 /// The nodes that have polled a standby leader. The response has the leader's id and the version of its state.

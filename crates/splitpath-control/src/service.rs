@@ -11,6 +11,7 @@ use crate::raft::{EncodedCommand, MovedAddresses, Raft, SeededRuntime};
 use crate::recovery::demotion::CommittedGroup;
 use crate::recovery::gate::RecoveryGate;
 use crate::recovery::restore::RestoreMode;
+use crate::recovery::separation::SeedFilter;
 use crate::recovery::shutdown::ShutdownRecords;
 use crate::registrations::RegistrationQueue;
 use anyhow::Context;
@@ -39,6 +40,7 @@ pub struct ControlService {
     pub follower_snapshot: Mutex<Option<(u64, PagedContent)>>,
     /// The restore marker that the directory had at the start.
     pub restore_mode: Option<RestoreMode>,
+    pub seed_filter: Arc<SeedFilter>,
     pub gate: Arc<RecoveryGate>,
     pub shutdown_records: ShutdownRecords,
     pub moved_addresses: MovedAddresses,
@@ -63,6 +65,8 @@ pub struct ControlService {
     pub last_leader_contact: Mutex<Option<(NodeId, Instant)>>,
     /// When a node that belongs to a cluster last polled this node, or announced itself as the leader.
     pub last_member_call: Mutex<Option<Instant>>,
+    /// When the node at each address last searched for a leader here. It can be a member that this node's log lacks.
+    pub searching_members: Mutex<std::collections::BTreeMap<String, Instant>>,
     /// The leader on whose behalf this node may answer polls, and until when.
     pub standby_lease: Mutex<Option<(NodeId, Instant)>>,
     pub is_ready: watch::Sender<bool>,

@@ -69,6 +69,9 @@ impl BlockExpiry {
         if !flags.contains(&true) {
             return;
         }
+        if sequence < self.resumable_sequence {
+            header.source_position = Bytes::from_static(EXPIRED_POSITION);
+        }
         let mut retained = Vec::new();
         for (block, is_expired) in header.blocks.iter_mut().zip(flags) {
             let content = payload.split_to(block.length as usize);

@@ -16,7 +16,7 @@ pub mod zones;
 
 use anyhow::{Context, Result};
 use backup::{CONTROL_DIRECTORY, REPORTS_DIRECTORY, STORAGE_DIRECTORY, detect_unpacked_backup};
-use object_store::{StoreServices, announce_retention};
+use object_store::{StoreServices, maintain_retention};
 use serde::{Deserialize, Serialize};
 use splitpath_archive::Archive;
 use splitpath_control::{Control, ControlConfig};
@@ -135,7 +135,11 @@ impl Node {
         tokio::spawn(zone_traffic.clone().serve_rates(storage.clone(), router));
         tokio::spawn(zone_traffic.clone().follow_membership(control.clone()));
         let retention_ms = object_store.as_ref().map(|store| store.config.retention_ms);
-        tokio::spawn(announce_retention(control.clone(), retention_ms));
+        tokio::spawn(maintain_retention(
+            client.environment().clone(),
+            control.clone(),
+            retention_ms,
+        ));
         if let Some(store) = object_store {
             let services = StoreServices {
                 store,

@@ -35,6 +35,9 @@ impl Network for SimulatedNetwork {
         encode_request: RequestEncoder<'a>,
     ) -> BoxFuture<'a, Result<Message, RpcError>> {
         async move {
+            if address.is_empty() {
+                return Err(RpcError::Unreachable("the member has no address".into()));
+            }
             let destination = parse_address(address).expect("only simulated machines have addresses");
             let (reply, response) = oneshot::channel();
             let payload = Payload::Request {

@@ -2,14 +2,18 @@
 
 use super::credentials::CredentialsCommand;
 use super::processing::ProcessingCommand;
-use super::streams::{StreamStatus, StreamsCommand};
+use super::streams::{StreamKind, StreamStatus, StreamsCommand};
 use super::tap_changes::TapChangeKind;
 use super::{ClusterState, Command, Rejection};
 use serde::Serialize;
 use splitpath_limits::get_limits;
+use splitpath_record::TapId;
 
 /// A sealed stream takes up to half of this, with its positions in all checkpoints.
 const BUDGET_BYTES_PER_SEALED_STREAM: usize = 1024;
+const FIRST_OPEN_DELAY_MS: u64 = 10_000;
+/// The delay passes 45 days, and so stops the growth, before the sealed streams are 2.2 times their limit.
+const DOUBLINGS_PER_LIMIT: usize = 16;
 
 fn measure_encoding(value: &impl Serialize) -> usize {
     postcard::serialized_size(value).expect("control types are serializable")
@@ -69,16 +73,41 @@ impl ClusterState {
             ));
         }
         (self.count_sealed_streams() > get_max_sealed_count() / 4 * 3).then(|| {
+            let effect = match self.object_store.retention_ms {
+                Some(_) => "their starts are delayed",
+                None => "retention shortens",
+            };
             format!(
-                "taps were interrupted {} times within retention, and retention shortens at {}; find the taps that \
-                 keep restarting",
+                "taps were interrupted {} times within retention, and {effect} at {}; find the taps that keep restarting",
                 self.count_sealed_streams(),
                 get_max_sealed_count()
             )
         })
     }
 
-    /// Whether the retention floor must advance early, so that sealed streams leave the state.
+    /// Returns how long a process waits before it opens the next stream of `tap`. This bounds the sealed streams of a
+    /// cluster with an object store, whose floor does not advance for them.
+    ///
+    /// A tap with fewer than its share of them, or whose last run has lasted for the delay, does not wait.
+    pub fn compute_open_delay_ms(&self, tap: TapId) -> u64 {
+        let max_count = get_max_sealed_count();
+        if self.object_store.retention_ms.is_none()
+            || !self.has_excess_streams()
+            || self.streams.list_streams(tap).count() <= max_count / self.streams.taps.len()
+            || self.streams.find_paused_stream(tap).is_some()
+        {
+            return 0;
+        }
+        let doubling_count = (self.count_sealed_streams() - max_count) * DOUBLINGS_PER_LIMIT / max_count;
+        let delay_ms = FIRST_OPEN_DELAY_MS << doubling_count.min(u32::BITS as usize);
+        let mut watermarks_ms = (self.streams.list_streams(tap).rev())
+            .filter(|(_, stream)| stream.kind != StreamKind::Supplement)
+            .map(|(_, stream)| stream.saved_prefix.watermark_ms);
+        let [last_ms, previous_ms] = [(); 2].map(|()| watermarks_ms.next().unwrap_or(0));
+        delay_ms.saturating_sub(last_ms.saturating_sub(previous_ms))
+    }
+
+    /// Whether the sealed streams exceed their part of the budget.
     pub fn has_excess_streams(&self) -> bool {
         self.streams.streams.len() > get_max_sealed_count() && self.count_sealed_streams() > get_max_sealed_count()
     }

@@ -21,6 +21,11 @@ pub enum StateScope {
 impl ClusterState {
     /// Returns the part in `scope`, without secrets, documents and the details of the nodes' work.
     pub fn into_client_view(mut self, scope: &StateScope) -> Self {
+        if let StateScope::Tap(name) = scope
+            && let Some(tap) = self.streams.find_tap(name)
+        {
+            self.streams.open_delay_ms = self.compute_open_delay_ms(tap);
+        }
         self.settings.hash_seed = 0;
         self.settings.digest_secret = None;
         self.history_checksum = 0;

@@ -50,6 +50,11 @@ pub enum Command {
     /// Has no effect if the cluster has a digest secret.
     SetDigestSecret([u8; 16]),
     ObjectStore(super::object_store::ObjectStoreCommand),
+    /// Follows the `RecordRecovery` of a backup that `node` has restored. `restore_id` is random.
+    SeparateFromOriginal {
+        restore_id: u64,
+        node: splitpath_record::NodeId,
+    },
 }
 
 impl Command {
@@ -64,7 +69,9 @@ impl Command {
             Self::WriteCounters(_) | Self::SetDigestSecret(_) => 5,
             Self::Processing(processing::ProcessingCommand::Manifest(_)) => 5,
             Self::Processing(processing::ProcessingCommand::ChangeNetworks(_)) => 5,
+            Self::ObjectStore(super::object_store::ObjectStoreCommand::EndInheritedRetention) => 6,
             Self::ObjectStore(_) => 5,
+            Self::SeparateFromOriginal { .. } => 6,
             Self::CorrectRecoveryTime { .. } => 4,
             Self::Streams(streams::StreamsCommand::SetFirstLink { .. }) => 5,
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,
@@ -203,6 +210,10 @@ impl ClusterState {
             Command::Processing(command) => processing::apply_command(self, command),
             Command::RecordRecovery { source, wall_time_ms } => {
                 self.record_recovery(source, wall_time_ms);
+                Ok(())
+            }
+            Command::SeparateFromOriginal { restore_id, node } => {
+                self.separate_from_original(restore_id, node);
                 Ok(())
             }
             Command::CorrectRecoveryTime {

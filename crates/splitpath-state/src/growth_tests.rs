@@ -508,3 +508,18 @@ fn state_beyond_its_budget_refuses_only_optional_commands() {
     assert!(workload.state.find_size_alarm().unwrap().contains("source positions"));
     assert!(workload.state.has_excess_streams());
 }
+
+#[test]
+fn delays_bound_the_streams_of_a_tap_that_crashes_for_45_days() {
+    let mut workload = Workload::new();
+    set_thread_limits(Limits::DEFAULT.scale_down(16));
+    workload.state.cluster_version = 6;
+    workload.state.object_store.retention_ms = Some(45 * DAY_MS);
+    let end_ms = workload.now_ms + 45 * DAY_MS;
+    while workload.now_ms < end_ms {
+        workload.now_ms += workload.state.compute_open_delay_ms(0) + 1000;
+        (0..24).for_each(|tap| _ = workload.start_tap(tap, StreamKind::Live));
+        assert!(workload.state.streams.streams.len() < 3 * splitpath_limits::get_limits().max_state_bytes / 1024);
+    }
+    assert_eq!(workload.state.compute_open_delay_ms(24), 0);
+}

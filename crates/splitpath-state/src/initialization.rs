@@ -29,6 +29,7 @@ pub(super) fn initialize_cluster(state: &mut ClusterState, initialization: Initi
         hash_seed,
         join: config.join,
         digest_secret: None,
+        restored: None,
     };
     state.membership = super::membership::MembershipState::from_nodes(nodes)?;
     for tap in &config.taps {

@@ -65,6 +65,8 @@ pub enum ObjectStoreCommand {
         lost: StoredObjects,
         floor: Option<(u64, Arc<LogPosition>)>,
     },
+    /// See [`RestoredIdentity::inherited_retention_ms`](crate::settings::RestoredIdentity::inherited_retention_ms).
+    EndInheritedRetention,
 }
 
 impl StoredObjects {
@@ -160,8 +162,10 @@ impl ClusterState {
         (self.object_store.get_evicted(stream)).intersection(&self.get_unexpired_sequences(stream))
     }
 
-    /// Returns those of the `evicted` batches of `stream` that can have a block or a mark from `start_ms` on.
+    /// Returns those of the `evicted` batches of `stream` that can have a block or a mark from `start_ms` on. If that
+    /// lies in a gap, the rest of the gap does not count.
     pub fn select_evicted_from(&self, stream: StreamId, evicted: SequenceSet, start_ms: u64) -> SequenceSet {
+        let start_ms = self.list_unreadable_times().find_first_missing(start_ms);
         match self.object_store.streams.get(&stream) {
             Some(stored) if start_ms >= self.processing.local_floor_ms => evicted.intersection(&stored.adopted),
             _ => evicted,
@@ -218,6 +222,9 @@ impl ClusterState {
                     .change_manifests(|manifest| manifest.is_uploaded, |manifest| manifest.is_uploaded = false);
             }
             ObjectStoreCommand::SetRetention(retention_ms) => self.object_store.retention_ms = retention_ms,
+            ObjectStoreCommand::EndInheritedRetention => {
+                (self.settings.restored.iter_mut()).for_each(|restored| restored.inherited_retention_ms = 0)
+            }
             ObjectStoreCommand::RecordUploads(batches) => self.record_uploads(batches),
             ObjectStoreCommand::AdoptObjects(objects) => {
                 let [local, _] = self.divide_by_eviction(objects);

@@ -3,6 +3,7 @@
 use super::ClusterState;
 use super::processing::{ReportedLoss, get_known_watermark_ms, report_lost_records, report_unknown_batches};
 use super::restores::ForgottenBatches;
+use super::settings::RestoredIdentity;
 use super::streams::{StreamKind, StreamStatus, Tap};
 use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,21 @@ impl ClusterState {
         self.skip_lost_commands(wall_time_ms, loss_text, true);
         if !is_lossless {
             self.request_restore_confirmation(Vec::from_iter(self.streams.taps.keys().copied()));
+        }
+    }
+
+    /// Gives the cluster a new identity, and forgets the members' addresses, at which the original may still run.
+    pub(super) fn separate_from_original(&mut self, restore_id: u64, node: NodeId) {
+        let previous = self.settings.restored;
+        self.settings.restored = Some(RestoredIdentity {
+            id: restore_id,
+            previous_id: previous.map(|previous| previous.id),
+            node,
+            inherited_retention_ms: (self.object_store.retention_ms.unwrap_or(0))
+                .max(previous.map_or(0, |previous| previous.inherited_retention_ms)),
+        });
+        for member in self.membership.members.values_mut().filter(|member| !member.is_up()) {
+            member.address.clear();
         }
     }
 

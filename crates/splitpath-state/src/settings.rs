@@ -2,7 +2,7 @@
 
 use super::membership::NodeDescriptor;
 use serde::{Deserialize, Serialize};
-use splitpath_record::JoinSettings;
+use splitpath_record::{JoinSettings, NodeId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClusterSettings {
@@ -15,6 +15,29 @@ pub struct ClusterSettings {
     /// of the nodes: clients see `None`.
     #[serde(with = "splitpath_record::since_v5")]
     pub digest_secret: Option<[u8; 16]>,
+    /// Set by the last restore of a backup. `cluster_id` stays that of the original, because it names the stored objects.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub restored: Option<RestoredIdentity>,
+}
+
+/// Tells a restored cluster from its original, and from other restores of the same backup.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RestoredIdentity {
+    /// Random.
+    pub id: u64,
+    /// That of the original, if it was restored too.
+    pub previous_id: Option<u64>,
+    /// The node that had the backup.
+    pub node: NodeId,
+    /// The longest retention of the earlier clusters, until a leader has been configured with it. Their objects stay for
+    /// that long, so a rehearsal that is set up with a shorter one deletes nothing that its stopped original needs.
+    pub inherited_retention_ms: u64,
+}
+
+impl ClusterSettings {
+    pub fn get_restore_id(&self) -> Option<u64> {
+        self.restored.map(|restored| restored.id)
+    }
 }
 
 /// The operator's description of a new cluster.

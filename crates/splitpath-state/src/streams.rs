@@ -132,6 +132,9 @@ pub struct StreamsState {
     /// A tap has one unsealed stream at most, or a live one and a supplement.
     /// A stream that is sealed without batches is removed.
     pub streams: BTreeMap<StreamId, Stream>,
+    /// In a tap's view, the result of [`ClusterState::compute_open_delay_ms`](crate::ClusterState). Otherwise 0.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub open_delay_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -169,7 +169,9 @@ pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future
     let sequences = position
         .map(|position| position.remaining.difference(&uncounted))
         .unwrap_or_default();
-    let mut withdrawn = Vec::new();
+    // A batch of a gap stays only for its records of earlier time.
+    let mut withdrawn = state.list_unreadable_blocks(stream);
+    let passed_count = (withdrawn.iter()).fold(sequences.get_bounds().end, |count, &(end, _)| count.max(end));
     for entry in state.processing.withdrawals.list_for_tap(stream.tap) {
         let time_ms = entry.request.time_ms.start.max(future_from_ms)..entry.request.time_ms.end;
         if !time_ms.is_empty()
@@ -180,7 +182,7 @@ pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future
         }
     }
     (!(sequences.is_empty() && withdrawn.is_empty())).then(|| BlockExpiry {
-        resumable_sequence: saved_count.saturating_sub(1).min(sequences.get_bounds().end),
+        resumable_sequence: saved_count.saturating_sub(1).min(passed_count),
         sequences,
         floor_ms,
         withdrawn,

@@ -29,7 +29,7 @@ mod stream_service;
 pub use budget::DiskUsage;
 pub use config::StorageConfig;
 pub use ledger_service::copy_ledger_blobs;
-pub use object_store::{LostObjects, ObjectStoreStatus, fetch_lost_objects};
+pub use object_store::{LostObjects, MemberStores, ObjectStoreStatus, fetch_lost_objects};
 #[doc(hidden)]
 pub use repair::benchmark::prepare_repair_round;
 pub use repair::loss::BlockingLoss;

@@ -4,7 +4,7 @@ use crate::Storage;
 use crate::manifests::ManifestIndexes;
 use crate::repair::deficits::{Deficit, SavedData, StoredData, find_deficits};
 use crate::repair::inventories::{NodeInventories, fetch_inventories};
-use crate::repair::loss::{BlockingLoss, list_unreadable_nodes};
+use crate::repair::loss::{BlockingLoss, RECOVERY_ALARM, list_unreadable_nodes};
 use crate::repair::lost_batches::find_uncounted_times_ms;
 use crate::status::ReplicationStatus;
 use anyhow::Result;
@@ -30,6 +30,11 @@ pub(crate) struct GetUnavailableTimes(TapId);
 define_rpc!(GetUnavailableTimes => SequenceSet, method = 239, lane = Control, access = Read);
 
 impl ReplicationStatus {
+    /// Whether the object store may still have data that no node has. No loss is described until that is known.
+    pub fn is_recovering_blobs(&self) -> bool {
+        self.alarms.iter().any(|alarm| alarm == RECOVERY_ALARM)
+    }
+
     pub(crate) fn new(state: &ClusterState, inventories: &NodeInventories, deficits: &[Deficit]) -> Self {
         let mut status = Self::default();
         for (node, member) in state
@@ -130,6 +135,10 @@ impl Storage {
             return Ok((status, None));
         };
         status.unreadable_nodes = list_unreadable_nodes(&state, &inventories, &lost);
+        if self.recover_backup_blobs(&state, &lost).await {
+            status.alarms.push(RECOVERY_ALARM.to_owned());
+            return Ok((status, None));
+        }
         let loss = self.describe_loss(&state, &inventories, lost).await?;
         status.alarms.extend(loss.iter().flat_map(BlockingLoss::list_alarms));
         Ok((status, loss))

@@ -74,6 +74,7 @@ pub struct SharedStorage {
     pub(crate) object_cache: ObjectCache,
     /// The prefixes whose marker this node has read.
     pub(crate) checked_prefixes: Mutex<Option<Prefixes>>,
+    pub(crate) absent_backup_blobs: crate::object_store::AbsentBlobs,
     pub(crate) upload_timeout: crate::object_store::UploadTimeout,
     /// Held during the upload of an object, which takes twice its size in memory.
     pub(crate) upload_lock: tokio::sync::Mutex<()>,
@@ -131,6 +132,7 @@ impl Storage {
             object_store,
             object_cache: ObjectCache::default(),
             checked_prefixes: Mutex::default(),
+            absent_backup_blobs: Default::default(),
             upload_timeout: Default::default(),
             upload_lock: tokio::sync::Mutex::default(),
             blob_purposes: Mutex::default(),

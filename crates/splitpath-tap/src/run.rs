@@ -32,6 +32,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 pub(crate) const CLOCK_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+const OPEN_DELAY_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const FENCE_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct OpenedStream {
@@ -68,6 +69,7 @@ pub async fn run_tap(
         None
     };
     let (clock, clock_receiver) = watch::channel(clock);
+    wait_for_open_delay(&client, &config).await?;
     let (pipe_spool, resend_check) = (source.get_pipe_spool(), source.create_resend_check());
     let OpenedStream {
         stream,
@@ -296,6 +298,24 @@ pub(crate) async fn find_tap(client: &ControlClient, name: &str) -> Result<(Arc<
     })?;
     let tap = state.streams.require_tap(name).map_err(ControlError::from)?;
     Ok((state, tap))
+}
+
+/// Waits while the cluster delays the starts of this tap, because its interrupted runs fill the control state.
+async fn wait_for_open_delay(client: &ControlClient, config: &TapConfig) -> Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let (state, _) = retry_startup(config, || find_tap(client, &config.name)).await?;
+        let remaining = Duration::from_millis(state.streams.open_delay_ms).saturating_sub(started_at.elapsed());
+        if remaining.is_zero() {
+            return Ok(());
+        }
+        tracing::warn!(
+            "tap {:?} was interrupted too often within retention, so it starts saving in {} s",
+            config.name,
+            remaining.as_secs()
+        );
+        tokio::time::sleep(remaining.min(OPEN_DELAY_CHECK_INTERVAL)).await;
+    }
 }
 
 /// The inner error says that another process has completed the takeover first.

@@ -33,6 +33,10 @@ pub fn register_handlers(service: &Arc<ControlService>, router: &Router) {
     service.register_handler(router, async |service, request: Request<Follow>| {
         if request.header.cluster_id.is_some() {
             *service.last_member_call.lock() = Some(Instant::now());
+            if !request.header.is_connected {
+                let address = request.header.node.address.clone();
+                service.searching_members.lock().insert(address, Instant::now());
+            }
         }
         Ok(serve_poll(&service, request.header).await)
     });
@@ -193,7 +197,8 @@ pub(crate) fn create_redirection(service: &ControlService) -> NotLeader {
         )
     });
     NotLeader {
-        leader_address: leader_address.filter(|address| *address != service.node.address),
+        leader_address: leader_address
+            .filter(|address| *address != service.node.address && service.seed_filter.allows_address(address)),
     }
 }
 
@@ -281,7 +286,7 @@ async fn serve_group_poll(service: &ControlService, request: &Follow) -> Option<
     })
 }
 
-async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
+async fn serve_poll(service: &ControlService, mut request: Follow) -> LeaderResult<Result<FollowResponse, Rejection>> {
     if let Some(response) = serve_group_poll(service, &request).await {
         return Ok(Ok(response));
     }
@@ -293,6 +298,10 @@ async fn serve_poll(service: &ControlService, request: Follow) -> LeaderResult<R
     let state = read_state(service, policy).await?;
     if let Err(rejection) = check_follower(&service.applied.borrow(), &request) {
         return Ok(Err(rejection));
+    }
+    if request.restore_id != state.settings.get_restore_id() {
+        // The node checks a snapshot against its own restore id, before it can register.
+        (request.version, request.is_connected) = (0, false);
     }
     let Follow {
         node,

@@ -76,7 +76,7 @@ async fn initialize_state(service: &ControlService) -> anyhow::Result<()> {
         if local.is_restored && local.group.voter_ids().count() == 1 {
             // The operator has just confirmed this clock.
             let wall_time_ms = service.environment.host.get_wall_time_ms();
-            for command in create_recovery_commands(local.to_backup_source(), wall_time_ms)? {
+            for command in create_recovery_commands(service, local.to_backup_source(), wall_time_ms)? {
                 command.apply_to(&mut state)??;
             }
         }

@@ -10,8 +10,9 @@ use splitpath_record::time::{INTERVAL_MS, format_time};
 pub fn confirm_clock(clock_ms: u64, confirmed_ms: u64) -> Result<u64> {
     ensure!(
         clock_ms.abs_diff(confirmed_ms) <= INTERVAL_MS,
-        "its clock shows {}, and the confirmed time is {}",
-        format_time(clock_ms),
+        "its clock shows {} minutes {} than the confirmed time {}",
+        clock_ms.abs_diff(confirmed_ms) / 60_000,
+        if clock_ms < confirmed_ms { "less" } else { "more" },
         format_time(confirmed_ms)
     );
     Ok(clock_ms.max(confirmed_ms))

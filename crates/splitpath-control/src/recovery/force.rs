@@ -3,6 +3,7 @@
 use super::confirmed_time::confirm_clock;
 use super::demotion::check_source;
 use super::known_nodes::KnownNodes;
+use super::restore::RestoreMode;
 use super::voter_states::{VoterState, VoterStates};
 use super::{FENCE_TERM_STEP, NO_CANDIDATE, read_voter_state, restore};
 use crate::raft::{EncodedCommand, LogId, RaftEntry, Vote};
@@ -125,7 +126,7 @@ pub(super) async fn append_configuration(service: &ControlService, request: Forc
     check_source(&local, &local, |node| voters.contains_key(&node))?;
     // The recovery is recorded first, so that no leader serves a tap from the old state.
     let commands = match source.clone() {
-        Some(source) => create_recovery_commands(source, read_confirmed_clock(service, confirmed_time_ms)?)?,
+        Some(source) => create_recovery_commands(service, source, read_confirmed_clock(service, confirmed_time_ms)?)?,
         None => Vec::new(),
     };
     tracing::warn!(
@@ -189,17 +190,28 @@ async fn check_source_with_members(service: &ControlService, voters: &BTreeMap<N
 }
 
 /// Returns the commands that must precede a forced quorum.
-pub(crate) fn create_recovery_commands(source: RecoverySource, wall_time_ms: u64) -> Result<Vec<EncodedCommand>> {
+pub(crate) fn create_recovery_commands(
+    service: &ControlService,
+    source: RecoverySource,
+    wall_time_ms: u64,
+) -> Result<Vec<EncodedCommand>> {
     // The stored state may predate `RecordRecovery`. No node of a backup's release is left.
-    let version = match source {
-        RecoverySource::Backup { .. } => NEWEST_CLUSTER_VERSION,
-        _ => OLDEST_PEER_VERSION,
+    let is_backup = matches!(source, RecoverySource::Backup { .. });
+    let version = if is_backup {
+        NEWEST_CLUSTER_VERSION
+    } else {
+        OLDEST_PEER_VERSION
     };
+    let separation = is_backup.then(|| Command::SeparateFromOriginal {
+        restore_id: service.environment.host.generate_random(),
+        node: service.node.id,
+    });
     [
         Command::RaiseClusterVersion(version),
         Command::RecordRecovery { source, wall_time_ms },
     ]
     .iter()
+    .chain(&separation)
     .map(|command| Ok(EncodedCommand::from_command(command, OLDEST_STORED_VERSION)?))
     .collect()
 }
@@ -209,6 +221,12 @@ pub async fn complete_restore(service: &ControlService) -> Result<()> {
     let Some(mode) = service.restore_mode else {
         return Ok(());
     };
+    // A voter that has lost only its storage directory looks like a backup that was unpacked by hand.
+    if mode == RestoreMode::WaitForQuorum
+        && (read_voter_state(service).await?.group.get_node(&service.node.id)).is_some()
+    {
+        service.seed_filter.allow_all_addresses();
+    }
     let mut is_ready = service.is_ready.subscribe();
     let mut confirmed_time_ms = mode.get_confirmed_time_ms();
     while timeout(RESTORE_CHECK_INTERVAL, is_ready.wait_for(|&is_ready| is_ready))
@@ -222,10 +240,11 @@ pub async fn complete_restore(service: &ControlService) -> Result<()> {
             }
         }
     }
+    service.seed_filter.allow_all_addresses();
     restore::remove_marker(service).await
 }
 
-/// Fails if another voter answers, because its state is newer than a backup.
+/// Fails if a seed has a Raft log, because its state is newer than a backup.
 async fn force_sole_voter(service: &ControlService, confirmed_time_ms: u64) -> Result<()> {
     let local = read_voter_state(service).await?;
     let addresses = service

@@ -12,6 +12,10 @@ use splitpath_record::NodeId;
 use splitpath_runtime::WorkClass;
 use splitpath_state::ClusterState;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A member without a leader calls each node that it knows far more often than this.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Any node responds, also without a leader.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +25,7 @@ pub struct ListKnownNodes;
 pub struct KnownNodes {
     /// The name and address of each member.
     members: BTreeMap<NodeId, (String, String)>,
-    /// The addresses in configuration files.
+    /// The addresses in configuration files, and those of the nodes that search for a leader.
     configured_addresses: BTreeSet<String>,
 }
 
@@ -44,11 +48,13 @@ impl KnownNodes {
         let logged_state = service.environment.run_blocking(WorkClass::Io, replay_log).await;
         let copied_state = service.state.borrow().clone();
         let members = (logged_state.membership.members.iter()).chain(&copied_state.membership.members);
+        let mut searching = service.searching_members.lock();
+        searching.retain(|_, called_at| called_at.elapsed() < SEARCH_TIMEOUT);
         Self {
             members: members
                 .map(|(&id, member)| (id, (member.name.clone(), member.address.clone())))
                 .collect(),
-            configured_addresses: service.config.seeds.iter().cloned().collect(),
+            configured_addresses: service.config.seeds.iter().chain(searching.keys()).cloned().collect(),
         }
     }
 

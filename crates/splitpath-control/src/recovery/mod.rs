@@ -16,6 +16,7 @@ pub mod gate;
 mod known_nodes;
 pub mod moved_voters;
 pub mod restore;
+pub(crate) mod separation;
 pub mod shutdown;
 pub mod voter_states;
 

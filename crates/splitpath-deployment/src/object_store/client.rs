@@ -12,11 +12,17 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(super) type Backend = Arc<dyn object_store::ObjectStore>;
 /// Runs before each request, and may block. A directory that is not mounted yet must not keep a node from starting.
 pub(super) type OpenBackend = Arc<dyn Fn() -> io::Result<Backend> + Send + Sync>;
+
+/// Of the blocking calls of one client. A call to a hung file system keeps its thread after its caller has timed out.
+const MAX_BLOCKING_CALL_COUNT: usize = 8;
+/// Of the objects that those calls write together. A larger object is written alone.
+const MAX_WRITTEN_BYTES: usize = 32 << 20;
 
 pub(super) struct StoreClient {
     open_backend: OpenBackend,
@@ -24,6 +30,8 @@ pub(super) struct StoreClient {
     directory: Option<PathBuf>,
     /// TLS and the digests of the requests must not delay the node's other threads.
     runtime: Handle,
+    call_permits: Arc<Semaphore>,
+    byte_permits: Arc<Semaphore>,
 }
 
 impl StoreClient {
@@ -33,7 +41,27 @@ impl StoreClient {
             open_backend,
             directory,
             runtime,
+            call_permits: Arc::new(Semaphore::new(MAX_BLOCKING_CALL_COUNT)),
+            byte_permits: Arc::new(Semaphore::new(MAX_WRITTEN_BYTES)),
         })
+    }
+
+    /// Runs `call`, which owns `size_bytes`, once it is within the limits. Until then, dropping the future frees it.
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let permit_count = size_bytes.min(MAX_WRITTEN_BYTES) as u32;
+        let permits = (
+            (self.byte_permits.clone().acquire_many_owned(permit_count).await).map_err(io::Error::other)?,
+            (self.call_permits.clone().acquire_owned().await).map_err(io::Error::other)?,
+        );
+        let call_with_permits = move || {
+            let _permits = permits;
+            call()
+        };
+        self.runtime.spawn_blocking(call_with_permits).await?
     }
 
     fn run_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
@@ -41,11 +69,14 @@ impl StoreClient {
         request: impl FnOnce(Backend) -> F + Send + 'static,
     ) -> BoxFuture<'_, io::Result<T>> {
         let open_backend = self.open_backend.clone();
-        let task = self.runtime.spawn(async move {
-            let backend = tokio::task::spawn_blocking(move || open_backend()).await??;
-            request(backend).await.map_err(convert_error)
-        });
-        AbortOnDropHandle::new(task).map(|result| result?).boxed()
+        async move {
+            let backend = self.run_blocking(0, move || open_backend()).await?;
+            let task = self
+                .runtime
+                .spawn(async move { request(backend).await.map_err(convert_error) });
+            AbortOnDropHandle::new(task).await?
+        }
+        .boxed()
     }
 
     /// A directory without objects is empty, so `NotFound` concerns the bucket.
@@ -83,9 +114,10 @@ impl ObjectStore for StoreClient {
     fn put_object(&self, name: String, content: Bytes) -> BoxFuture<'_, io::Result<()>> {
         if let Some(directory) = self.directory.clone() {
             let open_backend = self.open_backend.clone();
+            let size_bytes = content.len();
             let write =
                 move || open_backend().and_then(|_| super::directory::write_object(&directory, &name, &content));
-            return self.runtime.spawn_blocking(write).map(|result| result?).boxed();
+            return self.run_blocking(size_bytes, write).boxed();
         }
         self.run_request(|backend| async move { backend.put(&name.into(), content.into()).await.map(drop) })
     }

@@ -44,7 +44,33 @@ pub(super) fn write_object(directory: &Path, name: &str, content: &[u8]) -> io::
 mod tests {
     use super::super::client::StoreClient;
     use super::*;
+    use futures::FutureExt;
     use splitpath_runtime::ObjectStore;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    #[tokio::test]
+    async fn hung_directory_keeps_one_abandoned_object_and_few_threads() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().to_owned();
+        let (release_sender, release) = tokio::sync::watch::channel(false);
+        let call_count = Arc::new(AtomicUsize::new(0));
+        let counter = call_count.clone();
+        let open_after_release = move || {
+            counter.fetch_add(1, Ordering::Relaxed);
+            futures::executor::block_on(release.clone().wait_for(|&is_released| is_released).map(drop));
+            open_directory(&directory)
+        };
+        let client = StoreClient::start(Arc::new(open_after_release), Some(root.path().to_owned())).unwrap();
+        let contents = [(); 20].map(|()| bytes::Bytes::from(vec![0; 25 << 20]));
+        for content in &contents {
+            assert!(client.put_object("a".into(), content.clone()).now_or_never().is_none());
+            assert!(client.get_object("a".into(), None).now_or_never().is_none());
+        }
+        assert_eq!(contents.iter().filter(|content| !content.is_unique()).count(), 1);
+        release_sender.send_replace(true);
+        client.put_object("b".into(), contents[0].clone()).await.unwrap();
+        assert!(call_count.load(Ordering::Relaxed) <= 9);
+    }
 
     #[tokio::test]
     async fn upload_does_not_recreate_a_directory_that_is_unmounted_after_its_opening() {

@@ -102,7 +102,11 @@ impl Corrector {
         };
         // A later checkpoint before the stage can complete, after which this one and its log may be deleted.
         let live = &job.state.processing.live;
-        let checkpoint_ms = live.find_checkpoint(job.stage.plan.time_ms.start).0;
+        let checkpoint_ms = job
+            .state
+            .processing
+            .find_correction_checkpoint(job.stage.plan.time_ms.start)
+            .0;
         // A withdrawal's changed blocks are searched in all batches of the floor.
         let floor_ms = matches!(*job.correction.kind, CorrectionKind::Withdrawals).then(|| live.get_floor().0);
         let needs_checkpoint = !job.correction.is_expired();

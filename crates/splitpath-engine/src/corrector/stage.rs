@@ -365,7 +365,7 @@ impl StageJoin {
         if job.correction.is_expired() {
             return Ok(self.create_joiner(start_ms));
         }
-        let (checkpoint_ms, checkpoint) = job.state.processing.live.find_checkpoint(start_ms);
+        let (checkpoint_ms, checkpoint) = job.state.processing.find_correction_checkpoint(start_ms);
         let is_searched = filter.is_some() && !job.stage.plan.is_distributed && keys.len() <= MAX_SEARCHED_KEY_COUNT;
         let gap_end_ms = if is_searched {
             self.find_gap_end(keys, checkpoint_ms..start_ms).await?

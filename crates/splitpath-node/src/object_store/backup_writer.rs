@@ -4,15 +4,17 @@
 
 use super::backup_format::{ControlStateBackup, format_backup_name};
 use super::{RETRY_INTERVAL, StoreServices};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use splitpath_archive::format_publication_name;
 use splitpath_objects::{
     CONTROL_BLOBS_DIRECTORY, CONTROL_DIRECTORY, MARKER_NAME, Prefixes, REPORTS_DIRECTORY, is_damaged_or_missing,
+    is_missing,
 };
 use splitpath_record::{BlobRef, Digest};
 use splitpath_state::object_store::ObjectStoreCommand;
 use splitpath_state::{ClusterState, Command, PublicationId};
+use splitpath_storage::MemberStores;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,11 +109,37 @@ impl StoreServices {
         Prefixes::find_writable(&self.control.get_state()).context("the cluster was recovered meanwhile")
     }
 
+    /// Fails unless this node's `url`, which lacks the marker, is the location of the cluster's objects.
+    async fn check_location(&self, prefixes: &Prefixes) -> Result<()> {
+        if !(self
+            .store
+            .list_objects(&prefixes.format_name(CONTROL_DIRECTORY), "")
+            .await?)
+            .is_empty()
+        {
+            return Ok(());
+        }
+        let state = self.control.fetch_state().await?;
+        ensure!(
+            MemberStores::is_marker_lost(self.client.environment(), &state).await,
+            "this node's `url` has no objects of the cluster; all nodes need the same `url`, and must run"
+        );
+        ensure!(
+            !state.has_evicted_data(),
+            "no node's `url` has the objects of the cluster. Correct it, put the objects back, or run `splitpath \
+             release-lost-data --objects`"
+        );
+        Ok(())
+    }
+
     async fn list_names(&self, prefixes: Prefixes) -> Result<StoredNames> {
         // This fails with another key than that of the generation, so that no backup needs two keys.
         let marker_name = prefixes.format_name(MARKER_NAME);
         match self.store.read_object(&marker_name).await {
             Err(error) if is_damaged_or_missing(&error) => {
+                if is_missing(&error) {
+                    self.check_location(&prefixes).await?;
+                }
                 self.store.write_object(&marker_name, Vec::new()).await?;
                 self.store.alarms.report_replacement(&error);
             }

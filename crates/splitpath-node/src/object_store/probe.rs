@@ -1,8 +1,9 @@
-//! Checks a node's URL, credentials and key, before it needs them as the leader.
+//! Checks a node's URL, credentials, key and retention, before it needs them as the leader.
 
 use super::{RETRY_INTERVAL, StoreServices};
 use anyhow::{Context, Result, ensure};
 use splitpath_objects::{MARKER_NAME, Prefixes};
+use splitpath_record::time::HOUR_MS;
 use splitpath_state::ClusterState;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -14,12 +15,7 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl StoreServices {
     pub(super) async fn run_probes(&self) {
-        let describe_state = |state: &ClusterState| {
-            (
-                Prefixes::find_writable(state),
-                state.object_store.retention_ms.is_some(),
-            )
-        };
+        let describe_state = |state: &ClusterState| (Prefixes::find_writable(state), state.object_store.retention_ms);
         let mut states = self.control.subscribe();
         loop {
             let probed = describe_state(&self.control.get_state());
@@ -57,6 +53,14 @@ impl StoreServices {
                 marker => drop(marker.context("all nodes need the same `url` and key")?),
             }
         }
+        let own_ms = self.store.config.retention_ms;
+        let committed_ms = state.object_store.retention_ms.unwrap_or(own_ms);
+        ensure!(
+            own_ms >= committed_ms,
+            "`retention` is {} hours here, but the cluster keeps {} hours until all nodes run with a shorter one",
+            own_ms / HOUR_MS,
+            committed_ms / HOUR_MS
+        );
         Ok(())
     }
 }

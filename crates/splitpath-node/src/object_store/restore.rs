@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use splitpath_archive::{format_publication_name, read_stored_publication};
 use splitpath_objects::{self as objects, DecryptionError, EncryptedStore, Prefixes, is_damaged_or_missing};
 use splitpath_record::time::format_time;
+use std::ops::Range;
 use std::path::Path;
 
 pub struct StoredBackup {
@@ -13,6 +14,11 @@ pub struct StoredBackup {
     pub name: String,
     /// The backup has at least this version of the control state.
     pub state_version: u64,
+    /// Describes the last backups of the clusters that this one has continued, unless the caller has selected it. If it
+    /// is that of a rehearsal while the original was stopped, the operator needs one of those.
+    pub predecessors: Vec<String>,
+    /// When the generation wrote its oldest remaining report or backup, and its newest backup, by the store's clock.
+    stored_ms: Range<u64>,
     content: ControlStateBackup,
 }
 
@@ -36,13 +42,19 @@ pub async fn find_backup(store: &EncryptedStore, selection: Option<&str>) -> Res
         (backups.iter()).map(|backup| backups.iter().any(|successor| backup.is_continued_by(successor))),
     );
     let mut is_continued = is_continued.into_iter();
-    backups.retain(|_| is_continued.next() == Some(false));
+    let continued = Vec::from_iter(backups.extract_if(.., |_| is_continued.next() == Some(true)));
     match backups.len() {
         0 if other_key_count > 0 => bail!("the backups in the store were encrypted with another key than `key_file`"),
         0 => bail!("the store has no backup"),
-        1 => Ok(backups.remove(0)),
+        1 => Ok(StoredBackup {
+            predecessors: continued.iter().map(StoredBackup::format_summary).collect(),
+            ..backups.remove(0)
+        }),
         _ => {
-            let lines = backups.iter().map(|backup| format!("\n  {}", backup.format_summary()));
+            let lines = backups
+                .iter()
+                .chain(&continued)
+                .map(|backup| format!("\n  {}", backup.format_summary()));
             bail!(
                 "the store has the backups of several clusters; choose one with --backup NAME:{}",
                 lines.collect::<String>()
@@ -67,7 +79,20 @@ async fn read_backup(store: &EncryptedStore, prefix: &str, version: &str) -> Res
         }
         (result, _) => result?,
     };
+    // A recovery publishes the link settings at once. Listing the marker would also list the whole log.
+    let reports = store
+        .list_objects(&format!("{prefix}/{}", objects::REPORTS_DIRECTORY), "")
+        .await?;
+    let started_ms = listed
+        .iter()
+        .chain(&reports)
+        .map(|object| object.modified_ms)
+        .min()
+        .unwrap_or(0);
+    let written_ms = listed.iter().map(|object| object.modified_ms).max().unwrap_or(0);
     Ok(Some(StoredBackup {
+        predecessors: Vec::new(),
+        stored_ms: started_ms..written_ms,
         name: format!("{prefix}/{state_version}"),
         state_version,
         content: ControlStateBackup::decode(&encoded)?,
@@ -75,15 +100,32 @@ async fn read_backup(store: &EncryptedStore, prefix: &str, version: &str) -> Res
 }
 
 impl StoredBackup {
-    /// Whether the cluster of `successor` was recovered from this backup, or from a later state.
+    /// Whether the cluster of `successor` was recovered from this backup, or from a later state, and this backup's cluster
+    /// has written nothing since.
     fn is_continued_by(&self, successor: &Self) -> bool {
         let own_id = self.content.generations.last().map(|generation| generation.id);
         (successor.content.generations.iter())
             .any(|generation| Some(generation.id) == own_id && generation.end_version >= Some(self.state_version))
+            && self.stored_ms.end <= successor.stored_ms.start
+    }
+
+    pub fn get_prefix(&self) -> &str {
+        self.name.split_once('/').map_or(&self.name, |(prefix, _)| prefix)
     }
 
     pub fn format_summary(&self) -> String {
-        format!("{}, written at {}", self.name, format_time(self.content.wall_time_ms))
+        let origin = match &self.content.generations[..] {
+            [.., previous, _] => format!(
+                " by a cluster that was recovered from {:016x}-{:016x}",
+                self.content.cluster_id, previous.id
+            ),
+            _ => String::new(),
+        };
+        format!(
+            "{}, written at {}{origin}",
+            self.name,
+            format_time(self.content.wall_time_ms)
+        )
     }
 
     /// Calls `write_file` like [`copy_backup_files`](crate::backup::copy_backup_files).

@@ -46,7 +46,7 @@ pub enum VoterPriority {
 pub struct Member {
     pub name: String,
     /// After a disk is replaced, a node with another id answers at this address. It is empty from when another member
-    /// takes it until this one registers again.
+    /// takes it, or a backup is restored, until this one registers again.
     pub address: String,
     pub profile: NodeProfile,
     pub status: MemberStatus,

@@ -113,7 +113,9 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         ProcessingCommand::Manifest(command) => manifest_changes::apply_command(state, command)?,
         ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command, None)?,
         ProcessingCommand::Move(command) => moves::move_records(state, *command)?,
-        ProcessingCommand::RecomputeLostData(lost) => loss::recompute_lost_data(state, &lost)?,
+        ProcessingCommand::RecomputeLostData(lost) => {
+            loss::recompute_lost_data(state, &lost, super::FloorCause::Repair)?
+        }
         ProcessingCommand::ReleaseLostData { lost, start_ms, notes } => {
             loss::release_lost_data(state, &lost, start_ms, notes)?
         }

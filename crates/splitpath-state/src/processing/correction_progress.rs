@@ -318,9 +318,7 @@ fn publish_correction(state: &mut ClusterState, index: usize, sums: CorrectedSum
         .filter(|entry| entry.index < correction.withdrawal_count)
     {
         match *correction.kind {
-            CorrectionKind::Withdrawals if entry.pending_ms.is_empty() || entry.is_applied_by(&correction) => {
-                entry.pending_ms = 0..0
-            }
+            CorrectionKind::Withdrawals => entry.apply_correction(&correction),
             CorrectionKind::ExpiredRecords(_) => entry.is_mask_pending = false,
             _ => {}
         }

@@ -30,7 +30,8 @@ pub enum CorrectionScope {
     Policies,
     /// Like `ExpiredRecords`, but the queued blocks keep waiting for those that are sent with them.
     Masks,
-    /// Like `Withdrawals`, for a result of `find_independent_from_ms`. It runs beside a correction of earlier ones.
+    /// Like `Withdrawals`, from this time on. It runs beside a correction of earlier time. Before cluster version 6,
+    /// the time must be a result of `find_independent_from_ms`.
     WithdrawalsFrom(u64),
 }
 
@@ -147,11 +148,15 @@ pub(super) fn start_correction(state: &mut ClusterState, scope: CorrectionScope)
             } else {
                 0
             };
-            if from_ms > 0 && processing.withdrawals.find_independent_from_ms(from_ms) != Some(from_ms) {
+            let may_divide = state.cluster_version >= 6 && from_ms.is_multiple_of(INTERVAL_MS);
+            if from_ms > 0 && !may_divide && processing.withdrawals.find_independent_from_ms(from_ms) != Some(from_ms) {
                 return Err(Conflict::Correction);
             }
             let mut entries = processing.withdrawals.entries.clone();
-            entries.retain(|entry| !entry.pending_ms.is_empty() && entry.pending_ms.start >= from_ms);
+            entries.retain_mut(|entry| {
+                entry.pending_ms.start = entry.pending_ms.start.max(from_ms);
+                !entry.pending_ms.is_empty()
+            });
             let time_ms = get_bounds(entries.iter().map(|entry| entry.pending_ms.clone()));
             (CorrectionKind::Withdrawals, time_ms, list_reasons(&entries, |_| true))
         }

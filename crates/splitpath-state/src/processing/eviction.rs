@@ -86,6 +86,15 @@ impl ProcessingState {
         self.live.find_checkpoint(self.local_floor_ms)
     }
 
+    /// Returns the checkpoint from which a correction joins up to `time_ms`. From the local floor on, that skips the
+    /// checkpoints which were evicted to save space.
+    pub fn find_correction_checkpoint(&self, time_ms: u64) -> (u64, &Arc<Checkpoint>) {
+        let local_ms = self.get_local_floor().0..=time_ms;
+        (self.live.list_usable_checkpoints())
+            .rfind(|(time_ms, checkpoint)| local_ms.contains(time_ms) && !checkpoint.has_evicted_flows())
+            .unwrap_or_else(|| self.live.find_checkpoint(time_ms))
+    }
+
     /// Returns about when the oldest log on the nodes' disks was saved. A leader of 0.4.0 does not tell its clients.
     pub fn find_local_floor_wall_time_ms(&self) -> Option<u64> {
         Some(self.get_local_floor().1.wall_time_ms).filter(|&time_ms| time_ms > 0)
@@ -136,7 +145,13 @@ impl ClusterState {
         let processing = &self.processing;
         let live = &processing.live;
         let (until_ms, checkpoint) = live.find_restart_checkpoint(until_ms);
-        if live.list_unstored_checkpoints().any(|(time_ms, _)| time_ms < until_ms) {
+        // A gap has already passed the earlier ones.
+        let awaited_from_ms = if self.cluster_version >= 6 {
+            live.get_last_gap_end_ms()
+        } else {
+            0
+        };
+        if (live.list_unstored_checkpoints()).any(|(time_ms, _)| (awaited_from_ms..until_ms).contains(&time_ms)) {
             return None;
         }
         // No checkpoint can follow one at the end of the plan, so only this frees later batches on a full disk.
@@ -226,7 +241,7 @@ impl ClusterState {
             ..LostData::default()
         };
         match lost.plan_recovery(self) {
-            RecoveryPlan::Recompute { .. } => recompute_lost_data(self, &lost),
+            RecoveryPlan::Recompute { .. } => recompute_lost_data(self, &lost, super::FloorCause::Release),
             RecoveryPlan::Release { .. } => Ok(()),
         }
     }

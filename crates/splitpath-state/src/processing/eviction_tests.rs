@@ -103,3 +103,55 @@ fn leader_without_a_store_forgets_no_evicted_data() {
         );
     }
 }
+
+/// The store has all `hour_count` hours, and the nodes only the last two.
+fn create_evicted_fixture(hour_count: u64) -> StateFixture {
+    let mut fixture = create_fixture(hour_count);
+    fixture.state.cluster_version = 6;
+    fixture.upload_all();
+    evict_until(&mut fixture, get_close_ms(hour_count - 2)).unwrap();
+    fixture
+}
+
+#[test]
+fn stored_time_leaves_retention_only_at_its_age() {
+    let mut fixture = create_evicted_fixture(8);
+    let floor_ms = get_close_ms(6);
+    for (retention_ms, expected) in [(2 * HOUR_MS + 1, Err(Conflict::Floor.into())), (2 * HOUR_MS, Ok(()))] {
+        apply_store_command(&mut fixture, ObjectStoreCommand::SetRetention(Some(retention_ms)));
+        assert_eq!(fixture.change_track(TrackChange::AdvanceFloor { floor_ms }), expected);
+    }
+}
+
+#[test]
+fn lost_batch_ends_stored_history_only_by_a_release() {
+    let mut fixture = create_evicted_fixture(8);
+    let lost = LostData {
+        revision: fixture.state.processing.live.revision,
+        batches: select_batches(6..7).batches,
+        manifest_count: Some(fixture.state.processing.manifest_count),
+        ..LostData::default()
+    };
+    let start_ms = lost.find_retained_from_ms(&fixture.state);
+    assert_eq!(start_ms, get_close_ms(7));
+    let repair = ProcessingCommand::RecomputeLostData(lost.clone());
+    assert_eq!(fixture.apply_processing(repair), Err(Conflict::Floor.into()));
+    let notes = Vec::new();
+    (fixture.apply_processing(ProcessingCommand::ReleaseLostData { lost, start_ms, notes })).unwrap();
+    assert_eq!(fixture.state.processing.live.get_floor().0, start_ms);
+}
+
+#[test]
+fn gap_starts_after_the_time_of_a_pending_withdrawal() {
+    let mut fixture = create_evicted_fixture(4);
+    fixture.process_until(get_close_ms(5));
+    fixture.withdraw_records(HOUR_MS..5 * HOUR_MS);
+    (6..=8).for_each(|hour_index| fixture.process_until(get_close_ms(hour_index)));
+    fixture.write_manifests();
+    evict_until(&mut fixture, get_close_ms(3)).unwrap();
+    let mut gap = fixture.state.plan_gap(get_close_ms(8)).unwrap();
+    assert_eq!(gap.time_ms, 5 * HOUR_MS..get_close_ms(8));
+    gap.batches = select_batches(6..8).batches;
+    (fixture.apply_processing(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap)))).unwrap();
+    assert_eq!(fixture.state.processing.get_expired_sequences(STREAM), (6..8).into());
+}

@@ -99,7 +99,7 @@ impl<'a> BlockStatuses<'a> {
             let correction = self.correction.filter(|_| is_after);
             let is_applied = |entry: &Withdrawal| {
                 !entry.pending_ms.contains(&slice_ms)
-                    || correction.is_some_and(|correction| entry.is_applied_by(correction))
+                    || correction.is_some_and(|correction| entry.get_corrected_ms(correction).contains(&slice_ms))
             };
             match is_uncounted && !(is_after && is_added) {
                 true => skipped.clone(),

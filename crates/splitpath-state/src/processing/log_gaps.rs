@@ -62,6 +62,31 @@ impl ClusterState {
         .collect()
     }
 
+    /// Returns the times whose blocks nothing reads, each with the number of batches of `stream` for which that holds.
+    pub fn list_unreadable_blocks(&self, stream: StreamId) -> Vec<(u64, Range<u64>)> {
+        let count_batches = |time_ms: &Range<u64>| {
+            // The position is empty once that checkpoint, and so every batch before it, is evicted.
+            let position = self
+                .processing
+                .live
+                .checkpoints
+                .get(&time_ms.end)?
+                .position
+                .get(&stream)?;
+            let awaited = self.processing.list_uncounted_blocks().filter(|late| {
+                late.is_expired
+                    && late.blocks.stream == stream
+                    && late.slices_ms.start < time_ms.end
+                    && time_ms.start < late.slices_ms.end
+            });
+            let first_sequences = awaited.map(|late| late.blocks.sequences.get_bounds().start);
+            Some(first_sequences.fold(position.batch_count, u64::min))
+        };
+        (self.list_unreadable_times().ranges().iter())
+            .filter_map(|time_ms| Some((count_batches(time_ms)?, time_ms.clone())))
+            .collect()
+    }
+
     /// Returns the start of a gap that continues from the local floor, unless no correctable time would precede it.
     fn find_gap_start_ms(&self) -> Option<u64> {
         let (local_floor_ms, _) = self.processing.get_local_floor();
@@ -80,26 +105,29 @@ impl ClusterState {
     }
 
     /// Returns the gap that would free the log before the checkpoint `end_ms`, with all batches that only it and earlier
-    /// time need. Returns `None` if no correctable time would precede it, or if an operator's command needs its log.
+    /// time need. It starts after the time whose log an operator's command still needs. Returns `None` if that leaves no
+    /// gap, or if no correctable time would precede it.
     pub fn plan_gap(&self, end_ms: u64) -> Option<LogGap> {
         let processing = &self.processing;
         let live = &processing.live;
         let (local_floor_ms, _) = processing.get_local_floor();
         let (_, end) =
             (live.list_restart_checkpoints()).find(|&(time_ms, _)| time_ms == end_ms && local_floor_ms < end_ms)?;
-        let start_ms = self.find_gap_start_ms()?;
+        let mut start_ms = self.find_gap_start_ms()?;
         let reclassified = list_stale_policies(self)
             .into_iter()
             .filter(|(_, has_other_rules)| *has_other_rules);
-        let mut awaited_ms = (processing
-            .withdrawals
-            .entries
-            .iter()
-            .map(|entry| entry.pending_ms.clone()))
-        .chain(reclassified.map(|(time_ms, _)| time_ms));
+        let pending = (processing.withdrawals.entries.iter()).map(|entry| entry.pending_ms.clone());
+        let awaited_ms = SequenceSet::from_iter(pending.chain(reclassified.map(|(time_ms, _)| time_ms)));
         let new_ms = SequenceSet::from(start_ms..end_ms).difference(&live.list_gaps().collect());
-        if awaited_ms.any(|time_ms| !new_ms.is_disjoint(&time_ms.into())) {
-            return None;
+        if let Some(last_ms) = awaited_ms.intersection(&new_ms).ranges().last() {
+            start_ms = last_ms
+                .end
+                .max(live.get_last_gap_end_ms() + 1)
+                .next_multiple_of(HOUR_MS);
+            if self.cluster_version < 6 || start_ms + self.settings.join.get_lookahead_ms() >= end_ms {
+                return None;
+            }
         }
         let batches = self.streams.streams.keys().map(|&stream| {
             let needed = end

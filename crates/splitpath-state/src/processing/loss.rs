@@ -1,13 +1,15 @@
 //! Continuing after every copy of some batches or blobs is gone.
 //!
 //! While an intact checkpoint and all batches after it remain, the loss costs only time and retention. Otherwise the
-//! reports cannot be exact, and processing waits until the operator releases the loss.
+//! reports cannot be exact, and processing waits until the operator releases the loss. So does the
+//! [history in the object store](super::stored_history).
 
 use super::correction_start::list_stale_policies;
 use super::loss_reporting::{report_loss, report_lost_records};
 use super::reported_losses::ReportedLoss;
 use super::retention::advance_floor;
 use super::state::ProcessingState;
+use super::stored_history::FloorCause;
 use super::track::{Checkpoint, Revision, get_closed_until_ms};
 use crate::effect::Effect;
 use crate::{ClusterState, Conflict, Rejection};
@@ -98,6 +100,19 @@ impl LostData {
                 && !self.affects_published_hours(state, time_ms)
         });
         floor.map_or(start_ms, |(time_ms, _)| time_ms.min(start_ms))
+    }
+
+    /// Returns the time from which corrections can join the log once processing has continued without this data.
+    pub fn find_retained_from_ms(&self, state: &ClusterState) -> u64 {
+        match self.plan_recovery(state) {
+            RecoveryPlan::Recompute { floor_ms, .. } => floor_ms,
+            RecoveryPlan::Release { start_ms } => match self.find_floor_ms(state, start_ms) {
+                floor_ms if self.affects_published_hours(state, floor_ms) => {
+                    floor_ms.max(state.archive.published_until_ms)
+                }
+                floor_ms => floor_ms,
+            },
+        }
     }
 
     /// Returns the taps that will resume before batches which the checkpoint at `start_ms` or a report has counted. Release
@@ -191,7 +206,12 @@ impl LostData {
 }
 
 /// Drops the corrections, which start again by themselves, and makes the checkpoint at `floor_ms` the oldest one.
-fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> Result<(), Rejection> {
+fn discard_history(
+    state: &mut ClusterState,
+    lost: &LostData,
+    floor_ms: u64,
+    cause: FloorCause,
+) -> Result<(), Rejection> {
     if lost.revision != state.processing.live.revision {
         return Err(Rejection::Invalid(
             "processing has restarted since the loss was found".into(),
@@ -206,7 +226,7 @@ fn discard_history(state: &mut ClusterState, lost: &LostData, floor_ms: u64) -> 
         .for_each(|tap| tap.remove_lost_blobs(&lost.blobs));
     report_unfinished_reclassification(state, floor_ms.max(state.processing.released.frozen_until_ms));
     if floor_ms > state.processing.live.get_floor().0 {
-        advance_floor(state, floor_ms)?;
+        advance_floor(state, floor_ms, cause)?;
     }
     Ok(())
 }
@@ -233,11 +253,15 @@ fn report_unfinished_reclassification(state: &mut ClusterState, joinable_from_ms
 }
 
 /// Stops depending on `lost`. Rejected if that would change a report.
-pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> Result<(), Rejection> {
+pub(super) fn recompute_lost_data(
+    state: &mut ClusterState,
+    lost: &LostData,
+    cause: FloorCause,
+) -> Result<(), Rejection> {
     let RecoveryPlan::Recompute { floor_ms, start_ms } = lost.plan_recovery(state) else {
         return Err(Rejection::Invalid("the lost data cannot be recomputed".into()));
     };
-    discard_history(state, lost, floor_ms)?;
+    discard_history(state, lost, floor_ms, cause)?;
     if lost.contains_any(state.processing.list_recovery_blobs()) {
         state.processing.restart_live_track(start_ms, &state.settings.join);
     }
@@ -245,7 +269,8 @@ pub(super) fn recompute_lost_data(state: &mut ClusterState, lost: &LostData) -> 
     Ok(())
 }
 
-/// Continues without `lost` from the checkpoint at `start_ms`, for which `notes` describe the effect.
+/// Continues without `lost` from the checkpoint at `start_ms`, for which `notes` describe the effect. If the loss
+/// costs only stored history, `start_ms` is the new floor.
 ///
 /// Returns a conflict unless `lost` accounts for every manifest: a checkpoint with another one would seem intact.
 pub(super) fn release_lost_data(
@@ -258,7 +283,10 @@ pub(super) fn release_lost_data(
     if manifest_count > 0 && lost.manifest_count != Some(manifest_count) {
         return Err(Conflict::Revision.into());
     }
-    if lost.plan_recovery(state) != (RecoveryPlan::Release { start_ms }) {
+    let plan = lost.plan_recovery(state);
+    if state.cluster_version >= 6 && matches!(plan, RecoveryPlan::Recompute { floor_ms, .. } if floor_ms == start_ms) {
+        return recompute_lost_data(state, lost, FloorCause::Release);
+    } else if plan != (RecoveryPlan::Release { start_ms }) {
         return Err(Rejection::Invalid(
             "the effect of the loss has changed since it was described".into(),
         ));
@@ -268,7 +296,7 @@ pub(super) fn release_lost_data(
     if lost.affects_published_hours(state, floor_ms) {
         freeze_published_hours(state);
     }
-    discard_history(state, lost, floor_ms)?;
+    discard_history(state, lost, floor_ms, FloorCause::Release)?;
     let ProcessingState {
         live,
         expired,

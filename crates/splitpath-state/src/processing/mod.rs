@@ -38,6 +38,7 @@ mod rule_sources;
 mod rules;
 mod state;
 mod stored_data;
+mod stored_history;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 #[cfg(test)]
@@ -85,6 +86,7 @@ pub use rule_sources::{NetworksChange, RuleSources, format_networks_key, format_
 pub use rules::{RULE_PERIOD_KEY_PREFIX, RulesState, format_rules_key, get_rules_at};
 pub use state::{ExpiredCounts, ProcessingState, TrackState};
 pub use stored_data::BlobPurpose;
+pub use stored_history::FloorCause;
 pub use track::{
     Checkpoint, ClosedHours, OutputKind, OwnerOutput, Revision, Span, SpanSum, StoredSums, Track, get_closed_until_ms,
 };

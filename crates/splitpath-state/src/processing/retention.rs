@@ -6,6 +6,7 @@
 use super::manifest::ManifestRef;
 use super::plan::LogPosition;
 use super::state::ProcessingState;
+use super::stored_history::FloorCause;
 use super::track::{Checkpoint, Track, get_closed_until_ms};
 use crate::effect::Effect;
 use crate::streams::StreamStatus;
@@ -149,7 +150,10 @@ pub(super) fn get_recomputable_from_ms(state: &ClusterState) -> u64 {
     floor_hour_ms.min(super::publishing::get_unpublished_from_ms(state))
 }
 
-pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64) -> Result<(), Conflict> {
+pub(super) fn advance_floor(state: &mut ClusterState, floor_ms: u64, cause: FloorCause) -> Result<(), Conflict> {
+    if !state.may_advance_floor(floor_ms, cause) {
+        return Err(Conflict::Floor);
+    }
     let processing = &mut state.processing;
     processing
         .list_floor_candidates()

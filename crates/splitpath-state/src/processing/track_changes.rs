@@ -169,7 +169,7 @@ pub(super) fn accept_floor(state: &mut ClusterState, floor_ms: u64) -> Result<()
     {
         return Err(Conflict::Floor);
     }
-    retention::advance_floor(state, floor_ms)
+    retention::advance_floor(state, floor_ms, super::FloorCause::Schedule)
 }
 
 pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change: TrackChange) -> Result<(), Rejection> {

@@ -174,12 +174,29 @@ impl Withdrawal {
         self.request.time_ms.start < time_ms.end && time_ms.start < self.request.time_ms.end
     }
 
-    /// Whether `correction` removes this withdrawal's records from the retained results.
+    /// Whether `correction` removes some of this withdrawal's records from the retained results.
     pub fn is_applied_by(&self, correction: &Correction) -> bool {
-        matches!(*correction.kind, CorrectionKind::Withdrawals)
-            && self.index < correction.withdrawal_count
-            && !self.pending_ms.is_empty()
-            && self.pending_ms.start >= correction.time_ms.start
+        !self.get_corrected_ms(correction).is_empty()
+    }
+
+    /// Returns the part of `pending_ms` that `correction` applies. It is empty, or has the same end.
+    pub fn get_corrected_ms(&self, correction: &Correction) -> Range<u64> {
+        match *correction.kind {
+            CorrectionKind::Withdrawals if self.index < correction.withdrawal_count => {
+                self.pending_ms.start.max(correction.time_ms.start)..self.pending_ms.end
+            }
+            _ => 0..0,
+        }
+    }
+
+    /// Removes from `pending_ms` what `correction` applies.
+    pub fn apply_correction(&mut self, correction: &Correction) {
+        if self.is_applied_by(correction) {
+            self.pending_ms.end = self.get_corrected_ms(correction).start;
+        }
+        if self.pending_ms.is_empty() {
+            self.pending_ms = 0..0;
+        }
     }
 
     /// Returns the withdrawn intervals that start before `floor_ms`.

@@ -1,6 +1,7 @@
 //! Lists the store, and finds what it lacks of the uploaded data.
 
 use super::log_reader::format_log_directory;
+use super::member_settings::MemberStores;
 use super::object_name::LogObjectName;
 use crate::Storage;
 use anyhow::Result;
@@ -13,7 +14,7 @@ use splitpath_record::{Digest, SequenceSet, StreamId};
 use splitpath_runtime::{Request, Router, define_rpc};
 use splitpath_state::ClusterState;
 use splitpath_state::object_store::{ObjectStoreCommand, StoredObjects};
-use splitpath_state::processing::{Checkpoint, LogPosition, ManifestRef};
+use splitpath_state::processing::{Checkpoint, LogPosition, LostData, ManifestRef};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -156,6 +157,15 @@ impl Storage {
 
     async fn find_lost_objects(self) -> Result<Option<LostObjects>> {
         let state = self.control.fetch_state().await?;
+        if state.object_store.retention_ms.is_none() {
+            return Ok(None);
+        }
+        let lacks_store = MemberStores::fetch_settings(&self.environment, &state)
+            .await
+            .is_store_abandoned();
+        if lacks_store || MemberStores::is_marker_lost(&self.environment, &state).await {
+            return Ok(describe_lost_store(&state));
+        }
         // With another URL, this node would find everything missing.
         *self.checked_prefixes.lock() = None;
         let prefixes = self.check_writable().await?;
@@ -226,6 +236,35 @@ impl Storage {
             None => Ok(checkpoint.position.clone()),
         }
     }
+}
+
+/// Returns the release of all evicted data.
+fn describe_lost_store(state: &ClusterState) -> Option<LostObjects> {
+    let streams = state.object_store.streams.keys();
+    let [_, lost] = state.divide_by_eviction(StoredObjects {
+        batches: streams
+            .map(|&stream| (stream, state.get_stored_sequences(stream)))
+            .collect(),
+        manifests: state
+            .processing
+            .list_manifests()
+            .map(|manifest| manifest.blob.digest)
+            .collect(),
+    });
+    let lost_data = LostData {
+        blobs: lost.manifests.clone(),
+        batches: lost.batches.clone(),
+        ..LostData::default()
+    };
+    let until_ms = lost_data.find_retained_from_ms(state);
+    let effect = match until_ms > state.processing.get_joinable_from_ms() {
+        true => format!("The time before {} leaves retention", format_time(until_ms)),
+        false => "Retention stays".to_owned(),
+    };
+    (!lost.is_empty()).then(|| LostObjects {
+        description: format!("No node finds the cluster's object store, which has the only copy of {lost}. {effect}."),
+        command: ObjectStoreCommand::ReleaseObjects { lost, floor: None },
+    })
 }
 
 /// Returns those of `sequences` that none of `objects` has.

@@ -2,17 +2,30 @@
 
 use crate::Storage;
 use crate::budget::WritePriority;
+use crate::repair::loss::find_released_until_ms;
 use anyhow::Result;
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use splitpath_objects::{BLOBS_DIRECTORY, CONTROL_BLOBS_DIRECTORY, Prefixes, is_damaged_or_missing};
+use splitpath_objects::{BLOBS_DIRECTORY, CONTROL_BLOBS_DIRECTORY, MARKER_NAME, Prefixes, is_damaged_or_missing};
 use splitpath_record::{BlobRef, Digest};
 use splitpath_runtime::{Request, Router, define_rpc};
+use splitpath_state::ClusterState;
+use splitpath_state::processing::LostData;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 
-/// Repair continues without the store after this time.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds one attempt, so that repair and `status` continue while the store hangs.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const CONCURRENT_RECOVERY_COUNT: usize = 32;
+/// How long a blob that the store lacks is not requested again.
+const ABSENCE_DURATION: Duration = Duration::from_mins(5);
+
+/// The lost blobs that no backup has either, and when that was found.
+#[derive(Default)]
+pub(crate) struct AbsentBlobs(Mutex<BTreeMap<Digest, Instant>>);
 
 /// Copies the blob to the store.
 #[derive(Serialize, Deserialize)]
@@ -72,20 +85,41 @@ impl Storage {
         }
     }
 
-    /// Copies to this node those of the lost `digests` that a backup has. Returns whether there were any.
-    pub(crate) async fn recover_backup_blobs(&self, digests: Vec<Digest>) -> bool {
-        let mut has_recovered = false;
-        let recover = async {
-            for digest in digests {
-                if let Ok(content) = self.download_blob(CONTROL_BLOBS_DIRECTORY, digest).await {
-                    has_recovered |= self
-                        .write_local_blob(digest, content, WritePriority::Blob)
-                        .await
-                        .is_ok();
+    /// Copies to this node those blobs of `lost` that a backup has, for at most `RECOVERY_TIMEOUT`.
+    ///
+    /// Returns true if there were any, or if the store may have further ones without which stored history would be lost.
+    pub(crate) async fn recover_backup_blobs(&self, state: &ClusterState, lost: &LostData) -> bool {
+        let backup_digests = state.list_backup_blobs().map(|blob| blob.digest);
+        let mut unknown = BTreeSet::from_iter(backup_digests.filter(|digest| lost.blobs.contains(digest)));
+        if unknown.is_empty() || state.object_store.retention_ms.is_none() {
+            return false;
+        }
+        {
+            let mut absent = self.absent_backup_blobs.0.lock();
+            absent.retain(|digest, found_at| found_at.elapsed() < ABSENCE_DURATION && unknown.remove(digest));
+        }
+        let recover_blob = async |digest| {
+            match self.download_blob(CONTROL_BLOBS_DIRECTORY, digest).await {
+                Err(error) if is_damaged_or_missing(&error) => {
+                    // With another URL, or while a directory is unmounted, everything is missing.
+                    let marker_name = Prefixes::from_state(state)?.format_name(MARKER_NAME);
+                    self.get_store()?.read_object(&marker_name).await?;
+                    self.absent_backup_blobs.0.lock().insert(digest, Instant::now());
+                    Ok((digest, false))
                 }
+                content => (self.write_local_blob(digest, content?, WritePriority::Blob).await).map(|_| (digest, true)),
             }
         };
-        _ = timeout(RECOVERY_TIMEOUT, recover).await;
-        has_recovered
+        let results = stream::iter(unknown.clone())
+            .map(|digest| recover_blob(digest).boxed())
+            .buffer_unordered(CONCURRENT_RECOVERY_COUNT)
+            .take_until(sleep(RECOVERY_TIMEOUT));
+        let results: Vec<Result<_>> = results.collect().await;
+        let mut has_recovered = false;
+        for (digest, is_recovered) in results.into_iter().flatten() {
+            unknown.remove(&digest);
+            has_recovered |= is_recovered;
+        }
+        has_recovered || !unknown.is_empty() && find_released_until_ms(state, lost).is_some()
     }
 }

@@ -92,7 +92,7 @@ impl Storage {
         }
     }
 
-    /// Returns this generation, and the related ones that no running cluster writes to.
+    /// Returns this generation and, unless another cluster with the same origin runs, the related ones.
     async fn list_swept_prefixes(&self, store: &EncryptedStore, prefixes: &Prefixes) -> Result<Vec<SweptPrefix>> {
         let find_backup_time = async |prefix: &str| {
             let backups = store.list_objects(&format!("{prefix}/{CONTROL_DIRECTORY}"), "").await?;
@@ -107,17 +107,22 @@ impl Storage {
         // No host's clock is involved, and nothing inherited expires until this cluster has a backup of its own.
         let now_ms = find_backup_time(own_prefix).await?;
         let timeout_ms = (store.config.backup_interval * LIVENESS_TIMEOUT_FACTOR).as_millis() as u64;
+        let state = self.control.get_state();
+        let inherited_retention_ms = (state.settings.restored).map_or(0, |restored| restored.inherited_retention_ms);
+        let retention_ms = (state.object_store.retention_ms.unwrap_or(u64::MAX)).max(inherited_retention_ms);
         for prefix in store.list_directories("").await? {
-            if prefix != own_prefix
-                && prefixes.is_related(&prefix)
-                && find_backup_time(&prefix).await? + timeout_ms < now_ms
-            {
-                swept.push(SweptPrefix {
-                    is_in_lineage: prefixes.list_all().contains(&prefix),
-                    prefix,
-                    max_modified_ms: now_ms.saturating_sub(store.config.retention_ms),
-                });
+            if prefix == own_prefix || !prefixes.is_related(&prefix) {
+                continue;
+            } else if find_backup_time(&prefix).await? + timeout_ms >= now_ms {
+                // Its cluster can need the objects of any earlier generation.
+                swept.truncate(1);
+                break;
             }
+            swept.push(SweptPrefix {
+                is_in_lineage: prefixes.list_all().contains(&prefix),
+                prefix,
+                max_modified_ms: now_ms.saturating_sub(retention_ms),
+            });
         }
         Ok(swept)
     }

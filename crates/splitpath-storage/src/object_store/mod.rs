@@ -10,11 +10,14 @@ mod log_catalog;
 mod log_format;
 mod log_reader;
 mod log_upload;
+mod member_settings;
 mod object_name;
 mod status;
 
 pub use audit::{LostObjects, fetch_lost_objects};
+pub(crate) use blobs::AbsentBlobs;
 pub(crate) use log_reader::ObjectCache;
+pub use member_settings::MemberStores;
 pub use status::ObjectStoreStatus;
 
 use crate::Storage;
@@ -58,6 +61,7 @@ pub(crate) fn start_tasks(storage: &Storage, router: &Router) {
     audit::register_handler(storage, router);
     blobs::register_handler(storage, router);
     log_upload::register_handler(storage, router);
+    member_settings::register_handler(storage, router);
     let Some(store) = storage.object_store.clone() else {
         return;
     };

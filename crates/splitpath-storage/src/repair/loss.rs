@@ -11,13 +11,16 @@ use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_record::{SavedPrefix, StreamId};
 use splitpath_state::ClusterState;
 use splitpath_state::object_store::StoredObjects;
-use splitpath_state::processing::{LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
+use splitpath_state::processing::{FloorCause, LostData, RecoveryPlan, ReportedLoss, get_closed_until_ms};
 
-/// A loss that blocks reports, and the release that the operator can confirm.
+pub(crate) const RECOVERY_ALARM: &str = "no node has the sums of some checkpoints, so they are being read from the \
+     object store. If that does not end, check the store and every node's [object_store]";
+
+/// A loss that blocks reports or corrections, and the release that the operator can confirm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockingLoss {
     pub lost: LostData,
-    /// The time of the checkpoint from which processing would resume.
+    /// The time of the checkpoint from which processing would resume or, if no report changes, the new floor.
     pub start_ms: u64,
     pub notes: Vec<ReportedLoss>,
 }
@@ -117,6 +120,12 @@ fn list_unavailable_data(state: &ClusterState, manifests: &ManifestIndexes, defi
     lost
 }
 
+/// Returns the time before which `lost` would end retention, if only an operator may give that up.
+pub(crate) fn find_released_until_ms(state: &ClusterState, lost: &LostData) -> Option<u64> {
+    let until_ms = lost.find_retained_from_ms(state);
+    (!state.may_advance_floor(until_ms, FloorCause::Repair)).then_some(until_ms)
+}
+
 /// Describes the lost blobs that processing would need to resume from `start_ms`.
 fn describe_lost_blobs(
     state: &ClusterState,
@@ -205,17 +214,28 @@ impl Storage {
         Ok((!is_empty).then_some(lost))
     }
 
-    /// Returns `None` if `lost` can be recomputed.
+    /// Returns `None` if `lost` can be recomputed, and no stored history leaves retention for that.
     pub(crate) async fn describe_loss(
         &self,
         state: &ClusterState,
         inventories: &NodeInventories,
         lost: LostData,
     ) -> Result<Option<BlockingLoss>> {
-        let RecoveryPlan::Release { start_ms } = lost.plan_recovery(state) else {
-            return Ok(None);
+        let mut notes = Vec::from_iter(find_released_until_ms(state, &lost).map(|until_ms| ReportedLoss {
+            taps: Vec::new(),
+            time_ms: 0..0,
+            text: format!(
+                "without the lost data, the time before {} leaves retention, although the object store has its log",
+                format_time(until_ms)
+            ),
+        }));
+        let start_ms = match lost.plan_recovery(state) {
+            RecoveryPlan::Release { start_ms } => start_ms,
+            RecoveryPlan::Recompute { .. } if notes.is_empty() => return Ok(None),
+            RecoveryPlan::Recompute { floor_ms: start_ms, .. } => {
+                return Ok(Some(BlockingLoss { lost, start_ms, notes }));
+            }
         };
-        let mut notes = Vec::new();
         for (&stream, sequences) in &lost.batches {
             let is_frozen = lost.affects_published_hours(state, start_ms);
             notes.extend(

@@ -124,7 +124,13 @@ impl Repair {
         let lost = storage
             .find_lost_data(&state, &manifests, &saved, &self.inventories, &deficits)
             .await;
-        if let Ok(Some(lost)) = &lost
+        let is_recovering = match &lost {
+            Ok(Some(lost)) if has_every_inventory => storage.recover_backup_blobs(&state, lost).await,
+            _ => false,
+        };
+        if is_recovering {
+            status.alarms.push(loss::RECOVERY_ALARM.to_owned());
+        } else if let Ok(Some(lost)) = &lost
             && let Ok(Some(loss)) = storage.describe_loss(&state, &self.inventories, lost.clone()).await
         {
             status.alarms.extend(loss.list_alarms());
@@ -144,24 +150,15 @@ impl Repair {
             storage.control.propose(Command::ObjectStore(command)).await?;
             return Ok(true);
         }
-        if let Some(lost) = lost
-            .as_ref()
-            .filter(|_| has_every_inventory && storage.object_store.is_some())
-        {
-            let backup_blobs = state.list_backup_blobs().map(|blob| blob.digest);
-            let digests = Vec::from_iter(backup_blobs.filter(|digest| lost.blobs.contains(digest)));
-            if storage.recover_backup_blobs(digests).await {
-                return Ok(true);
-            }
-        }
         // Work that is repeated must find what the store has.
-        let lost = lost.filter(|_| self.unheld_since.is_none());
+        let lost = lost.filter(|_| self.unheld_since.is_none() && !is_recovering);
         self.lost_since = lost.as_ref().map(|_| self.lost_since.unwrap_or_else(Instant::now));
         if let Some(lost) = lost
             && self
                 .lost_since
                 .is_some_and(|since| since.elapsed() >= RECOMPUTATION_DELAY)
             && let plan @ RecoveryPlan::Recompute { .. } = lost.plan_recovery(&state)
+            && loss::find_released_until_ms(&state, &lost).is_none()
         {
             tracing::warn!(?lost, ?plan, "continuing without lost data that can be recomputed");
             storage

@@ -44,7 +44,7 @@ pub struct RestoreArguments {
     /// The archive that `splitpath backup` wrote, or a .tar.gz of a voter's control/ and reports/. `-` is standard input
     /// [default: the newest backup in the node's object store]
     file: Option<PathBuf>,
-    /// The backup in the object store, if it has those of several clusters
+    /// The backup in the object store, if it has those of several clusters, or of a restored one
     #[arg(long, value_name = "NAME", conflicts_with = "file")]
     backup: Option<String>,
     /// The current time by another clock than this host's, such as 2027-01-04T14:05Z. The marks of the loss end there
@@ -147,20 +147,35 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         None => find_stored_backup(&config, &node, backup.as_deref()).await?,
     };
     let clock_ms = OsHost::default().get_wall_time_ms();
-    let Some(current_time_ms) = current_time_ms else {
+    let unconfirmed = match &source {
+        RestoreSource::Store(_, found) if !found.predecessors.is_empty() => Some(found),
+        _ => None,
+    };
+    let Some(current_time_ms) = current_time_ms.filter(|_| unconfirmed.is_none()) else {
         let mut words = Vec::from(["restore", "--config", &config.to_string_lossy()].map(str::to_owned));
         match &source {
             RestoreSource::Archive(path) => words.push(path.to_string_lossy().into()),
-            RestoreSource::Store(..) => words.extend(backup.map(|name| format!("--backup={name}"))),
+            RestoreSource::Store(..) => {
+                let name = backup.or(unconfirmed.map(|found| found.get_prefix().to_owned()));
+                words.extend(name.map(|name| format!("--backup={name}")));
+            }
         }
+        let cause = match unconfirmed {
+            Some(found) => format!(
+                "that backup may be a rehearsal's. If it is, choose one of these with --backup NAME:\n  {}\nOtherwise, \
+                 confirm it.",
+                found.predecessors.join("\n  ")
+            ),
+            None => "the marks and version numbers of a restore depend on this host's clock.".to_owned(),
+        };
         bail!(
-            "nothing was changed, because the marks and version numbers of a restore depend on this host's clock. {}",
-            format_confirmed_command(&words, Some(clock_ms))
+            "nothing was changed, because {cause} {}",
+            format_confirmed_command(&words, true)
         );
     };
-    let clock_lag_ms = confirm_clock(clock_ms, current_time_ms)
-        .context("this host cannot date the restore, and nothing was changed. Correct its clock or --current-time")?
-        - clock_ms;
+    let clock_lag_ms = confirm_clock(clock_ms, current_time_ms).context(
+        "this host cannot date the restore, and nothing was changed. Correct whichever is wrong by a third clock",
+    )? - clock_ms;
     let directory = config.with_file_name(&node.data_directory);
     let _lock = lock_directory(&directory)?;
     let unpack = async {

@@ -1,16 +1,16 @@
 //! Prints the command with which an operator confirms what a recovery cannot find out.
 
-use splitpath_record::time::format_time;
-
-/// Returns the end of a refusal. Its last line is `splitpath` with `arguments`, and with `clock_ms` as the current time.
-pub(super) fn format_confirmed_command(arguments: &[String], clock_ms: Option<u64>) -> String {
+/// Returns the end of a refusal. Its last line is `splitpath` with `arguments`.
+///
+/// With `needs_time`, it has a placeholder for the current time, since this host's clock must not confirm itself.
+pub(super) fn format_confirmed_command(arguments: &[String], needs_time: bool) -> String {
     let words = arguments.iter().map(String::as_str);
     let command = shlex::try_join(words).expect("an argument of this process has no NUL byte");
-    match clock_ms.map(|clock_ms| format_time(clock_ms - clock_ms % 1000)) {
-        Some(time) => format!(
-            "Compare the time below with another clock than this host's. To proceed, run:\n    \
-             splitpath {command} --current-time {time}"
+    match needs_time {
+        true => format!(
+            "Read the time in UTC from another clock than this host's. To proceed, fill it in and run:\n    \
+             splitpath {command} --current-time YYYY-MM-DDTHH:MMZ"
         ),
-        None => format!("To proceed, run:\n    splitpath {command}"),
+        false => format!("To proceed, run:\n    splitpath {command}"),
     }
 }

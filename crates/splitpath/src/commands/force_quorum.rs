@@ -47,7 +47,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
         };
         bail!(
             "{diagnosis}. Nothing was changed. The override loses what only the missing voters had stored.{warning} {}",
-            format_confirmed_command(&words, needs_time.then_some(clock_ms))
+            format_confirmed_command(&words, needs_time)
         );
     }
     plan.force_voters(&client, arguments.current_time_ms.unwrap_or(clock_ms))

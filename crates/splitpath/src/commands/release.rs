@@ -5,7 +5,7 @@ use splitpath_control::{ControlClient, ControlError};
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_state::processing::ProcessingCommand;
 use splitpath_state::{Command, Rejection};
-use splitpath_storage::{BlockingLoss, LostObjects, fetch_lost_objects, fetch_storage_status};
+use splitpath_storage::{BlockingLoss, LostObjects, MemberStores, fetch_lost_objects, fetch_storage_status};
 use std::io::{self, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -31,6 +31,7 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     if arguments.objects {
         return release_objects(&client, arguments.confirm).await;
     }
+    release_abandoned_store(&client, arguments.confirm).await?;
     let deadline = Instant::now() + CONFLICT_TIMEOUT;
     loop {
         match release_blocking_loss(&client, arguments.confirm).await {
@@ -51,6 +52,23 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
 }
 
+/// If no node has `[object_store]` any more, gives up what only the store has. The leader then forgets all uploads.
+async fn release_abandoned_store(client: &ControlClient, is_confirmed: bool) -> Result<()> {
+    let deadline = Instant::now() + CONFLICT_TIMEOUT;
+    while (MemberStores::fetch_settings(client.environment(), &*client.fetch_state().await?).await).is_store_abandoned()
+    {
+        ensure!(
+            Instant::now() < deadline,
+            "the cluster still refers to its object store; try again"
+        );
+        match fetch_lost_objects(client).await? {
+            Some(lost) => confirm_lost_objects(client, lost, is_confirmed).await?,
+            None => sleep(CONFLICT_RETRY_DELAY).await,
+        }
+    }
+    Ok(())
+}
+
 async fn release_blocking_loss(client: &ControlClient, is_confirmed: bool) -> Result<()> {
     let (status, loss) = fetch_storage_status(client).await?;
     ensure!(
@@ -62,6 +80,10 @@ async fn release_blocking_loss(client: &ControlClient, is_confirmed: bool) -> Re
         status.unreadable_nodes.is_empty(),
         "nodes {:?} may have the data in files that they cannot read; see the alarms of `splitpath status`",
         status.unreadable_nodes
+    );
+    ensure!(
+        !status.is_recovering_blobs(),
+        "the object store may still have some of the data, which the nodes are reading; repeat the command"
     );
     let Some(BlockingLoss { lost, start_ms, notes }) = loss else {
         return Ok(writeln!(
@@ -86,12 +108,17 @@ async fn release_blocking_loss(client: &ControlClient, is_confirmed: bool) -> Re
 }
 
 async fn release_objects(client: &ControlClient, is_confirmed: bool) -> Result<()> {
-    let Some(LostObjects { description, command }) = fetch_lost_objects(client).await? else {
+    let Some(lost) = fetch_lost_objects(client).await? else {
         return Ok(writeln!(
             io::stdout(),
             "Nothing to release: the store has every object that no node has."
         )?);
     };
+    confirm_lost_objects(client, lost, is_confirmed).await
+}
+
+async fn confirm_lost_objects(client: &ControlClient, lost: LostObjects, is_confirmed: bool) -> Result<()> {
+    let LostObjects { description, command } = lost;
     writeln!(io::stdout(), "{description}")?;
     ensure!(
         is_confirmed,

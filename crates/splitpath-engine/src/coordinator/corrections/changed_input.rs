@@ -113,8 +113,8 @@ impl Coordinator {
         let processing = &state.processing;
         let lifting = (processing.withdrawals.entries.iter())
             .filter(|entry| entry.loss_count > 0 && entry.is_applied_by(correction));
-        let lifted_ms =
-            SequenceSet::from_iter(lifting.clone().map(|entry| entry.pending_ms.clone())).align_ranges(INTERVAL_MS);
+        let lifted_ms = SequenceSet::from_iter(lifting.clone().map(|entry| entry.get_corrected_ms(correction)))
+            .align_ranges(INTERVAL_MS);
         let moves = (lifting.clone()).flat_map(|entry| processing.withdrawals.list_incoming_moves(entry.request.tap));
         let taps = Vec::from_iter(lifting.chain(moves).map(|entry| entry.request.tap));
         let mut kept = InputCounters::default();

@@ -63,7 +63,7 @@ impl Coordinator {
         let mut corrected_state = ClusterState::clone(state);
         (corrected_state.processing.withdrawals.entries.iter_mut())
             .filter(|entry| entry.is_applied_by(correction))
-            .for_each(|entry| entry.pending_ms = 0..0);
+            .for_each(|entry| entry.apply_correction(correction));
         let mut editor = SumsEditor {
             services,
             state,

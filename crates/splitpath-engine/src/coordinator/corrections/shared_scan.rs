@@ -181,7 +181,7 @@ impl Coordinator {
         };
         let owner_count = state.membership.assignment.len().max(1) as u64;
         let step_bytes = self.services.config.step_bytes * owner_count * owner_count.div_ceil(OWNERS_PER_STEP_SIZE);
-        let (checkpoint_ms, _) = state.processing.live.find_checkpoint(plan.time_ms.start);
+        let (checkpoint_ms, _) = state.processing.find_correction_checkpoint(plan.time_ms.start);
         let mut steps = Vec::new();
         let mut loads = BTreeMap::new();
         for time_ms in [checkpoint_ms..plan.time_ms.start, plan.time_ms.clone()] {

@@ -189,7 +189,7 @@ pub(super) fn choose_holders(
     inventories: &Inventories,
 ) -> BTreeMap<StreamId, NodeId> {
     let mut loads = BTreeMap::new();
-    let (_, checkpoint) = state.processing.live.find_checkpoint(start_ms);
+    let (_, checkpoint) = state.processing.find_correction_checkpoint(start_ms);
     let holders = state
         .processing
         .planned_batch_counts

@@ -8,7 +8,7 @@ use splitpath_record::time::HOUR_MS;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     CANCELLATION_TIMEOUT, Cancellation, CancellationStep, Correction, CorrectionKind, CorrectionPhase, CorrectionScope,
-    LateBlocks, ManifestCommand, ProcessingCommand, TrackChange, TrackState, find_hour_awaiting_withdrawal,
+    FloorCause, LateBlocks, ManifestCommand, ProcessingCommand, TrackChange, TrackState, find_hour_awaiting_withdrawal,
     get_closed_until_ms, list_stale_policies,
 };
 use splitpath_state::streams::COPY_COUNT;
@@ -30,6 +30,8 @@ const CLOSING_LEAD_MS: u64 = 180_000;
 ///
 /// It has one entry per tap and slice, so 240 steadily late taps fill it in 17 minutes, and an hour gets three versions.
 const MAX_QUEUE_LENGTH: usize = 8192;
+/// A report waits for no correction that starts earlier than this before its hour.
+const MAX_AWAITED_AGE_MS: u64 = 6 * HOUR_MS;
 
 /// What the decisions depend on, beside the control state.
 #[derive(Clone, Copy)]
@@ -71,7 +73,7 @@ pub(super) struct Scheduler {
     dry_run_unfinished_at: Instant,
     /// The last prepared cancellation, and the time of its last renewal.
     renewal: Option<(Cancellation, Instant)>,
-    pub upload_wait: UploadWait,
+    upload_wait: UploadWait,
 }
 
 fn list_queued(state: &ClusterState, is_expired: bool) -> impl Iterator<Item = &LateBlocks> {
@@ -123,18 +125,28 @@ fn find_requested_change(state: &ClusterState) -> Option<(u64, CorrectionScope)>
     }
 }
 
-/// Returns the withdrawals that delay a report, if they would otherwise wait for a correction of evicted time.
-fn select_local_withdrawals(state: &ClusterState) -> Option<CorrectionScope> {
-    let processing = &state.processing;
-    let pending = processing.withdrawals.entries.iter().map(|entry| &entry.pending_ms);
-    let awaited = pending.filter(|pending_ms| pending_ms.end > pending_ms.start.max(state.archive.published_until_ms));
-    let from_ms =
-        (processing.withdrawals).find_independent_from_ms(awaited.map(|pending_ms| pending_ms.start).min()?)?;
-    let is_evicted = |time_ms| time_ms < processing.local_floor_ms;
-    (!is_evicted(from_ms)
-        && is_evicted(processing.withdrawals.find_pending_from_ms()?)
-        && list_running(state).all(|running| is_evicted(running.time_ms.start)))
-    .then_some(CorrectionScope::WithdrawalsFrom(from_ms))
+/// Whether a report must not wait for a correction from `start_ms`, since that needs the object store or can take hours.
+fn is_distant(state: &ClusterState, start_ms: u64) -> bool {
+    start_ms < state.processing.local_floor_ms || start_ms + MAX_AWAITED_AGE_MS < state.archive.published_until_ms
+}
+
+/// Returns the part of the withdrawals that delays a report, if it would otherwise wait for distant time.
+fn select_awaited_withdrawals(state: &ClusterState) -> Option<CorrectionScope> {
+    let withdrawals = &state.processing.withdrawals;
+    let published_until_ms = state.archive.published_until_ms;
+    let pending = withdrawals.entries.iter().map(|entry| &entry.pending_ms);
+    let awaited = pending.filter(|pending_ms| pending_ms.end > pending_ms.start.max(published_until_ms));
+    let from_ms = withdrawals
+        .find_independent_from_ms(awaited.map(|pending_ms| pending_ms.start).min()?)
+        .filter(|&from_ms| !is_distant(state, from_ms))
+        .or(Some(published_until_ms).filter(|_| state.cluster_version >= 6))?;
+    let is_beside = |running: &Correction| match *running.kind {
+        CorrectionKind::Withdrawals => running.time_ms.start < from_ms && is_distant(state, running.time_ms.start),
+        CorrectionKind::LateRecords(_) => is_distant(state, running.time_ms.start),
+        _ => true,
+    };
+    (is_distant(state, withdrawals.find_pending_from_ms()?) && list_running(state).all(is_beside))
+        .then_some(CorrectionScope::WithdrawalsFrom(from_ms))
 }
 
 /// Returns a preemptible correction that keeps the floor from `floor_target_ms`, unless an operator's change does too.
@@ -149,6 +161,8 @@ fn find_blocking_correction(state: &ClusterState, floor_target_ms: u64) -> Optio
 }
 
 /// Returns the checkpoint after the floor while the control state has too many sealed streams, and otherwise 0.
+///
+/// This applies only without an object store. With one, taps that keep restarting wait instead.
 fn find_stream_excess_until_ms(state: &ClusterState) -> u64 {
     let next_checkpoint = state.processing.live.list_usable_checkpoints().nth(1);
     next_checkpoint
@@ -201,7 +215,7 @@ impl Scheduler {
             .min(conditions.max_watermark_ms);
         let expired_until_ms = find_expired_until_ms(state, conditions, self.config.retention_ms);
         let target_ms = match state.object_store.retention_ms {
-            None => expired_until_ms.max(excess_until_ms),
+            None => (expired_until_ms.max(excess_until_ms)).max(find_stream_excess_until_ms(state)),
             Some(retention_ms) => {
                 // Version 1 of an hour waits for its late records, so their correction must not need the store.
                 let local_target_ms = expired_until_ms
@@ -215,18 +229,14 @@ impl Scheduler {
                     .upload_wait
                     .find_forced_floor_ms(state, conditions, excess_until_ms);
                 let stored_until_ms = find_expired_until_ms(state, conditions, retention_ms);
-                if !self.upload_wait.has_unsuitable_gap
-                    && let Some(gap) = choose_gap(state, forced_ms)
-                {
+                if let Some(gap) = choose_gap(state, forced_ms) {
                     self.last_advance = Some((conditions.now, processing.live.get_recovery_checkpoint().0));
                     return Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap)));
                 }
                 // Work that delays a gap must not make the time before it expire.
-                let awaits_gap = !self.upload_wait.has_unsuitable_gap && state.can_add_gap();
-                stored_until_ms.max(if awaits_gap { 0 } else { forced_ms })
+                stored_until_ms.max(if state.can_add_gap() { 0 } else { forced_ms })
             }
         };
-        let target_ms = target_ms.max(find_stream_excess_until_ms(state));
         // Retired taps close their last hour early, so only a watermark is known to be behind the cluster's clock.
         let target_ms = target_ms.min(conditions.max_watermark_ms);
         if let Some(floor_ms) = self.choose_floor(state, conditions, target_ms) {
@@ -298,7 +308,9 @@ impl Scheduler {
             .processing
             .list_floor_candidates()
             .rfind(|&(time_ms, checkpoint)| {
-                time_ms <= limit_ms && !(checkpoint.is_evicted && conditions.is_loading_floor)
+                time_ms <= limit_ms
+                    && !(checkpoint.is_evicted && conditions.is_loading_floor)
+                    && state.may_advance_floor(time_ms, FloorCause::Schedule)
             })?;
         self.last_advance = Some((conditions.now, state.processing.live.get_recovery_checkpoint().0));
         self.has_floor_waited = false;
@@ -342,25 +354,35 @@ impl Scheduler {
         let is_idle = list_running(state).next().is_none();
         let local_floor_ms = state.processing.local_floor_ms;
         let requested = find_requested_change(state).map(|(_, scope)| scope);
+        let mut unchanged_from_ms = 0;
         // Records that replace withdrawn ones follow the withdrawal, so that no version has both.
         if requested == Some(CorrectionScope::Withdrawals) {
             // Like urgent late records, a withdrawal that delays a report interrupts a reclassification.
             let delays_report = find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
-            if let Some(scope) = select_local_withdrawals(state).filter(|_| delays_report) {
+            if let Some(scope) = select_awaited_withdrawals(state).filter(|_| delays_report) {
                 return Some(scope);
             }
             let can_start = list_running(state).all(|running| {
                 match *running.kind {
                     CorrectionKind::Policies(_) => delays_report || state.processing.is_preemptible(running),
-                    // It may wait for the object store, and has none of the withdrawn time.
+                    // It may wait for the object store, or for hours.
                     CorrectionKind::LateRecords(_) => {
-                        running.time_ms.end <= local_floor_ms
-                            && state.processing.withdrawals.find_pending_from_ms() >= Some(local_floor_ms)
+                        delays_report && is_distant(state, running.time_ms.start)
+                            || running.time_ms.end <= local_floor_ms
+                                && state.processing.withdrawals.find_pending_from_ms() >= Some(local_floor_ms)
                     }
                     _ => false,
                 }
             });
-            return requested.filter(|_| can_start);
+            if can_start || state.processing.withdrawals.find_pending_from_ms() >= Some(local_floor_ms) {
+                return requested.filter(|_| can_start);
+            }
+            // While the withdrawals wait for the object store, later time that the nodes have is still corrected.
+            let entries = state.processing.withdrawals.entries.iter();
+            let pending = entries
+                .map(|entry| &entry.pending_ms)
+                .filter(|time_ms| !time_ms.is_empty());
+            unchanged_from_ms = pending.fold(local_floor_ms, |end_ms, time_ms| end_ms.max(time_ms.end));
         }
         let read_until_ms = list_running(state)
             .filter(|running| !state.processing.is_preemptible(running))
@@ -377,8 +399,11 @@ impl Scheduler {
         };
         if let Some(min_start_ms) = min_start_ms
             && conditions.now >= self.late_throttle.get_deadline()
-            && let Some(scope) =
-                self.select_complete_hours(state, conditions, read_until_ms.fold(min_start_ms, u64::max))
+            && let Some(scope) = self.select_complete_hours(
+                state,
+                conditions,
+                read_until_ms.fold(min_start_ms.max(unchanged_from_ms), u64::max),
+            )
         {
             self.late_throttle.record_event(conditions.now);
             return Some(scope);

@@ -32,8 +32,6 @@ pub(super) struct UploadWait {
     awaited: Option<(Instant, u64)>,
     /// The number of uploaded batches when a wait last timed out. There is no further wait until it changes.
     failed_at_count: Option<u64>,
-    /// A gap would free too few batches, because most also have records of the time before it. The floor advances instead.
-    pub has_unsuitable_gap: bool,
 }
 
 impl UploadWait {
@@ -42,7 +40,6 @@ impl UploadWait {
         let (local_floor_ms, _) = state.processing.get_local_floor();
         self.awaited
             .take_if(|&mut (_, awaited_ms)| awaited_ms <= local_floor_ms || conditions.excess_bytes == 0);
-        self.has_unsuitable_gap &= self.awaited.is_some();
         if target_ms <= local_floor_ms {
             return 0;
         }

@@ -23,8 +23,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Of the batches of one stream that a gap leaves on the nodes. It bounds the Raft state.
 const MAX_KEPT_RANGE_COUNT: usize = 4;
-/// Among fewer batches, the share that a gap leaves says nothing about the later ones.
-const MIN_COMPARED_BATCH_COUNT: u64 = 64;
 const FLOOR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Coordinator {
@@ -41,8 +39,7 @@ impl Coordinator {
             let mut command = scheduler.choose_command(&state, &conditions);
             if let Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap))) = &mut command {
                 let prepared = tokio::time::timeout(EVIDENCE_TIMEOUT, self.prepare_gap(&state, gap)).await;
-                scheduler.upload_wait.has_unsuitable_gap = prepared == Ok(false);
-                command.take_if(|_| prepared != Ok(true));
+                command.take_if(|_| prepared.is_err());
             }
             if let Some(command) = command {
                 match &command {
@@ -86,13 +83,11 @@ impl Coordinator {
         }
     }
 
-    /// Removes from `gap` the batches that correctable time before it needs. Returns false if those are over half.
-    async fn prepare_gap(&self, state: &ClusterState, gap: &mut LogGap) -> bool {
+    /// Removes from `gap` the batches that correctable time before it needs. Nodes delete only their blocks of the gap.
+    async fn prepare_gap(&self, state: &ClusterState, gap: &mut LogGap) {
         self.save_proofs(Default::default()).await;
         let time_ms = state.processing.live.get_floor().0..gap.time_ms.start + state.settings.join.get_lookahead_ms();
         let unreadable_ms = state.list_unreadable_times();
-        let count_batches = |gap: &LogGap| gap.batches.values().map(SequenceSet::len).sum::<u64>();
-        let planned_count = count_batches(gap);
         for (&stream, sequences) in &mut gap.batches {
             let selection = BlockSelection {
                 stream,
@@ -105,15 +100,12 @@ impl Coordinator {
             let needed = SequenceSet::from_iter(needed.map(|(_, extent)| extent.sequences));
             *sequences = sequences.difference(&needed.limit_range_count(MAX_KEPT_RANGE_COUNT));
         }
-        let is_suitable = planned_count < MIN_COMPARED_BATCH_COUNT || 2 * count_batches(gap) >= planned_count;
         let [from, to] = [gap.time_ms.start, gap.time_ms.end].map(format_time);
         tracing::warn!(
             from,
             to,
-            is_suitable,
             "a disk is full, so the log is deleted before the object store has it"
         );
-        is_suitable
     }
 
     /// Starts a task that proposes `command`, if that makes an evicted checkpoint the floor. Its position must be read from

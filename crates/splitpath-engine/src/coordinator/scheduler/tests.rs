@@ -202,7 +202,7 @@ fn withdrawal_interrupts_a_reclassification_once_its_hour_closes() {
 /// Gives the cluster a store that has its first three hours, and publishes `hour_count` in all.
 fn add_store(fixture: &mut SchedulerFixture, hour_count: u64) {
     let cluster = &mut fixture.cluster;
-    cluster.state.cluster_version = 5;
+    cluster.state.cluster_version = splitpath_record::NEWEST_CLUSTER_VERSION;
     cluster.state.object_store.retention_ms = Some(45 * 24 * HOUR_MS);
     cluster.write_manifests();
     cluster.upload_all();
@@ -246,4 +246,45 @@ fn correction_of_evicted_time_neither_includes_nor_delays_recent_changes() {
     assert_eq!(fixture.apply_next_command(60), Some(LateRecords([0].into())));
     fixture.cluster.add_late_slice(2 * HOUR_MS);
     assert_eq!(fixture.apply_next_command(60), recent);
+}
+
+#[test]
+fn report_waits_only_for_its_own_part_of_a_withdrawal_of_evicted_time() {
+    let mut fixture = SchedulerFixture::new();
+    add_store(&mut fixture, 3);
+    let eviction = ManifestCommand::Evict {
+        until_ms: get_close_ms(2),
+    };
+    (fixture.cluster.apply_processing(ProcessingCommand::Manifest(eviction))).unwrap();
+    fixture.cluster.process_until(3 * HOUR_MS + INTERVAL_MS);
+    fixture.cluster.withdraw_records(HOUR_MS..4 * HOUR_MS);
+    assert_eq!(
+        [0, 0].map(|seconds| fixture.apply_next_command(seconds)),
+        [Some(Withdrawals), None]
+    );
+    fixture.cluster.process_until(get_close_ms(4));
+    assert_eq!(
+        [0, 0].map(|seconds| fixture.apply_next_command(seconds)),
+        [Some(WithdrawalsFrom(3 * HOUR_MS)), None]
+    );
+    fixture.finish_last_correction();
+    let state = &fixture.cluster.state;
+    assert_eq!(state.processing.withdrawals.entries[0].pending_ms, HOUR_MS..3 * HOUR_MS);
+    assert_eq!(splitpath_state::processing::find_hour_awaiting_withdrawal(state), None);
+}
+
+#[test]
+fn excess_streams_advance_the_floor_only_without_a_store() {
+    for (has_store, expected_ms) in [(false, get_close_ms(1)), (true, 0)] {
+        let mut fixture = SchedulerFixture::new();
+        if has_store {
+            add_store(&mut fixture, 3);
+        }
+        let streams = &mut fixture.cluster.state.streams.streams;
+        let mut sealed = streams.values().next().unwrap().clone();
+        sealed.status = splitpath_state::streams::StreamStatus::Sealed;
+        streams.extend((1..9000).map(|epoch| (splitpath_record::StreamId { tap: 0, epoch }, sealed.clone())));
+        fixture.apply_next_command(1);
+        assert_eq!(fixture.get_floor_ms(), expected_ms);
+    }
 }

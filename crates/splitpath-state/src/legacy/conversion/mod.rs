@@ -27,6 +27,7 @@ impl From<ClusterStateV1> for ClusterState {
                 hash_seed: old.hash_seed,
                 join: old.join,
                 digest_secret: None,
+                restored: None,
             },
             membership: old.membership.into(),
             processing: processing::convert_processing(old.processing, &old.join, &streams, archive.published_until_ms),

@@ -10,6 +10,7 @@ impl From<StreamsStateV1> for StreamsState {
         Self {
             taps: convert_values(old.taps),
             streams: convert_values(old.streams),
+            open_delay_ms: 0,
         }
     }
 }
