@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from configured_cluster import find_leader, start_configured_nodes
-from flow_encoding import HOUR, START, build_key, build_record, encode_csv
+from flow_encoding import HOUR, START, build_key, build_record, encode_csv, format_time
 from store_driver import DirectoryStore, add_store, restore_from_store, wait_for_backup
 from test_review_large_versions import measure_stored_bytes, publish_wide_hours, start_links, write_rules
 
@@ -154,3 +154,27 @@ def test_large_version_and_its_correction_reach_every_copy(cluster, first_releas
     restored_files = export_files(cluster, "restored")
     assert files
     assert [path for path in files if restored_files.get(path) != files[path]] == []
+
+
+@pytest.mark.parametrize("has_open_flow", [False, True], ids=["ended-flows", "open-flow"])
+def test_next_hour_is_published_while_long_correction_is_built(cluster, has_open_flow):
+    """The delay of CR2. An open flow whose label changes makes the live track wait for the correction's last stage."""
+    hours = [START - index * HOUR for index in reversed(range(24))]
+    start_links(cluster, 1, LABEL_COUNT)
+    publish_wide_hours(cluster, hours, LABEL_COUNT)
+
+    def send_flow(start, until):
+        record = build_record(start, 1000, build_key(10**6)._replace(dst_port=1), 10, direction="out")
+        cluster.send_file("next.csv", encode_csv([record]), "--until", until, name="link0")
+
+    send_flow(START + 2 * HOUR - (60 if has_open_flow else 3000), START + 2 * HOUR + 30)
+    cluster.wait_until_published(120)
+    other_rules = write_rules(cluster, LABEL_COUNT, "other", "other.toml")
+    cluster.run_command("rules", "reclassify", other_rules, "--from", hours[0])
+    cluster.wait_until(lambda: any(list_packs(cluster, index) for index in (1, 2, 3)), "the first pack", timeout=300)
+    send_flow(START + 2 * HOUR + 40, START + 3 * HOUR + 30)
+    cluster.wait_until_published(600)
+    versions = cluster.query_json("versions", "list")
+    publications = {(version["hour"], version["version"]): version["publication"] for version in versions}
+    assert publications[format_time(START + 2 * HOUR), 1] < publications[format_time(hours[0]), 2]
+    assert {row["label"][:5] for row in query_rows(cluster)} == {"other"}

@@ -86,6 +86,28 @@ impl PublicationDraft<'_> {
         self.purpose = PackPurpose::Correction(id);
     }
 
+    /// Makes this publication follow the newest one of `state`. Fails if one of its hours has got a version meanwhile.
+    pub async fn continue_after(&mut self, state: &ClusterState) -> Result<()> {
+        ensure!(
+            matches!(self.purpose, PackPurpose::Correction(_))
+                && self.published_until_ms == self.expected.published_until_ms,
+            "only a correction that closes no hour can outlast another publication"
+        );
+        let next = self.archive.begin_publication(state, "", 0).await?;
+        let is_unchanged = |&hour_start_ms: &u64| {
+            let latest = self.archive.find_latest_version(&state.archive, hour_start_ms);
+            let latest_id = latest.and_then(|version| version.get_publication());
+            latest_id.map(|id| id.sequence) <= self.expected.latest_id.map(|id| id.sequence)
+        };
+        ensure!(
+            self.hours_ms.iter().all(is_unchanged),
+            "a staged hour has got another version"
+        );
+        (self.expected, self.published_until_ms) = (next.expected, next.published_until_ms);
+        (self.tap_names, self.links) = (next.tap_names, next.links);
+        Ok(())
+    }
+
     pub fn has_versions(&self) -> bool {
         !self.versions.is_empty()
     }

@@ -95,7 +95,7 @@ impl Coordinator {
     }
 
     async fn update_stale_hours(&self) -> Result<()> {
-        let _publication_guard = self.publication_lock.lock().await;
+        let _publication_guard = self.lock_published_hours().await;
         let marks = self.save_proofs(BTreeMap::new()).await;
         let state = self.services.control.get_state();
         let archive = &self.services.archive;

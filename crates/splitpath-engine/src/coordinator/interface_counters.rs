@@ -114,7 +114,7 @@ impl Coordinator {
         &self,
         ImportCounters { link, mut samples }: ImportCounters,
     ) -> Result<Result<(), Rejection>> {
-        let _publication_guard = self.publication_lock.lock().await;
+        let _publication_guard = self.lock_published_hours().await;
         let state = self.services.archive.synchronize_catalog().await?;
         let tap = match check_samples(&state, &link, &samples) {
             Ok(tap) => tap,
@@ -165,7 +165,7 @@ impl Coordinator {
             samples.retain(|start_ms, _| stored.as_ref().is_none_or(|stored| !stored.contains_key(start_ms)));
         }
         if !samples.is_empty() {
-            let _publication_guard = self.publication_lock.lock().await;
+            let _publication_guard = self.lock_published_hours().await;
             let state = self.services.control.get_state();
             self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
                 .await?;
@@ -243,7 +243,7 @@ impl Coordinator {
     async fn apply_link_settings(&self) -> Result<()> {
         let archive = &self.services.archive;
         // A publication in progress may have used the previous settings, so its hours must be listed too.
-        let publication_guard = self.publication_lock.lock().await;
+        let publication_guard = self.lock_published_hours().await;
         let state = archive.synchronize_catalog().await?;
         drop(publication_guard);
         let links_version = state.links.get_version();
@@ -252,13 +252,13 @@ impl Coordinator {
         let hours_ms = archive.list_outdated_checks(&state, checked_version);
         // Other publications can take place between these.
         for hours_ms in hours_ms.chunks(MAX_COUNTER_HOUR_COUNT) {
-            let _publication_guard = self.publication_lock.lock().await;
+            let _publication_guard = self.lock_published_hours().await;
             let state = self.services.control.get_state();
             self.publish_checks(&state, hours_ms.iter().copied().collect(), LinkCounters::new())
                 .await?;
         }
         if !hours_ms.is_empty() {
-            let _publication_guard = self.publication_lock.lock().await;
+            let _publication_guard = self.lock_published_hours().await;
             let state = self.services.control.get_state();
             let document = CounterDocument {
                 links_version,

@@ -102,7 +102,7 @@ impl Coordinator {
     }
 
     async fn mark_published_hours(&self) -> Result<()> {
-        let _publication_guard = self.publication_lock.lock().await;
+        let _publication_guard = self.lock_published_hours().await;
         let state = self.services.control.get_state();
         let archive = &self.services.archive;
         let losses = &state.processing.losses;

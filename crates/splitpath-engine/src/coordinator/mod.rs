@@ -51,7 +51,7 @@ use inventories::Inventories;
 use splitpath_join::ClockOffset;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 struct Coordinator {
     services: Arc<Services>,
@@ -59,6 +59,9 @@ struct Coordinator {
     /// Held from preparing a sum or a publication to committing it, so that frequent ones do not keep invalidating a
     /// long one.
     publication_lock: Mutex<()>,
+    /// Held in the same way for new versions of published hours, and taken first. A long correction stages those under
+    /// this lock alone, so that further hours can close.
+    published_hours_lock: Mutex<()>,
     refusals: parking_lot::Mutex<refusals::RefusalDetector>,
     label_cache: label_cache::LabelCache,
     minute_cache: minute_cache::MinuteCache,
@@ -75,6 +78,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         services,
         inventories: watch::Sender::default(),
         publication_lock: Mutex::new(()),
+        published_hours_lock: Mutex::new(()),
         refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
         label_cache: Default::default(),
         minute_cache: Default::default(),
@@ -120,6 +124,14 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
 }
 
 impl Coordinator {
+    /// Takes both locks that new versions of published hours need.
+    async fn lock_published_hours(&self) -> [MutexGuard<'_, ()>; 2] {
+        [
+            self.published_hours_lock.lock().await,
+            self.publication_lock.lock().await,
+        ]
+    }
+
     /// Starts again after a loss, because a planner would otherwise wait for batches that no release can name.
     async fn coordinate_tracks(self: Arc<Self>) {
         loop {

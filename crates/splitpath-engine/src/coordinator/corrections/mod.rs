@@ -6,6 +6,7 @@ mod progress;
 mod publication;
 mod shared_scan;
 mod stages;
+mod staging;
 
 pub(super) use progress::describe_correction;
 
@@ -19,7 +20,19 @@ use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     CorrectionChange, CorrectionKind, CorrectionPhase, Revision, is_correction_publishable,
 };
+use staging::{StagedHours, find_stageable_time};
 use std::sync::Arc;
+use tokio::time::timeout_at;
+
+/// What the driver of one correction keeps between its steps.
+#[derive(Default)]
+struct CorrectionCache<'a> {
+    changes: Option<ChangedInput>,
+    filter: Option<EncodedFilter>,
+    staged: Option<StagedHours<'a>>,
+    /// Hours that were staged before the last stage have timed out once, so that is not tried again.
+    has_staging_timed_out: bool,
+}
 
 impl Coordinator {
     pub(super) async fn drive_corrections(self: &Arc<Self>) {
@@ -38,17 +51,23 @@ impl Coordinator {
 
     async fn drive_correction(self: Arc<Self>, revision: Revision) {
         let mut states = self.services.control.subscribe();
-        let mut changes = None;
-        let mut filter = None;
+        let mut cache = CorrectionCache::default();
         let mut retry = Retry::new(&self.services, format!("coordinating correction {revision}"));
         loop {
             states.mark_unchanged();
-            let is_successful = retry
-                .check_result(self.advance_correction(revision, &mut changes, &mut filter).await)
-                .await
-                .is_some();
-            if is_successful && states.changed().await.is_err() {
-                return;
+            let result = self.advance_correction(revision, &mut cache).await;
+            if retry.check_result(result).await != Some(false) {
+                continue;
+            }
+            let change = match &cache.staged {
+                Some(staged) if staged.deadline <= tokio::time::Instant::now() => None,
+                Some(staged) => timeout_at(staged.deadline, states.changed()).await.ok(),
+                None => Some(states.changed().await),
+            };
+            match change {
+                None => (cache.staged, cache.has_staging_timed_out) = (None, true),
+                Some(Ok(())) => {}
+                Some(Err(_closed)) => return,
             }
         }
     }
@@ -64,34 +83,36 @@ impl Coordinator {
         }
     }
 
-    /// Proposes the next stage or the publication, if one is possible. `cached` and `filter` are kept between calls.
-    async fn advance_correction(
-        &self,
-        revision: Revision,
-        cached: &mut Option<ChangedInput>,
-        filter: &mut Option<EncodedFilter>,
-    ) -> Result<()> {
+    /// Proposes the next stage or the publication, if one is possible. Returns whether to call it again at once.
+    async fn advance_correction<'a>(&'a self, revision: Revision, cache: &mut CorrectionCache<'a>) -> Result<bool> {
+        let CorrectionCache {
+            changes: cached,
+            filter,
+            staged,
+            has_staging_timed_out,
+        } = cache;
         let state = self.services.control.get_state();
         let correction = state
             .processing
             .find_correction(revision)
             .context("the correction has ended")?;
+        let sums_version = state.processing.sums_version;
+        staged.take_if(|staged| staged.sums_version != sums_version || correction.cancellation.is_some());
         let is_planning = matches!(correction.phase, CorrectionPhase::Planning { .. });
         if correction.cancellation.is_some() || !is_planning && !is_correction_publishable(&state, correction) {
-            return Ok(());
+            return Ok(false);
         }
-        let sums_version = state.processing.sums_version;
         let reads_floor_batches = matches!(*correction.kind, CorrectionKind::Withdrawals);
         let changes = match cached.take().filter(|changes| changes.sums_version == sums_version) {
             Some(changes) => cached.insert(changes),
             None => tokio::select! {
                 biased;
-                () = self.wait_for_floor_change(&state), if reads_floor_batches => return Ok(()),
+                () = self.wait_for_floor_change(&state), if reads_floor_batches => return Ok(false),
                 changes = self.fetch_changed_input(&state, correction) => cached.insert(changes),
             },
         };
         if !is_planning {
-            return self.publish_correction(revision, changes).await;
+            return self.publish_correction(revision, changes, staged).await.map(|()| false);
         }
         let config = &self.services.config;
         let wall_time_ms = self.get_cluster_time_ms();
@@ -99,19 +120,27 @@ impl Coordinator {
         changes.added.values().for_each(|extent| late.merge(extent.clone()));
         if stages::is_replay_cheaper(&state, correction, &late, config, wall_time_ms) {
             tracing::info!(record_count = late.record_count, "counting late records by a replay");
-            return Ok(self
-                .services
+            self.services
                 .change_correction(revision, CorrectionChange::Replay)
-                .await??);
+                .await??;
+            return Ok(false);
         }
         let mut plan = stages::plan_stage(&state, correction, &changes.record_counts, config);
+        // The live track waits from a final stage on, or from the end of the last one if flows still differ.
+        let starts_pause = !correction.pauses_live_track()
+            && (plan.as_ref()).map_or(correction.get_last_patch().is_some(), |plan| plan.is_final);
+        if starts_pause && !*has_staging_timed_out && find_stageable_time(&state, correction, staged.as_ref()).is_some()
+        {
+            *staged = Some(self.stage_hours(revision, changes, staged.take()).await?);
+            return Ok(true);
+        }
         if let Some(plan) = &mut plan {
             plan.holders = stages::choose_holders(&state, plan.time_ms.start, &self.inventories.borrow());
             if plan.is_filtered && plan.is_distributed {
                 let scan = tokio::select! {
                     biased;
                     scan = self.prepare_shared_scan(&state, correction, plan, changes, filter) => scan?,
-                    () = self.wait_for_floor_change(&state) => return Ok(()),
+                    () = self.wait_for_floor_change(&state) => return Ok(false),
                 };
                 plan.shared_scan = Some(scan);
             }
@@ -122,6 +151,8 @@ impl Coordinator {
             wall_time_ms,
             plan,
         };
-        Ok(self.services.change_correction(revision, change).await??)
+        self.services.change_correction(revision, change).await??;
+        staged.iter_mut().for_each(StagedHours::extend_deadline);
+        Ok(false)
     }
 }

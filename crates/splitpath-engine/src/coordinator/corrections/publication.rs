@@ -3,6 +3,7 @@
 use super::changed_input::ChangedInput;
 use super::differences::{DifferenceReader, HourDifferences, sum_counters};
 use super::progress::get_completed_fraction;
+use super::staging::{StagedHours, list_input_times};
 use crate::coordinator::Coordinator;
 use crate::coordinator::derived_marks::DerivedMarks;
 use crate::coordinator::hour_builder::{HourInputs, INCOMPLETE_NOTE};
@@ -19,7 +20,7 @@ use splitpath_report::{HourContent, HourDiff};
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{
     BlobPurpose, CorrectedSums, Correction, CorrectionChange, CorrectionPhase, EXPIRED_NOTE, EXPIRED_REASON,
-    MARKS_REASON, NEIGHBOUR_NOTE, StoredSums, SumsLocation, Withdrawal, get_closed_until_ms,
+    MARKS_REASON, NEIGHBOUR_NOTE, StoredSums, SumsLocation, Withdrawal, get_closed_until_ms, is_correction_publishable,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -34,7 +35,7 @@ const UNKNOWN_RULES_NOTE: &str = "The rule changes of this time were not kept, b
                                   `nodes finish-upgrade`. Records that arrived since may have the labels of other rules.";
 
 /// The corrected copies of the sums and of the published hours.
-struct SumsEditor<'a> {
+struct SumsEditor<'a, 'd> {
     services: &'a Services,
     state: &'a ClusterState,
     /// `state` with the withdrawals of `correction` applied.
@@ -42,24 +43,21 @@ struct SumsEditor<'a> {
     correction: &'a Correction,
     changes: &'a ChangedInput,
     marks: &'a DerivedMarks,
-    draft: PublicationDraft<'a>,
-    replacements: Vec<(SumsLocation, StoredSums)>,
+    draft: &'a mut PublicationDraft<'d>,
+    replacements: &'a mut Vec<(SumsLocation, StoredSums)>,
 }
 
 impl Coordinator {
-    pub(super) async fn publish_correction(&self, revision: u64, changes: &ChangedInput) -> Result<()> {
-        let _publication_guard = self.publication_lock.lock().await;
-        let marks = &self.save_proofs(Default::default()).await;
+    /// Adds the differences of the input before `until_ms` to `staged`. With `u64::MAX`, that completes it.
+    pub(super) async fn edit_sums(
+        &self,
+        (state, correction): (&ClusterState, &Correction),
+        (changes, marks): (&ChangedInput, &DerivedMarks),
+        staged: &mut StagedHours<'_>,
+        until_ms: u64,
+    ) -> Result<()> {
         let services = &*self.services;
-        let state = &self.services.control.get_state();
-        let started_at = Instant::now();
-        let correction = state
-            .processing
-            .find_correction(revision)
-            .context("the correction has ended")?;
-        let reason = &correction.reason;
-        let mut draft = services.archive.begin_publication(state, reason, 0).await?;
-        draft.set_correction(correction.id);
+        staged.draft.continue_after(state).await?;
         let mut corrected_state = ClusterState::clone(state);
         (corrected_state.processing.withdrawals.entries.iter_mut())
             .filter(|entry| entry.is_applied_by(correction))
@@ -71,30 +69,62 @@ impl Coordinator {
             correction,
             changes,
             marks,
-            draft,
-            replacements: Vec::new(),
+            draft: &mut staged.draft,
+            replacements: &mut staged.replacements,
         };
-        let summed_until_ms = state.processing.live.summed_until_ms;
-        let span_from_ms = if correction.is_expired() {
-            u64::MAX
-        } else {
-            summed_until_ms
-        };
-        let reader = DifferenceReader::new(services, correction, changes, span_from_ms);
+        let mut reader = DifferenceReader::new(services, correction, changes, get_span_start_ms(state, correction));
+        reader.skip_to(staged.until_ms);
+        reader.differences = std::mem::take(&mut staged.differences);
         if correction.is_expired() {
-            editor.add_expired_records(reader).await
-        } else {
-            editor.add_differences(reader).await
-        }?;
-        editor.remove_stale_notes().await?;
+            editor.add_expired_records(reader).await?;
+            return editor.remove_stale_notes().await;
+        }
+        let times_ms = list_input_times(state, correction);
+        for &time_ms in times_ms.range(staged.until_ms + 1..=until_ms) {
+            editor.add_differences(&mut reader, time_ms).await?;
+        }
+        if until_ms < u64::MAX {
+            (staged.until_ms, staged.differences) = (until_ms, reader.differences);
+            return Ok(());
+        }
+        editor.correct_unpublished_hours(&reader.differences).await?;
+        editor.remove_stale_notes().await
+    }
+
+    /// Leaves the work in `staged` if the correction cannot be published yet.
+    pub(super) async fn publish_correction<'a>(
+        &'a self,
+        revision: u64,
+        changes: &ChangedInput,
+        staged_slot: &mut Option<StagedHours<'a>>,
+    ) -> Result<()> {
+        let mut staged = self.stage_hours(revision, changes, staged_slot.take()).await?;
+        let _publication_guard = self.publication_lock.lock().await;
+        let marks = &self.save_proofs(Default::default()).await;
+        let services = &*self.services;
+        let state = &self.services.control.get_state();
+        let started_at = Instant::now();
+        let correction = state
+            .processing
+            .find_correction(revision)
+            .context("the correction has ended")?;
+        if !is_correction_publishable(state, correction) {
+            *staged_slot = Some(staged).filter(|staged| staged.until_ms > 0);
+            return Ok(());
+        }
+        let reason = &correction.reason;
+        self.edit_sums((state, correction), (changes, marks), &mut staged, u64::MAX)
+            .await?;
+        let summed_until_ms = state.processing.live.summed_until_ms;
+        let span_from_ms = get_span_start_ms(state, correction);
         let sums = CorrectedSums {
             sums_version: changes.sums_version,
             summed_until_ms,
-            replacements: editor.replacements,
+            replacements: staged.replacements,
             added_counters: sum_counters(&changes.added, span_from_ms..u64::MAX),
             removed_counters: sum_counters(&changes.removed, span_from_ms..u64::MAX),
             consumed: changes.consumed.clone(),
-            publication: editor.draft.finish().await?,
+            publication: staged.draft.finish().await?,
             losses: changes.losses.clone(),
         };
         tracing::debug!(revision, elapsed = ?started_at.elapsed(), "stored the corrected sums");
@@ -162,6 +192,14 @@ impl Coordinator {
             }
         }
         Ok(DryRunResult::Finished(diffs))
+    }
+}
+
+/// Returns the time from which the counters of `correction` belong to a span that is not summed.
+fn get_span_start_ms(state: &ClusterState, correction: &Correction) -> u64 {
+    match correction.is_expired() {
+        true => u64::MAX,
+        false => state.processing.live.summed_until_ms,
     }
 }
 
@@ -246,57 +284,49 @@ fn list_adjacent_hours(slices_ms: &SequenceSet, settings: &JoinSettings) -> BTre
     &reached - &ranges_ms.cloned().flat_map(list_hours).collect()
 }
 
-impl SumsEditor<'_> {
+impl SumsEditor<'_, '_> {
     /// Each checkpoint gets the differences of the input before it, so that a replay from it gives the corrected hours.
-    async fn add_differences(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
+    async fn add_differences(&mut self, reader: &mut DifferenceReader<'_>, time_ms: u64) -> Result<()> {
         let state = self.state;
         let live = &self.state.processing.live;
         let settings = &self.state.settings.join;
-        let mut times_ms: BTreeSet<_> = live
-            .checkpoints
-            .range(self.correction.time_ms.start + 1..)
-            .map(|(&time_ms, _)| time_ms)
-            .collect();
-        times_ms.extend(
-            self.correction
-                .results
-                .iter()
-                .map(|result| result.end_ms)
-                .chain([u64::MAX]),
-        );
-        for time_ms in times_ms {
-            let mut is_complete = false;
-            while !is_complete {
-                let published;
-                (published, is_complete) = read_published_hours(state, &mut reader, time_ms).await?;
-                for &hour_start_ms in published.added.0.keys() {
-                    self.correct_published_hour(hour_start_ms, &[], &published).await?;
-                }
-            }
-            if let Some(checkpoint) = live
-                .checkpoints
-                .get(&time_ms)
-                .filter(|_| time_ms <= live.summed_until_ms)
-            {
-                let location = SumsLocation::Checkpoint { time_ms };
-                let hours_ms = get_closed_until_ms(time_ms, settings)..u64::MAX;
-                self.correct_sums((location, &checkpoint.open_hours), &reader.differences, hours_ms)
-                    .await?;
+        let mut is_complete = false;
+        while !is_complete {
+            let published;
+            (published, is_complete) = read_published_hours(state, reader, time_ms).await?;
+            for &hour_start_ms in published.added.0.keys() {
+                self.correct_published_hour(hour_start_ms, &[], &published).await?;
             }
         }
+        if let Some(checkpoint) = live
+            .checkpoints
+            .get(&time_ms)
+            .filter(|_| time_ms <= live.summed_until_ms)
+        {
+            let location = SumsLocation::Checkpoint { time_ms };
+            let hours_ms = get_closed_until_ms(time_ms, settings)..u64::MAX;
+            self.correct_sums((location, &checkpoint.open_hours), &reader.differences, hours_ms)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn correct_unpublished_hours(&mut self, differences: &HourDifferences) -> Result<()> {
+        let state = self.state;
+        let live = &state.processing.live;
         let mut from_ms = state.archive.published_until_ms;
         for hours in &live.closed_hours {
             let location = SumsLocation::ClosedHours {
                 until_ms: hours.until_ms,
             };
             let hours_ms = from_ms..hours.until_ms;
-            self.correct_sums((location, &hours.sums), &reader.differences, hours_ms)
+            self.correct_sums((location, &hours.sums), differences, hours_ms)
                 .await?;
             from_ms = hours.until_ms;
         }
         self.correct_sums(
             (SumsLocation::OpenHours, &live.open_hours),
-            &reader.differences,
+            differences,
             from_ms..u64::MAX,
         )
         .await
