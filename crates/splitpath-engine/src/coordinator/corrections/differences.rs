@@ -95,7 +95,13 @@ impl<'a> DifferenceReader<'a> {
             let totals = sum_totals(self.services, blobs).await?;
             let mut added = std::mem::take(&mut self.differences.added);
             let add_totals = move || {
-                added.add_totals(&totals);
+                // Each copy of the totals is freed before the next is made.
+                let hours = { totals }.split_by_hour();
+                for (hour_start_ms, mut totals) in hours {
+                    let earlier = &mut added.get_hour_mut(hour_start_ms).totals;
+                    totals.merge(earlier);
+                    *earlier = totals;
+                }
                 added
             };
             self.differences.added = self.services.environment.run_blocking(SUM_WORK_CLASS, add_totals).await;

@@ -292,10 +292,11 @@ impl SumsEditor<'_, '_> {
         let settings = &self.state.settings.join;
         let mut is_complete = false;
         while !is_complete {
-            let published;
+            let mut published;
             (published, is_complete) = read_published_hours(state, reader, time_ms).await?;
-            for &hour_start_ms in published.added.0.keys() {
-                self.correct_published_hour(hour_start_ms, &[], &published).await?;
+            while let Some(&hour_start_ms) = published.added.0.keys().next() {
+                self.correct_published_hour(hour_start_ms, &[], published.take_before(hour_start_ms + 1))
+                    .await?;
             }
         }
         if let Some(checkpoint) = live
@@ -399,10 +400,11 @@ impl SumsEditor<'_, '_> {
         }
         loop {
             let until_ms = unread_from_ms.unwrap_or(u64::MAX).min(published_until_ms);
-            let published = reader.differences.take_before(until_ms);
+            let mut published = reader.differences.take_before(until_ms);
             hours_ms.extend(published.added.0.keys());
             for hour_start_ms in Vec::from_iter(hours_ms.extract_if(..until_ms, |_| true)) {
-                self.correct_published_hour(hour_start_ms, &masks, &published).await?;
+                self.correct_published_hour(hour_start_ms, &masks, published.take_before(hour_start_ms + 1))
+                    .await?;
             }
             if unread_from_ms.is_none() {
                 break;
@@ -424,7 +426,7 @@ impl SumsEditor<'_, '_> {
         &mut self,
         hour_start_ms: u64,
         masks: &[Withdrawal],
-        differences: &HourDifferences,
+        differences: HourDifferences,
     ) -> Result<()> {
         self.draft.reason = describe_reason(self.state, self.correction, self.changes, hour_start_ms);
         let mut sums = read_published_hour(self.services, hour_start_ms).await?;
@@ -434,7 +436,8 @@ impl SumsEditor<'_, '_> {
         let [was_incomplete, was_neighbour] = list_compared_notes(&sums.0[&hour_start_ms]);
         self.restore_networks(&mut sums, hour_start_ms).await?;
         sums.apply_masks(masks);
-        self.apply_differences(&mut sums, differences, hour_start_ms..hour_start_ms + 1);
+        self.apply_differences(&mut sums, &differences, hour_start_ms..hour_start_ms + 1);
+        drop(differences);
         for mut hour in sums.0.into_values() {
             let networks = hour.copy_networks();
             let [losses, remaining] = self.compare_losses(hour_start_ms);
@@ -485,7 +488,7 @@ impl SumsEditor<'_, '_> {
         for hour_start_ms in self.draft.list_unchanged_hours(lifted_ms, |_| true) {
             let [losses, remaining] = self.compare_losses(hour_start_ms);
             if losses != remaining {
-                self.correct_published_hour(hour_start_ms, &[], &HourDifferences::default())
+                self.correct_published_hour(hour_start_ms, &[], HourDifferences::default())
                     .await?;
             }
         }
@@ -495,7 +498,7 @@ impl SumsEditor<'_, '_> {
                 .draft
                 .list_unchanged_hours(hours_ms, |note| note == INCOMPLETE_NOTE)
             {
-                self.correct_published_hour(hour_start_ms, &[], &HourDifferences::default())
+                self.correct_published_hour(hour_start_ms, &[], HourDifferences::default())
                     .await?;
             }
         }
