@@ -73,12 +73,12 @@ impl Coordinator {
             replacements: &mut staged.replacements,
         };
         let mut reader = DifferenceReader::new(services, correction, changes, get_span_start_ms(state, correction));
+        if correction.is_expired() {
+            let from_ms = std::mem::replace(&mut staged.until_ms, until_ms);
+            return editor.add_expired_records(reader, from_ms..until_ms).await;
+        }
         reader.skip_to(staged.until_ms);
         reader.differences = std::mem::take(&mut staged.differences);
-        if correction.is_expired() {
-            editor.add_expired_records(reader).await?;
-            return editor.remove_stale_notes().await;
-        }
         let times_ms = list_input_times(state, correction);
         for &time_ms in times_ms.range(staged.until_ms + 1..=until_ms) {
             editor.add_differences(&mut reader, time_ms).await?;
@@ -333,8 +333,8 @@ impl SumsEditor<'_, '_> {
         .await
     }
 
-    /// The masks come first, because the added records were saved after them.
-    async fn add_expired_records(&mut self, mut reader: DifferenceReader<'_>) -> Result<()> {
+    /// Corrects the hours in `corrected_ms`. The masks come first, because the added records were saved after them.
+    async fn add_expired_records(&mut self, mut reader: DifferenceReader<'_>, corrected_ms: Range<u64>) -> Result<()> {
         let services = self.services;
         let processing = &self.state.processing;
         let published_until_ms = self.state.archive.published_until_ms;
@@ -401,7 +401,9 @@ impl SumsEditor<'_, '_> {
         loop {
             let until_ms = unread_from_ms.unwrap_or(u64::MAX).min(published_until_ms);
             let mut published = reader.differences.take_before(until_ms);
+            published.take_before(corrected_ms.start);
             hours_ms.extend(published.added.0.keys());
+            hours_ms.retain(|hour_start_ms| corrected_ms.contains(hour_start_ms));
             for hour_start_ms in Vec::from_iter(hours_ms.extract_if(..until_ms, |_| true)) {
                 self.correct_published_hour(hour_start_ms, &masks, published.take_before(hour_start_ms + 1))
                     .await?;
@@ -411,6 +413,9 @@ impl SumsEditor<'_, '_> {
             }
             unread_from_ms = reader.advance_towards(u64::MAX).await?;
         }
+        if corrected_ms.end < u64::MAX {
+            return Ok(());
+        }
         let mut sums = HourSums(
             HourSums::load_blobs(services, &processing.expired.sums)
                 .await?
@@ -419,7 +424,8 @@ impl SumsEditor<'_, '_> {
         );
         sums.apply_masks(&masks);
         self.apply_differences(&mut sums, &reader.differences, published_until_ms..u64::MAX);
-        self.store_sums(SumsLocation::ExpiredRecords, &[], sums).await
+        self.store_sums(SumsLocation::ExpiredRecords, &[], sums).await?;
+        self.remove_stale_notes().await
     }
 
     async fn correct_published_hour(

@@ -49,17 +49,21 @@ pub(super) fn list_input_times(state: &ClusterState, correction: &Correction) ->
 }
 
 /// Returns the last of `list_input_times` whose input is joined and summed, and closes only published hours, if there is
-/// enough of it beyond `staged`.
+/// enough of it beyond `staged`. Records past retention change no other hour than their own.
 pub(super) fn find_stageable_time(
     state: &ClusterState,
     correction: &Correction,
     staged: Option<&StagedHours>,
 ) -> Option<u64> {
     let processing = &state.processing;
-    if correction.is_expired() || correction.get_dry_run_id().is_some() || processing.republished_from_ms.is_some() {
+    if correction.get_dry_run_id().is_some() || processing.republished_from_ms.is_some() {
         return None;
     }
     let from_ms = staged.map_or(0, |staged| staged.until_ms).max(correction.time_ms.start);
+    if correction.is_expired() {
+        let until_ms = state.archive.published_until_ms;
+        return Some(until_ms).filter(|_| until_ms.min(correction.time_ms.end) >= from_ms + MIN_STAGED_MS);
+    }
     let max_ms = correction.get_joined_until_ms().min(processing.live.summed_until_ms);
     let is_published =
         |&time_ms: &u64| get_closed_until_ms(time_ms, &state.settings.join) <= state.archive.published_until_ms;

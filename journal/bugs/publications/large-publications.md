@@ -1,0 +1,19 @@
+# LM1, LM2, LM3, CR2, CR5, CR6, CR7: a publication was one buffer of full copies
+
+- **Found by.** The model tester of real sizes (LM), and the model review of the code (CR).
+- **Design.** [publication-parts.md](../../design/publication-parts.md).
+- **Tests.** `faults/sizes/test_large_publications.py`, `faults/review/test_review_large_versions.py`,
+  `crates/splitpath-archive/tests/archive/packs.rs`, `crates/splitpath-report/src/parts/tests.rs`.
+
+| Id | Symptom | Cause | Fix |
+|---|---|---|---|
+| LM1, CR2 | One long late record, or a long correction, killed each leader in turn | The draft kept all versions and copied them into one file, which every node read whole | Versions are built one at a time and leave in packs of 8 MiB. Old files are verified by section and copied in pieces |
+| CR2 | The same with 36 hours of a backlog, also after that fix: 960 MiB with a budget of 256 | A stage reaches from checkpoint to checkpoint, up to 7 hours of a backlog. Its owners and the leader held the totals of all of them | A correction's steps end at each hour's close, owners store large totals then, and the leader sums them by hour |
+| CR2 | The next report waited for the whole correction | One lock covered all publications | The published hours are staged under a lock of their own, and before the stage that pauses the live track |
+| LM2, CR5 | `export` failed for good on a version above 64 MiB, and took 6 GiB for two smaller ones | One response, one row group, four versions at once | Pages of 32 MiB, row groups of 2^18 rows, and 32 MiB of versions at once |
+| CR6 | Each import of counters, mark or late record stored the hour again | A version was a full copy | Equal sections are shared, and a changed table adds its difference |
+| CR7 | One large publication ended all backups | One object, with one timeout | Packs. An old file above 32 MiB is uploaded in slices |
+| LM3 | A dry run of 24 dense hours timed out, and was discarded | Three lookups by name for each cell, pages that ended only after 20,000 changes and summed all earlier stages again, and a timer that ignored the reader | Cells are summed by index first. A page ends after 10 s and skips earlier stages |
+
+**Cost.** A read of a corrected table copies and hashes it once more, and decodes the changed runs. All runs are decoded if the
+correction has added or removed a class. A correction reads the previous version twice. Exported files have several row groups.
