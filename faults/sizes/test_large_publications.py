@@ -9,6 +9,7 @@ import pytest
 
 from configured_cluster import find_leader, start_configured_nodes
 from flow_encoding import HOUR, START, build_key, build_record, encode_csv, format_time
+from limits_support import build_rules, write_dense_file
 from store_driver import DirectoryStore, add_store, restore_from_store, wait_for_backup
 from test_review_large_versions import measure_stored_bytes, publish_wide_hours, start_links, write_rules
 
@@ -53,13 +54,19 @@ def send_late_record(cluster, hours):
 
 @pytest.mark.parametrize("cause", ["late-record", "withdrawal"])
 def test_long_correction_of_one_link_stays_within_memory_budget(cluster, cause):
-    """LM1 at a quarter of the budget of lm_correction.py. The 20 versions have about 7 MB each."""
-    budget_mib = 256
-    hours = [START - index * HOUR for index in reversed(range(20))]
-    write_rules(cluster, LABEL_COUNT)
+    """lm_correction.py with a sixth of its links, two thirds of its hours and a quarter of its budget."""
+    budget_mib, application_count = 256, 2000
+    hours = range(START - 47 * HOUR, START + HOUR, HOUR)
+    cluster.write_file("rules.toml", build_rules(application_count).encode())
     links = [f"link{index}" for index in range(4)]
     processes = start_configured_nodes(cluster, links, engine_settings={"memory_budget_bytes": budget_mib * MIB})
-    publish_wide_hours(cluster, hours, LABEL_COUNT)
+    for first_index in range(0, len(hours), 4):
+        sent_hours = hours[first_index : first_index + 4]
+        for link_index, link in enumerate(links):
+            write_dense_file(cluster.directory / "flows.csv", link_index, application_count, sent_hours)
+            cluster.run_tap("--until", sent_hours.stop, "flows.csv", name=link, timeout=120)
+        cluster.wait_until_published(300)
+    cluster.publish_hours(hours.stop, timeout=300)
     expected_bytes, stored_bytes = cluster.get_total_bytes(), measure_stored_bytes(cluster)
     link_bytes = sum(row["bytes"] for row in query_rows(cluster) if row["link"] == "link0")
     for process in processes.values():
@@ -164,8 +171,10 @@ def test_next_hour_is_published_while_long_correction_is_built(cluster, has_open
     publish_wide_hours(cluster, hours, LABEL_COUNT)
 
     def send_flow(start, until):
-        record = build_record(start, 1000, build_key(10**6)._replace(dst_port=1), 10, direction="out")
-        cluster.send_file("next.csv", encode_csv([record]), "--until", until, name="link0")
+        key = build_key(10**6)._replace(src_port=50_000, dst_port=1)
+        sides = (("out", key), ("in", key.swap_endpoints()))
+        records = [build_record(start, 1000, side_key, 10, direction=direction) for direction, side_key in sides]
+        cluster.send_file("next.csv", encode_csv(records), "--until", until, name="link0")
 
     send_flow(START + 2 * HOUR - (60 if has_open_flow else 3000), START + 2 * HOUR + 30)
     cluster.wait_until_published(120)
