@@ -35,7 +35,8 @@ def list_digests(cluster):
 
 
 def query_rows(cluster):
-    return cluster.query_json("traffic", "--group-by", "label,link,direction")["rows"]
+    period = ["--from", START - 48 * HOUR, "--to", START + 3 * HOUR]
+    return cluster.query_json("traffic", *period, "--group-by", "label,link,direction")["rows"]
 
 
 def export_files(cluster, directory_name):
