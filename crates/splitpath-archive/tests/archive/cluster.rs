@@ -11,7 +11,7 @@ use splitpath_record::LinkSettings;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::{HourContent, HourReport};
 use splitpath_runtime::{Environment, Router};
-use splitpath_state::{ArchiveCommand, BootstrapConfig, Command, Rejection};
+use splitpath_state::{ArchiveCommand, BootstrapConfig, Command, PublicationId, Rejection};
 use splitpath_transport::testing::start_endpoint;
 use tempfile::TempDir;
 
@@ -121,6 +121,13 @@ impl ArchiveNode {
         self.archive.run_query(query).await.unwrap().reports
     }
 
+    /// Like `list_files`, without those of documents, which the leader writes at any time.
+    pub fn list_report_files(&self) -> Vec<PathBuf> {
+        let mut paths = self.list_files();
+        paths.retain(|path| !is_document_file(path.file_name().unwrap().to_str().unwrap()));
+        paths
+    }
+
     /// The complete publication files, in sequence order.
     pub fn list_files(&self) -> Vec<PathBuf> {
         let entries = std::fs::read_dir(self.directory.path().join("archive")).unwrap();
@@ -129,6 +136,11 @@ impl ArchiveNode {
         paths.sort();
         paths
     }
+}
+
+pub fn is_document_file(name: &str) -> bool {
+    let sequence = name.split_once('-').unwrap().0.parse().unwrap();
+    (PublicationId::FIRST_DOCUMENT_SEQUENCE..PublicationId::FIRST_PACK_SEQUENCE).contains(&sequence)
 }
 
 pub async fn wait_until(condition: impl AsyncFn() -> bool) {

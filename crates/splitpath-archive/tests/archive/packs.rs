@@ -11,7 +11,7 @@ use splitpath_report::testing::{START_MS, add_flow, create_dense_hour, create_ho
 use splitpath_report::{HourContent, SectionReader};
 use splitpath_runtime::get_limits;
 
-use crate::cluster::{ArchiveNode, start_cluster, wait_until};
+use crate::cluster::{ArchiveNode, is_document_file, start_cluster, wait_until};
 
 /// Its version has about 10 MB.
 fn create_large_hour() -> HourContent {
@@ -20,11 +20,15 @@ fn create_large_hour() -> HourContent {
 
 fn list_names(node: &ArchiveNode) -> BTreeSet<String> {
     let get_name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().to_owned();
-    node.list_files().into_iter().map(get_name).collect()
+    node.list_report_files().into_iter().map(get_name).collect()
 }
 
 fn list_sizes(node: &ArchiveNode) -> Vec<u64> {
-    Vec::from_iter(node.list_files().iter().map(|path| fs::metadata(path).unwrap().len()))
+    Vec::from_iter(
+        node.list_report_files()
+            .iter()
+            .map(|path| fs::metadata(path).unwrap().len()),
+    )
 }
 
 async fn has_totals(node: &ArchiveNode, version: u32, expected: &HourContent) -> bool {
@@ -53,6 +57,7 @@ async fn large_version_is_in_bounded_files_that_reach_new_nodes_backups_and_expo
     let mut copied_names = BTreeSet::new();
     let add_name = |name: &str, _: &[u8]| Ok(_ = copied_names.insert(name.to_owned()));
     copy_publications(&new_node.client, add_name).await.unwrap();
+    copied_names.retain(|name| !is_document_file(name));
     assert_eq!(copied_names, names);
 
     let selection = StoredVersionQuery {
@@ -82,7 +87,7 @@ async fn corrections_add_little_and_reads_restore_the_files_of_their_predecessor
         "{added_bytes} after {first_bytes} bytes"
     );
 
-    for (index, path) in nodes[1].list_files().iter().enumerate() {
+    for (index, path) in nodes[1].list_report_files().iter().enumerate() {
         let mut content = fs::read(path).unwrap();
         let middle = content.len() / 2;
         content[middle] ^= 1;
@@ -100,9 +105,9 @@ async fn corrections_add_little_and_reads_restore_the_files_of_their_predecessor
 async fn packs_of_an_abandoned_publication_are_removed_once_another_is_committed() {
     let nodes = start_cluster(2).await;
     nodes[0].prepare_hours(vec![create_large_hour()]).await.unwrap();
-    assert!(nodes.iter().all(|node| node.list_files().len() > 2));
+    assert!(nodes.iter().all(|node| node.list_report_files().len() > 2));
     nodes[0].publish_hours(vec![create_hour(START_MS, 1)]).await;
-    wait_until(async || nodes.iter().all(|node| node.list_files().len() == 1)).await;
+    wait_until(async || nodes.iter().all(|node| node.list_report_files().len() == 1)).await;
 }
 
 #[tokio::test]
@@ -112,10 +117,14 @@ async fn holders_of_a_publication_get_the_packs_that_they_have_lost_since() {
     let draft = nodes[0].archive.begin_publication(&state, "test", START_MS + HOUR_MS);
     let mut draft = draft.await.unwrap();
     draft.add_hours(vec![create_large_hour()]).await.unwrap();
-    let pack_count = nodes[0].list_files().len();
+    let pack_count = nodes[0].list_report_files().len();
     for (index, node) in nodes.iter().enumerate() {
-        fs::remove_file(&node.list_files()[index]).unwrap();
+        fs::remove_file(&node.list_report_files()[index]).unwrap();
     }
     draft.finish().await.unwrap();
-    assert!(nodes.iter().all(|node| node.list_files().len() == pack_count + 1));
+    assert!(
+        nodes
+            .iter()
+            .all(|node| node.list_report_files().len() == pack_count + 1)
+    );
 }

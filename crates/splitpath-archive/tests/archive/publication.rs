@@ -94,7 +94,7 @@ async fn two_copies_suffice_while_the_third_node_does_not_answer() {
 }
 
 #[tokio::test]
-async fn sparse_hours_share_their_files_and_are_listed_in_pages() {
+async fn sparse_hours_share_one_file_and_are_listed_in_pages() {
     let nodes = start_cluster(2).await;
     nodes[0]
         .publish_hours(
@@ -103,8 +103,7 @@ async fn sparse_hours_share_their_files_and_are_listed_in_pages() {
                 .collect(),
         )
         .await;
-    // Their sections exceed one pack, and the publication's own file has the rest.
-    assert_eq!(nodes[1].list_files().len(), 2);
+    assert_eq!(nodes[1].list_report_files().len(), 1);
     assert!(
         nodes[1]
             .archive
