@@ -33,6 +33,8 @@ pub(crate) struct Evaluation<'a> {
     pub matching: Matching<'a>,
     /// The greatest observed age of each stream that has had a record of the link.
     max_ages_ms: BTreeMap<ExportStream, u64>,
+    /// The last export time of the runs with records of the link. Another link's router can have another clock.
+    last_feeding_ms: u64,
     /// The ends to which a retirement applies, with its time.
     retired_ends: BTreeMap<usize, u64>,
     findings: BTreeMap<(ExportStream, Cause), Finding>,
@@ -84,7 +86,10 @@ impl<'a> Evaluation<'a> {
             let max_age_ms = max_ages_ms.entry(run.stream).or_default();
             *max_age_ms = combine_ages_ms(run.max_age_ms, *max_age_ms);
         }
+        let feeding =
+            (proof.runs.iter()).filter(|run| run.record_time_ms.is_some() && run.first_ms <= conditions.watermark_ms);
         Self {
+            last_feeding_ms: feeding.map(|run| run.last_ms).max().unwrap_or(0),
             retired_ends: find_retired_ends(&matching, conditions.exporters),
             proof,
             conditions,
@@ -306,7 +311,8 @@ impl<'a> Evaluation<'a> {
         let run = &self.matching.runs[end];
         let closed_until_ms = self.proof.closed_until_ms;
         let is_closed = (run.ending == Ending::Closed || run.ending == Ending::Open && run.last_ms < closed_until_ms)
-            && link_last_ms <= run.last_ms + run.find_max_idle_ms();
+            && link_last_ms <= run.last_ms + BOUNDARY_TOLERANCE_MS
+            && self.last_feeding_ms <= run.last_ms + run.find_max_idle_ms();
         match self.needs_end(end) && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
             true => self.mark_after_end(end, MAX_TIME_MS),
             false => SequenceSet::default(),

@@ -13,7 +13,7 @@ In each case, an interval was measured with 10 to 83% of its bytes.
 | TP7 | The profile at the *end* of the later run explained the gap before it | The profiles at both ends of the gap must |
 | TP9, OP4 | A retirement applied to an end up to 10 minutes after it | Before a gap, it must lie within that gap |
 | TP15 | A declared stream could begin 10 minutes after the link | 1 minute, which is the reordering of export times |
-| J11 | `--until` closed each domain within 10 minutes of the last message | The tolerance follows the domain's own pauses and rate |
+| J11 | `--until` closed each domain within 10 minutes of the last message | The tolerance follows the domain's own pauses and rate. A first version also compared it with other links' routers, and marked a healthy one with a slower clock |
 
 Permanent marks would have been simpler for CO5, CO6, CO10 and CO11, but the missing file could then never lift them.
 The kept gap is stored under the cause `LateStart`, which no doubt had, so the format is unchanged.
