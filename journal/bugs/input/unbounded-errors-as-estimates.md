@@ -7,12 +7,17 @@
 | Elements 23/24 with other bytes than 1/2 | 1 instead of 100 Mbit/s was billed, as an estimate | Fixed: the tap marks those intervals, until they are sent again with `--field` |
 | A declared active timeout above 5 minutes | Flattened peaks were billed without a word | Fixed: `bills issue` needs `--allow-smoothed-rates`, and the bill has a note |
 | Uptimes without a boot time | Bytes shift into the next interval | Open |
+| Records that are longer than the declared timeout | The decoder shortens them to that timeout, which invents a peak. A later declaration leaves them flattened | Open. See below |
 | Long records without a profile | As above | Open. The refusal of undeclared bills will cover it |
 
 **Cause.** The decoder called these records estimates, which block no bill.
 
 The acceptance is an option of the bill, not a key of the profile. A key would change the link settings, the spool's position and the decoder's state, which all
 hold profiles. Uptimes need such a key, or a flag in the version: a mark that nothing can accept would block a healthy exporter's bills for ever.
+
+**A failed attempt.** Each batch stated its delta records of over 7 minutes, and the proof marked them while a profile ruled them out. That worked for a declaration
+afterwards. With an earlier one, `limit_to_active_timeout` has already shortened the record, since it takes it for one with a repeated start. The statement belongs there, and
+needs evidence that the exporter begins new records. `test_silence_after_long_record.py[wrong-start]` also expects such a record to mark nothing.
 
 **Cost.** An exporter whose elements 23/24 rightly differ, as after an encapsulation, needs `--field ignore=23`. Only templates with both elements pay one more pass over their rows.
 
