@@ -117,6 +117,20 @@ impl CoverageMonitor {
         (self.iter_stream_domains(stream)).any(|domain| domain.find_peak_bytes(0..u64::MAX) > 0)
     }
 
+    /// Whether a domain of the exporter at `address` has had records of the link.
+    pub(crate) fn has_carried_link(&self, address: IpAddr) -> bool {
+        let mut domains = self.domains.iter().filter(|(key, _)| key.exporter == Some(address));
+        domains.any(|(_, domain)| !domain.carried_intervals.is_empty() || domain.find_peak_bytes(0..u64::MAX) > 0)
+    }
+
+    /// Removes the senders that `scope` omits from this and from `findings`, unless they have a history on the link.
+    pub fn remove_omitted_senders(&mut self, scope: &crate::ExporterScope, findings: &mut CoverageFindings) {
+        self.domains.retain(|key, domain| {
+            !scope.is_omitted(key.exporter) || !domain.carried_intervals.is_empty() || !domain.interfaces.is_empty()
+        });
+        (findings.0).retain(|key, _| !scope.is_omitted(key.exporter) || self.domains.contains_key(key));
+    }
+
     /// Returns the new marks and retractions. `is_mapped` says whether an interface index belongs to the link.
     pub(crate) fn apply_findings(
         &mut self,

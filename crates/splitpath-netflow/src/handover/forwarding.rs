@@ -22,7 +22,7 @@ const MAX_LISTED_AGE_MS: u64 = 45_000;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct FillableGap {
     /// The sender, as the active tap sees it.
-    exporter: Exporter,
+    pub exporter: Exporter,
     /// The messages on both sides.
     bounds: [MessageSummary; 2],
 }

@@ -8,6 +8,7 @@ mod final_options;
 mod forwarding;
 mod last_messages;
 mod message_status;
+mod omitted_sessions;
 mod overlap;
 mod pending_data;
 mod piped_streams;

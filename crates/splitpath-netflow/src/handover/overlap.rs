@@ -21,13 +21,15 @@ use crate::session_table::SessionKey;
 use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds};
+use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
 /// A standby keeps what arrived this long before the active tap's saved time, which allows for the hosts' clocks.
 const RETAINED_OVERLAP_MS: u64 = 20_000;
+/// The schema version of the result of `Handover::take_omitted_sessions`, and its first byte.
+const OMITTED_SESSIONS_VERSION: u8 = 6;
 
 /// Drops what saved messages give, and remembers whether this copy of them was incomplete.
 #[derive(Default)]
@@ -375,6 +377,9 @@ pub struct Handover {
     /// The arguments with which `complete_session_state` was called. Another such call would have no effect.
     #[serde(skip)]
     completed_keys: BTreeSet<(SessionKey, bool)>,
+    /// The link's scope at the takeover. What the senders that it omits have lost is no loss of the link.
+    #[serde(skip)]
+    pub scope: crate::ExporterScope,
 }
 
 impl Handover {
@@ -425,6 +430,31 @@ impl Handover {
                 .zip(own_address.filter(|address| !addresses.contains(address)))
         };
         self.sessions.iter().filter_map(find_change).collect()
+    }
+
+    /// Removes the sessions of the senders that `scope` omits, and returns their encoding. It is empty without any.
+    pub fn take_omitted_sessions(&mut self, scope: &crate::ExporterScope) -> Vec<u8> {
+        let is_omitted = |session: &mut InheritedSession| scope.is_omitted(session.key.exporter.get_address());
+        let sessions = Vec::from_iter(self.sessions.extract_if(.., is_omitted));
+        if sessions.is_empty() {
+            return Vec::new();
+        }
+        let content = with_schema_version(OMITTED_SESSIONS_VERSION, || postcard::to_vec(&sessions));
+        [
+            vec![OMITTED_SESSIONS_VERSION],
+            content.expect("sessions are serializable"),
+        ]
+        .concat()
+    }
+
+    /// Inverts `take_omitted_sessions`.
+    pub fn restore_omitted_sessions(&mut self, encoded: &[u8]) {
+        if let [version, content @ ..] = encoded
+            && let Ok(mut sessions) = with_schema_version(*version, || postcard::from_bytes(content))
+        {
+            self.sessions.append(&mut sessions);
+            self.sessions.sort_by_key(|session| session.key);
+        }
     }
 
     /// Must precede the first message.
@@ -769,6 +799,7 @@ impl Handover {
         let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
         if (self.bounds.is_standby || has_two_copies && matches!(exporter, Exporter::Tcp(_)))
             && !is_for_standby
+            && !self.scope.is_omitted(exporter.get_address())
             && self.reported_export_ms != message.time.unix_ms
             && find_message_status(sessions, self.drained_ms, collector, (exporter, bytes, received_ms))
                 == MessageStatus::Unseen
@@ -921,6 +952,10 @@ impl Handover {
         let is_reordered = own_number != saved_number && inherited.phase == OverlapPhase::BeforeAnchor;
         let had_totals = has_totals(collector, session_key);
         if own_number == saved_number && inherited.anchor.is_some() {
+            let output: &mut dyn Output = match self.scope.is_omitted(inherited_key.exporter.get_address()) {
+                true => &mut DiscardingOutput::default(),
+                false => output,
+            };
             adopt_newer_announcements(collector, session_key, &mut inherited.saved, output);
         }
         let saved = &mut inherited.saved;
@@ -957,6 +992,9 @@ impl Handover {
         }
         if !has_saved_totals.unwrap_or(!may_lack_messages) {
             discard_flows(collector, session_key, message.time.unix_ms);
+        }
+        if self.scope.is_omitted(inherited_key.exporter.get_address()) {
+            return;
         }
 
         // An exporter may number each destination's messages separately (RFC 7011 section 3.1). A replacement, unlike

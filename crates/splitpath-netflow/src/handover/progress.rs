@@ -436,11 +436,26 @@ impl ExportProgress {
         }
     }
 
+    /// Returns a copy with the sessions and gaps of the senders whose address `is_selected`.
+    pub(super) fn select_senders(&self, is_selected: impl Fn(Option<std::net::IpAddr>) -> bool) -> Self {
+        let sessions = (self.sessions.iter()).filter(|(key, _)| is_selected(key.exporter.get_address()));
+        let gaps = (self.fillable_gaps.iter()).filter(|(_, gap)| is_selected(gap.exporter.get_address()));
+        Self {
+            sessions: sessions.map(|(key, session)| (*key, session.clone())).collect(),
+            fillable_gaps: gaps.map(|(digest, gap)| (*digest, *gap)).collect(),
+            pending_times_ms: self.pending_times_ms.clone(),
+            expired_sessions: self.expired_sessions.clone(),
+            text_gaps: self.text_gaps.clone(),
+            live_sequences: <_>::default(),
+            ..*self
+        }
+    }
+
     /// Makes this the progress of a second link too. Returns false, without a change, if `other` is at other messages.
     ///
     /// Two links can have begun or taken over at different messages. A range is then no longer listed as missed,
     /// because one of them may have saved a part of it.
-    pub fn merge_with(&mut self, other: &Self) -> bool {
+    pub(super) fn merge_with(&mut self, other: &Self) -> bool {
         let encode_without_history = |mut progress: Self| {
             progress.expired_sessions.clear();
             progress.text_gaps.remove_earlier_runs();

@@ -6,6 +6,7 @@ mod class_samples;
 mod copy_filter;
 mod equal_records;
 mod evidence;
+mod exporter_scope;
 mod findings;
 mod held_copies;
 mod mapping;
@@ -21,6 +22,7 @@ mod selector;
 mod subscriber_prefixes;
 
 pub use copy_filter::CountedPoints;
+pub use exporter_scope::{ExporterScope, ScopeFilter};
 pub use findings::LinkFindings;
 pub use mapping::{InterfaceMapping, LinkOptions};
 pub use selector::LinkSelector;

@@ -13,12 +13,13 @@ use crate::link_decoder::{LinkFilter, LinkOutput};
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_netflow::{
-    CountedPoints, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, Observation, RecordOutput,
+    CountedPoints, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, ExporterScope, Observation,
+    RecordOutput,
 };
 use splitpath_record::{
     Address, BatchBuilder, CoverageEvidence, DatedQuality, MessageRange, Record, SourceProgress, StatedAssumption,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// The records of one step are still in the L2 cache when they are queued.
@@ -41,6 +42,8 @@ struct DecodedStep {
     progress: SharedProgress,
     /// Those after the step. The filter itself can be several steps ahead of the link's position.
     counted_points: CountedPoints,
+    /// That after the step.
+    scope: ExporterScope,
 }
 
 impl DecodedStep {
@@ -129,6 +132,8 @@ pub(super) struct LinkGroup {
     cursor: Option<SpoolCursor>,
     output: MemberOutput,
     last_member_id: u64,
+    /// The senders whose saved sessions no member has brought.
+    unsaved_senders: BTreeSet<std::net::IpAddr>,
 }
 
 impl LinkGroup {
@@ -139,10 +144,13 @@ impl LinkGroup {
         if self
             .cursor
             .as_mut()
-            .is_some_and(|shared| shared.get_offset() != end || !cursor.merge_into(shared))
+            .is_some_and(|shared| shared.get_offset() != end || !cursor.merge_into(shared, &self.unsaved_senders))
         {
             return Ok(None);
         }
+        let mut unsaved_senders = cursor.list_unsaved_senders();
+        unsaved_senders.retain(|address| self.cursor.is_none() || self.unsaved_senders.contains(address));
+        self.unsaved_senders = unsaved_senders;
         let (shared, filter) = cursor.split_decoder()?;
         self.cursor.get_or_insert(shared);
         self.last_member_id += 1;
@@ -170,7 +178,12 @@ impl LinkGroup {
     }
 
     /// Returns `None` if there is no more synced input, or the member was dropped.
-    fn take_step(&mut self, member_id: u64) -> Result<Option<DecodedStep>> {
+    fn take_step(&mut self, member_id: u64, may_omit_senders: bool) -> Result<Option<DecodedStep>> {
+        if let Some(filter) =
+            (self.output.members.get_mut(&member_id)).and_then(|member| member.filter.scope_filter.as_mut())
+        {
+            filter.may_omit = may_omit_senders;
+        }
         if self
             .output
             .members
@@ -223,6 +236,7 @@ impl LinkGroup {
                 evidence: member.filter.findings.evidence.finished.take_joined(),
                 progress: progress.clone(),
                 counted_points: member.filter.selector.list_counted_points(),
+                scope: (member.filter.scope_filter.as_ref()).map_or_else(<_>::default, |filter| filter.scope.clone()),
             };
             member.queued_record_count += step.count_queued_records();
             member.steps.push_back(step);
@@ -299,10 +313,11 @@ impl GroupMembership {
         let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
             if self.next_step.is_none() {
-                self.next_step = group.lock().take_step(self.member_id)?;
+                self.next_step = group.lock().take_step(self.member_id, cursor.may_omit_senders())?;
             }
             let count = self.next_step.as_ref().map_or(0, |step| step.records.len() as u64);
             if let Some(mut step) = self.next_step.take_if(|step| step.records.move_into_batch(builder)) {
+                cursor.position.scope = step.scope;
                 cursor.apply_shared_progress(step.progress);
                 cursor.position.counted_points = step.counted_points;
                 add_live_evidence(&mut step.evidence, builder);

@@ -19,6 +19,7 @@ mod receiver;
 mod recent_frames;
 mod reject_file;
 mod run_queue;
+mod sibling_sessions;
 mod snapshot_queue;
 mod socket_guard;
 mod spool_cursor;

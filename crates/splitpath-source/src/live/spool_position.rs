@@ -9,14 +9,17 @@ use crate::shared_position::{FILE_STATE_SCHEMA_VERSION, FILE_STATE_TAG};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_netflow::{CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, FinalOptions, Handover};
+use splitpath_netflow::{
+    CountedPoints, CoverageMonitor, DomainTemplates, ExportProgress, ExporterScope, FinalOptions, Handover,
+};
 use splitpath_record::{LinkExporters, MessageRange, Record, with_schema_version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 /// Its content is compressed, because the sessions of one router have nearly equal states.
-const POSITION_TAG: &[u8] = b"L\x05";
+const POSITION_TAG: &[u8] = b"L\x06";
+const VERSION_5_TAG: &[u8] = b"L\x05";
 const VERSION_4_TAG: &[u8] = b"L\x04";
 /// Its compressed content may continue with that of version 4, which 0.3.0 ignores.
 const VERSION_3_TAG: &[u8] = b"L\x03";
@@ -93,6 +96,9 @@ pub(super) struct SpoolPosition {
     /// The frames from which the link's declarations differ from those of the decoder, until their segments are deleted.
     #[serde(with = "splitpath_record::since_v5")]
     pub exporter_changes: BTreeMap<SpoolOffset, Arc<LinkExporters>>,
+    /// Only the link with the tap's name, which counts the filtered bytes, saves the sessions of its omitted senders.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub scope: ExporterScope,
     /// The runs of this spool for which `identifies_run` is false, and which count as read.
     #[serde(skip)]
     pub skipped_run_ids: BTreeSet<u64>,
@@ -106,7 +112,7 @@ pub fn convert_position_to_version_2(encoded: &[u8]) -> Bytes {
 
 /// See `Source::take_last_messages`.
 pub(super) fn list_last_messages(encoded: &[u8], watermark_ms: u64) -> Result<Vec<MessageRange>> {
-    if encoded.starts_with(POSITION_TAG) {
+    if encoded.starts_with(POSITION_TAG) || encoded.starts_with(VERSION_5_TAG) {
         return Ok(Vec::new());
     }
     let position = SpoolPosition::decode(encoded)?;
@@ -118,6 +124,10 @@ impl SpoolPosition {
         let decompress = |content| lz4_flex::block::decompress_size_prepended(content).context(INVALID_POSITION);
         if let Some(content) = encoded.strip_prefix(POSITION_TAG) {
             return postcard::from_bytes(&decompress(content)?).context(INVALID_POSITION);
+        }
+        if let Some(content) = encoded.strip_prefix(VERSION_5_TAG) {
+            let content = decompress(content)?;
+            return with_schema_version(5, || postcard::from_bytes(&content)).context(INVALID_POSITION);
         }
         let decode_version_4 = |content: &[u8]| with_schema_version(4, || postcard::from_bytes(content));
         if let Some(content) = encoded.strip_prefix(VERSION_4_TAG) {
@@ -154,10 +164,10 @@ impl SpoolPosition {
 
     /// Every tap of a cluster with `cluster_version` can decode the result.
     pub fn encode(&self, cluster_version: u8) -> Bytes {
-        let tag = if cluster_version < 5 {
-            VERSION_4_TAG
-        } else {
-            POSITION_TAG
+        let tag = match cluster_version {
+            ..5 => VERSION_4_TAG,
+            5 => VERSION_5_TAG,
+            _ => POSITION_TAG,
         };
         let content = with_schema_version(cluster_version.max(4), || encode_position(&[], self));
         [tag, &lz4_flex::block::compress_prepend_size(&content)].concat().into()

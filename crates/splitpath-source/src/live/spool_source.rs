@@ -6,6 +6,7 @@ use super::intake_threads::{LiveInputs, start_threads};
 use super::late_batches::{LateBatch, LateBatchLog};
 use super::link_group::{GroupMembership, LinkGroup};
 use super::link_runs::LinkRuns;
+use super::sibling_sessions::SiblingSessions;
 use super::spool_cursor::SpoolCursor;
 use super::spool_decoder::SpoolDecoder;
 use super::spool_diagnostics::{add_quiet_times, describe_refusals, list_missing_exporters};
@@ -40,6 +41,7 @@ struct SharedSpool {
     /// How far each link has saved this run, and its part of `UnsavedDeliveries::is_state_saved`.
     saved_ends: Mutex<BTreeMap<Option<String>, (SpoolOffset, bool)>>,
     group: Arc<Mutex<LinkGroup>>,
+    sibling_sessions: SiblingSessions,
     link_runs: Mutex<LinkRuns>,
     /// The withdrawn time of each link that has opened a stream.
     withdrawals: Mutex<BTreeMap<Option<String>, SequenceSet>>,
@@ -133,6 +135,7 @@ impl SpoolSource {
             needed_segments: needed_segments.into(),
             saved_ends: Mutex::default(),
             group: Arc::default(),
+            sibling_sessions: SiblingSessions::default(),
             link_options: options.decode.link.clone().into(),
             configuration_alarms: Mutex::default(),
             withdrawals: Mutex::default(),
@@ -324,6 +327,16 @@ impl SpoolSource {
         let mut cursor = self
             .open_cursor(self.decode_position(position)?)
             .with_context(|| self.describe_failure())?;
+        self.share_progress(&cursor.position);
+        if self.options.get_extra_link_name().is_some() {
+            let (siblings, scope) = (&self.spool.sibling_sessions, &cursor.position.scope);
+            let intake = &self.spool.intake;
+            if cursor.position.is_from_other_spool(&intake.list_segments()) && intake.synced.lock().has_writer_thread {
+                let link_count = self.spool.needed_segments.lock().len();
+                siblings.wait_for_senders(scope, link_count);
+            }
+            cursor.sibling_sessions = siblings.list_sessions(scope);
+        }
         cursor
             .resume_saving(watermark_ms)
             .with_context(|| self.describe_failure())?;
@@ -331,6 +344,13 @@ impl SpoolSource {
         self.last_release = None;
         self.cursor = Some(cursor);
         Ok(())
+    }
+
+    /// Offers the sessions of the saved `position` to the links that omit them.
+    fn share_progress(&self, position: &SpoolPosition) {
+        if self.spool.needed_segments.lock().len() > 1 {
+            (self.spool.sibling_sessions).set_progress(self.options.get_extra_link_name(), position.progress.clone());
+        }
     }
 
     fn record_saved_end(&self, position: &SpoolPosition) {
@@ -643,6 +663,7 @@ impl Source for SpoolSource {
         self.resumed_segment = None;
         let position = self.decode_position(position)?;
         self.record_saved_end(&position);
+        self.share_progress(&position);
         self.release_segments(self.find_last_saved_segment(&position).unwrap_or_default())
     }
 
@@ -663,6 +684,7 @@ impl Source for SpoolSource {
             return Ok(Vec::new());
         }
         self.spool.intake.clear_overrun();
+        self.share_progress(&position);
         let cursor = match self.cursor.take() {
             Some(mut cursor) => {
                 cursor.position = position;
@@ -671,6 +693,7 @@ impl Source for SpoolSource {
             None => self.open_cursor(position).with_context(|| self.describe_failure())?,
         };
         let cursor = self.cursor.insert(cursor);
+        cursor.sibling_sessions = self.spool.sibling_sessions.list_sessions(&cursor.position.scope);
         let result = self.standby.discard_saved_input(cursor);
         let segment = cursor.get_read_segment();
         let losses = result.with_context(|| self.describe_failure())?;

@@ -57,7 +57,7 @@ impl StandbyState {
         }
         let mut losses = Defects::default();
         self.is_retaining = false;
-        let handover = Handover::for_standby(&cursor.position.progress);
+        let handover = Handover::for_standby(&cursor.position.progress.add_missing_senders(&cursor.sibling_sessions));
         cursor.decoder.handover = Some(handover.continue_after(cursor.decoder.handover.take()));
         (cursor.decoder.filter.selector).follow_counted_points(&cursor.position.counted_points);
         for _ in 0..MAX_DISCARDED_FRAME_COUNT {
@@ -85,7 +85,10 @@ impl StandbyState {
                     cursor.reader.unread_frame(start);
                     break;
                 }
-                unseen_exporter = (status == Some(MessageStatus::Unseen)).then_some(exporter);
+                let (scope, options) = (&cursor.position.scope, &decoder.filter.options);
+                let is_unseen = status == Some(MessageStatus::Unseen)
+                    && !scope.may_omit_copy(options, &decoder.collector, exporter.get_address());
+                unseen_exporter = is_unseen.then_some(exporter);
                 if let Some(sender) = (self.missed_messages).find_sender(progress, &decoder.collector, exporter, payload)
                     // This spool has saved the message if it was the active one then.
                     && !cursor.position.covers_segment(end.segment, end.offset)

@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// `status` shows this many causes for each link.
 const MAX_EXPLANATION_COUNT: usize = 32;
+/// A round leaves this many ranges of a link's history unjoined, since each has digests that can show a repetition.
+const MIN_UNJOINED_COUNT: usize = 1024;
 
 /// The latest evaluation of a link.
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub(super) struct TrackedLink {
     /// Those, and the stored ones of `loaded_days_ms`.
     pub history: RangeHistory,
     pub loaded_days_ms: BTreeSet<u64>,
+    /// The ranges of `pending` and of `history` after `join_pending_ranges` last joined each.
+    joined_counts: [usize; 2],
     pub result: Arc<LinkResult>,
     /// The declarations of `result`, and the watermark up to which it holds. `None` after a change of the proof.
     validity: Option<(LinkExporters, u64)>,
@@ -86,6 +90,20 @@ impl TrackedLink {
         let added = self.current.proof.add_evidence(evidence, context, &mut self.history);
         self.pending.merge_history(added);
         self.record_change();
+    }
+
+    /// Joins the parts of the ranges once they have grown by enough to pay for it. Returns the number of pending ones.
+    pub fn join_pending_ranges(&mut self) -> usize {
+        let [pending_count, history_count] = &mut self.joined_counts;
+        if self.pending.count_ranges() > *pending_count + *pending_count / 8 {
+            self.pending.join_parts();
+            *pending_count = self.pending.count_ranges();
+        }
+        if self.history.count_ranges() > 2 * *history_count + MIN_UNJOINED_COUNT {
+            self.history.join_parts();
+            *history_count = self.history.count_ranges();
+        }
+        self.pending.count_ranges()
     }
 
     pub fn withdraw_records(&mut self, withdrawal: &Withdrawal) {
@@ -189,6 +207,6 @@ impl TrackedLink {
     pub fn finish_checkpoint(&mut self) {
         self.saved_marks_ms = self.current.marks_ms.clone();
         (self.has_unsaved_proof, self.has_unsaved_withdrawal) = (false, false);
-        (self.pending, self.history, self.loaded_days_ms) = Default::default();
+        (self.pending, self.history, self.loaded_days_ms, self.joined_counts) = Default::default();
     }
 }

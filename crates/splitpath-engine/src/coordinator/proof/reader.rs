@@ -161,8 +161,11 @@ impl LinkReader<'_> {
                     next_sequence = sequence;
                     break;
                 }
-                self.pending_count.fetch_add(evidence.ranges.len(), Ordering::Relaxed);
+                let previous_count = self.link.pending.count_ranges();
                 self.add_batch(stream, sequence, &evidence).await?;
+                // A checkpoint stores joined ranges, so only those count. Most batches only extend them.
+                let change = self.link.join_pending_ranges().wrapping_sub(previous_count);
+                self.pending_count.fetch_add(change, Ordering::Relaxed);
             }
             self.unread
                 .entry(stream)

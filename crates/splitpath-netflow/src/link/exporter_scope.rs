@@ -1,0 +1,195 @@
+//! Which of a live tap's senders a link keeps state for. The others have no interface on it, and never had its records.
+//!
+//! Otherwise each batch, position and proof would grow with all exporters of the tap, and their gaps would mark the link.
+
+use super::LinkOptions;
+use crate::{Collector, CoverageMonitor, ExportProgress, ExportedRun};
+use serde::{Deserialize, Serialize};
+use splitpath_record::{ALL_TIME_MS, Closure, CoverageEvidence, ExportStream, LinkExporters, MessageRange};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+/// Bounds the size of a position. The link keeps the state of any further sender.
+const MAX_SENDER_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum SenderRole {
+    /// It has had records of the link. The proof follows it for ever, also after the link has moved to another router.
+    Feeding,
+    /// The link has saved its ranges, none of them with records.
+    Listed,
+    /// The link saves neither its ranges nor its sessions.
+    Omitted,
+}
+
+/// The role of each sender for one link. It is a part of the link's position.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ExporterScope(BTreeMap<IpAddr, SenderRole>);
+
+impl ExporterScope {
+    pub fn is_omitted(&self, address: Option<IpAddr>) -> bool {
+        address.is_some_and(|address| self.0.get(&address) == Some(&SenderRole::Omitted))
+    }
+
+    pub fn iter_omitted(&self) -> impl Iterator<Item = IpAddr> + '_ {
+        (self.0.iter()).filter_map(|(&address, &role)| (role == SenderRole::Omitted).then_some(address))
+    }
+
+    /// Adds the senders of a position that was written without a scope, and so has the ranges of all of them.
+    pub fn add_saved_senders(&mut self, progress: &ExportProgress, monitor: &CoverageMonitor) {
+        for address in progress
+            .iter_exporters()
+            .filter_map(|(exporter, _)| exporter.get_address())
+        {
+            if !self.0.contains_key(&address) {
+                let role = match monitor.has_carried_link(address) {
+                    true => SenderRole::Feeding,
+                    false => SenderRole::Listed,
+                };
+                self.set_role(address, role);
+            }
+        }
+    }
+
+    /// Returns whether a standby's message from `address` can be one that the link has omitted. A router can send that
+    /// copy from another address than the one which `collector`, the standby's, then never sees.
+    pub fn may_omit_copy(&self, options: &LinkOptions, collector: &Collector, address: Option<IpAddr>) -> bool {
+        let is_unseen = |omitted| (collector.sessions.entries.keys()).all(|key| key.address != Some(omitted));
+        address.is_some_and(|address| {
+            !may_feed_link(options, address)
+                && match self.0.get(&address) {
+                    Some(&role) => role == SenderRole::Omitted,
+                    None => self.iter_omitted().any(is_unseen),
+                }
+        })
+    }
+
+    /// Returns false if the scope is full.
+    fn set_role(&mut self, address: IpAddr, role: SenderRole) -> bool {
+        let has_space = self.0.len() < MAX_SENDER_COUNT || self.0.contains_key(&address);
+        self.0.extend(has_space.then_some((address, role)));
+        has_space
+    }
+}
+
+/// Whether the mappings or the profiles of the link that `options` select expect input from `address`.
+fn may_feed_link(options: &LinkOptions, address: IpAddr) -> bool {
+    let mut profiles =
+        (options.exporters.profiles.iter_periods(ALL_TIME_MS)).flat_map(|(_, profiles)| profiles.values());
+    options.mappings().is_empty()
+        || options.has_interface(Some(address))
+        || profiles.any(|profile| profile.addresses.contains(&address))
+}
+
+/// Maintains a link's scope, and removes the ranges of its omitted senders.
+pub struct ScopeFilter {
+    pub scope: ExporterScope,
+    /// False until the cluster version allows positions with a scope.
+    pub may_omit: bool,
+    /// The newest omitted range of each stream. It begins the run if the link needs that stream later, so that a gap
+    /// across the change of the mapping is marked.
+    last_ranges: BTreeMap<ExportStream, MessageRange>,
+    /// For each sender, the result of `may_feed_link` under `cached_options`.
+    cached_results: BTreeMap<IpAddr, bool>,
+    cached_options: (u64, Arc<LinkExporters>),
+}
+
+impl ScopeFilter {
+    /// `collector` has decoded the messages up to the position with `scope`.
+    pub fn new(scope: ExporterScope, collector: &Collector, may_omit: bool) -> Self {
+        let mut filter = Self {
+            scope,
+            may_omit,
+            last_ranges: BTreeMap::new(),
+            cached_results: BTreeMap::new(),
+            cached_options: <_>::default(),
+        };
+        for (key, entry) in &collector.sessions.entries {
+            let sequence = &entry.session.sequence;
+            if filter.scope.is_omitted(key.address)
+                && let Some(newest) = sequence.get_newest().filter(|newest| !newest.counts.is_incomplete)
+            {
+                let (stream, end) = (
+                    key.to_stream(&collector.settings.options),
+                    sequence.compute_numbers(newest).end,
+                );
+                let range = MessageRange::from_message(stream, end..end, newest.time.unix_ms, <_>::default());
+                filter.record_omitted_range(&range);
+            }
+        }
+        filter
+    }
+
+    /// Notes a sender that relays the records of one of the link's routers, which state that router's address.
+    #[inline]
+    pub fn add_run(&mut self, options: &LinkOptions, run: &ExportedRun) {
+        if let Some(stated) = run.stated_exporter.filter(|&stated| Some(stated) != run.exporter)
+            && let Some(sender) = run.stream.exporter
+            && self.scope.0.get(&sender) != Some(&SenderRole::Feeding)
+            && self.may_feed_link(options, stated.into())
+        {
+            self.scope.set_role(sender, SenderRole::Feeding);
+        }
+    }
+
+    /// Follows each message of `stream`. The ranges of `evidence` from `first_index` on are those of that message.
+    pub fn filter_message(
+        &mut self,
+        options: &LinkOptions,
+        stream: ExportStream,
+        evidence: &mut CoverageEvidence,
+        first_index: usize,
+    ) {
+        let Some(address) = stream.exporter.filter(|_| options.has_input()) else {
+            return;
+        };
+        let previous_role = self.scope.0.get(&address).copied();
+        let range = evidence.ranges.get(first_index);
+        let has_records = range.is_some_and(|range| range.record_time_ms.is_some());
+        let role = if has_records || previous_role == Some(SenderRole::Feeding) {
+            SenderRole::Feeding
+        } else if !self.may_omit || self.may_feed_link(options, address) {
+            SenderRole::Listed
+        } else {
+            SenderRole::Omitted
+        };
+        let is_recorded = previous_role == Some(role) || self.scope.set_role(address, role);
+        if role != SenderRole::Omitted || !is_recorded {
+            if let Some(last) = self.last_ranges.remove(&stream) {
+                evidence.ranges.insert(first_index, last);
+            }
+            return;
+        }
+        range.into_iter().for_each(|range| self.record_omitted_range(range));
+        evidence.ranges.truncate(first_index);
+        if previous_role == Some(SenderRole::Listed) {
+            // A profile without addresses would otherwise take the end of its saved runs for a silence.
+            evidence.closures.push(Closure::Retired {
+                address: Some(address),
+                domain: None,
+            });
+        }
+    }
+
+    fn record_omitted_range(&mut self, range: &MessageRange) {
+        let last = self.last_ranges.entry(range.stream).or_insert_with(|| range.clone());
+        let get_end = |range: &MessageRange| *range.export_time_ms.end();
+        let is_ahead = range.sequence.end.wrapping_sub(last.sequence.end).cast_signed() >= 0;
+        if get_end(range) > get_end(last) || is_ahead {
+            last.clone_from(range);
+        }
+    }
+
+    fn may_feed_link(&mut self, options: &LinkOptions, address: IpAddr) -> bool {
+        let (digest, exporters) = &self.cached_options;
+        if *digest != options.get_digest()
+            || !Arc::ptr_eq(exporters, &options.exporters)
+            || self.cached_results.len() >= MAX_SENDER_COUNT
+        {
+            self.cached_options = (options.get_digest(), options.exporters.clone());
+            self.cached_results.clear();
+        }
+        *(self.cached_results.entry(address)).or_insert_with(|| may_feed_link(options, address))
+    }
+}
