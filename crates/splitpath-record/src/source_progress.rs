@@ -19,6 +19,10 @@ pub struct SourceProgress {
     pub completed_fraction: Option<f64>,
     /// An upper bound of the time since the input of this read arrived at a spool.
     pub input_age_ms: u64,
+    /// The links that read this source's spool, or 0 without one.
+    pub spool_link_count: u64,
+    /// About the bytes of the spool that this read has passed, including the input of other links.
+    pub spool_bytes: u64,
     /// The source has read all input so far, and must write it to its disk unless it is soon reported as saved.
     pub is_save_due: bool,
     /// The source cannot continue until everything that it has read is saved.

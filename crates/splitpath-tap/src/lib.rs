@@ -6,6 +6,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod activity;
+mod batch_spacing;
 mod cancellation;
 mod checkpoint;
 mod config;

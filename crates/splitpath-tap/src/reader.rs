@@ -1,6 +1,7 @@
 //! Reads the source into batches, and releases each at its scheduled time.
 
 use crate::TapConfig;
+use crate::batch_spacing::needs_more_input;
 use crate::cancellation::CancellationGate;
 use crate::checkpoint::CheckpointStore;
 use crate::extra_delay::{ExtraDelay, split_delay};
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use splitpath_archive::fetch_exporters;
 use splitpath_control::{ClusterClock, ControlClient};
-use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::time::{HOUR_MS, SLICE_MS, align_down};
 use splitpath_record::{
     AlarmKind, Assumption, Batch, BatchBuilder, Closure, RunStart, SequenceSet, Source, SourceProgress, SourceQuality,
     StreamId, TapDiagnostics, TapId,
@@ -76,6 +77,10 @@ struct BatchLimits {
     due_at: Instant,
     /// The same for an empty batch.
     idle_due_at: Instant,
+    /// The start of the batch, unless something waits for it, so that it must not wait for more input.
+    spaced_from: Option<Instant>,
+    /// That of the previous batch.
+    previous_watermark_ms: u64,
     watermark_bound: WatermarkBound,
     /// A live source also finishes at a shutdown, which its late records still follow.
     is_live: bool,
@@ -104,14 +109,16 @@ impl SourceState {
             progress = self.source.read_records(&mut self.builder, remaining_count as usize)?;
             progress.record_count += previous.record_count;
             progress.quality += previous.quality;
+            progress.spool_bytes += previous.spool_bytes;
+            let is_due = progress.is_save_due
+                || (progress.record_count > 0 && Instant::now() >= limits.due_at)
+                || Instant::now() >= limits.idle_due_at;
             self.is_batch_complete = !self.requests.has_request()
                 && (progress.is_finished
                     || progress.is_awaiting_save
-                    || progress.is_save_due
                     || progress.record_count >= limits.max_record_count
                     || self.builder.is_full(limits.max_record_count as usize)
-                    || (progress.record_count > 0 && Instant::now() >= limits.due_at)
-                    || Instant::now() >= limits.idle_due_at);
+                    || is_due && !self.may_wait_for_input(&progress, limits));
         }
         if self.is_batch_complete {
             self.source.check_batch(&mut self.builder);
@@ -128,6 +135,15 @@ impl SourceState {
         }
         let batch = is_complete.then(|| self.finish_batch(&progress, limits));
         Ok((progress, batch))
+    }
+
+    /// A batch that completes a slice or reaches `--until` never waits, so no step or report is delayed.
+    fn may_wait_for_input(&self, progress: &SourceProgress, limits: BatchLimits) -> bool {
+        let watermark_ms = limits.watermark_bound.limit_watermark(progress.watermark_ms);
+        let delayed_ms = watermark_ms.saturating_sub(self.extra_delay.get_delay_ms());
+        delayed_ms / SLICE_MS <= limits.previous_watermark_ms / SLICE_MS
+            && Some(watermark_ms) != limits.watermark_bound.options.until_ms
+            && (limits.spaced_from).is_some_and(|started_at| needs_more_input(progress, started_at.elapsed()))
     }
 
     fn get_diagnostics(&self) -> TapDiagnostics {
@@ -494,9 +510,7 @@ impl SourceReader {
                 gate.wait_for_decision(id).await;
             }
             let started_at = Instant::now();
-            let (progress, batch) = self
-                .read_batch(max_record_count, config, gate.get_undecided_ms())
-                .await?;
+            let (progress, batch) = self.read_batch(max_record_count, config, gate).await?;
             total_record_count += progress.record_count;
             let mut scheduled_at = Instant::now();
             if let Some(schedule) = &config.event_time_schedule {
@@ -583,8 +597,9 @@ impl SourceReader {
         &mut self,
         max_record_count: u64,
         config: &TapConfig,
-        undecided_ms: SequenceSet,
+        gate: &CancellationGate,
     ) -> Result<(SourceProgress, Batch)> {
+        let undecided_ms = gate.get_undecided_ms();
         let started_at = Instant::now();
         let mut previous = SourceProgress::default();
         let mut first_arrival = None;
@@ -596,6 +611,9 @@ impl SourceReader {
                 // A spool delivers its input once per interval, and the margin makes each delivery one batch.
                 due_at: started_at + config.batch_interval * 3 / 4,
                 idle_due_at: started_at + IDLE_BATCH_INTERVAL.max(config.batch_interval) * 3 / 4,
+                spaced_from: (gate.get_unacknowledged_id().is_none() && !config.shutdown.is_cancelled())
+                    .then_some(started_at),
+                previous_watermark_ms: self.end.0,
                 watermark_bound: WatermarkBound {
                     options: config.watermark,
                     clock_ms: self.get_clock_ms(),

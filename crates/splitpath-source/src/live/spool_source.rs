@@ -548,12 +548,19 @@ impl Source for SpoolSource {
         }
         let start = self.cursor.as_ref().map(SpoolCursor::get_offset).unwrap_or_default();
         let progress = (self.read_link_records(builder, max_record_count)).with_context(|| self.describe_failure())?;
+        let spool_link_count = self.spool.needed_segments.lock().len() as u64;
+        let spool_bytes = (self.cursor.as_ref().map(SpoolCursor::get_offset)).map_or(0, |end| {
+            end.offset
+                .saturating_sub(start.offset * u64::from(end.segment == start.segment))
+        });
         let intake = &self.spool.intake;
         let start = Some(start).filter(|start| start.segment.run_id == intake.run_id);
         let unsaved = &intake.synced.lock().unsaved;
         let arrival_ms = unsaved.find_arrival_ms(start.unwrap_or_default());
         let end = self.cursor.as_ref().map(SpoolCursor::get_offset);
         Ok(SourceProgress {
+            spool_link_count,
+            spool_bytes,
             is_save_due: intake.defers_writes.load(Ordering::Relaxed) && end != start && end == unsaved.get_last_end(),
             input_age_ms: arrival_ms.map_or(0, |time_ms| intake.clock.get_monotonic_ms().saturating_sub(time_ms)),
             ..progress
