@@ -18,7 +18,7 @@ const LEARNING_DURATION: Duration = Duration::from_secs(10);
 /// The timeout is this multiple of the longest usual gap.
 const GAP_FACTOR: u32 = 2;
 const GAP_RETENTION: Duration = Duration::from_hours(3);
-/// An idle tap finishes a batch every second. Time in which it was blocked or paused is no silence of the link.
+/// An idle link finishes a batch within its spacing. Time in which it was blocked or paused is no silence of the link.
 const MAX_BATCH_DURATION: Duration = crate::batch_spacing::MAX_BATCH_SPACING.saturating_add(Duration::from_secs(1));
 
 struct Gap {
