@@ -33,9 +33,9 @@ impl RunSummary {
 #[derive(Clone, Copy)]
 pub struct ExportedRun<'a> {
     pub records: RecordRun<'a>,
-    pub(crate) exporter: Option<Address>,
+    pub exporter: Option<Address>,
     /// The address in the records, which replaces the sender's if a mapping names it.
-    pub(crate) stated_exporter: Option<Address>,
+    pub stated_exporter: Option<Address>,
     pub(crate) domain_id: u32,
     /// See `ExportDomain::process_index`.
     pub(crate) process_index: u16,

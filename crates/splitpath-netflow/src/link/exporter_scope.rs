@@ -82,6 +82,26 @@ fn may_feed_link(options: &LinkOptions, address: IpAddr) -> bool {
         || profiles.any(|profile| profile.addresses.contains(&address))
 }
 
+/// The newest range of each stream, without the times of records.
+#[derive(Default)]
+pub struct LastRanges(BTreeMap<ExportStream, MessageRange>);
+
+impl LastRanges {
+    pub fn add_range(&mut self, range: &MessageRange) {
+        let range = MessageRange {
+            record_time_ms: None,
+            max_age_ms: 0,
+            ..range.clone()
+        };
+        let last = self.0.entry(range.stream).or_insert_with(|| range.clone());
+        let get_end = |range: &MessageRange| *range.export_time_ms.end();
+        let is_ahead = range.sequence.end.wrapping_sub(last.sequence.end).cast_signed() >= 0;
+        if get_end(&range) > get_end(last) || is_ahead {
+            *last = range;
+        }
+    }
+}
+
 /// Maintains a link's scope, and removes the ranges of its omitted senders.
 pub struct ScopeFilter {
     pub scope: ExporterScope,
@@ -89,7 +109,7 @@ pub struct ScopeFilter {
     pub may_omit: bool,
     /// The newest omitted range of each stream. It begins the run if the link needs that stream later, so that a gap
     /// across the change of the mapping is marked.
-    last_ranges: BTreeMap<ExportStream, MessageRange>,
+    last_ranges: LastRanges,
     /// For each sender, the result of `may_feed_link` under `cached_options`.
     cached_results: BTreeMap<IpAddr, bool>,
     cached_options: (u64, Arc<LinkExporters>),
@@ -101,7 +121,7 @@ impl ScopeFilter {
         let mut filter = Self {
             scope,
             may_omit,
-            last_ranges: BTreeMap::new(),
+            last_ranges: LastRanges::default(),
             cached_results: BTreeMap::new(),
             cached_options: <_>::default(),
         };
@@ -115,22 +135,34 @@ impl ScopeFilter {
                     sequence.compute_numbers(newest).end,
                 );
                 let range = MessageRange::from_message(stream, end..end, newest.time.unix_ms, <_>::default());
-                filter.record_omitted_range(&range);
+                filter.last_ranges.add_range(&range);
             }
         }
         filter
     }
 
-    /// Notes a sender that relays the records of one of the link's routers, which state that router's address.
+    /// Returns whether the link needs nothing of the messages from `address` but their last ranges. The link with the
+    /// tap's name counts the filtered bytes of all senders.
+    pub fn ignores_sender(&mut self, options: &LinkOptions, address: IpAddr) -> bool {
+        options.extra_link_name().is_some()
+            && self.scope.is_omitted(Some(address))
+            && !self.may_feed_link(options, address)
+    }
+
+    /// Returns whether the link needs `run`. Notes a sender that relays the records of one of the link's routers, which
+    /// state that router's address.
     #[inline]
-    pub fn add_run(&mut self, options: &LinkOptions, run: &ExportedRun) {
-        if let Some(stated) = run.stated_exporter.filter(|&stated| Some(stated) != run.exporter)
-            && let Some(sender) = run.stream.exporter
+    pub fn add_run(&mut self, options: &LinkOptions, run: &ExportedRun) -> bool {
+        let Some(sender) = run.stream.exporter else {
+            return true;
+        };
+        if let Some(stated) = run.stated_exporter.filter(|&stated| stated != sender.into())
             && self.scope.0.get(&sender) != Some(&SenderRole::Feeding)
             && self.may_feed_link(options, stated.into())
         {
             self.scope.set_role(sender, SenderRole::Feeding);
         }
+        run.exporter.is_none() || !self.ignores_sender(options, sender)
     }
 
     /// Follows each message of `stream`. The ranges of `evidence` from `first_index` on are those of that message.
@@ -156,12 +188,12 @@ impl ScopeFilter {
         };
         let is_recorded = previous_role == Some(role) || self.scope.set_role(address, role);
         if role != SenderRole::Omitted || !is_recorded {
-            if let Some(last) = self.last_ranges.remove(&stream) {
+            if let Some(last) = self.last_ranges.0.remove(&stream) {
                 evidence.ranges.insert(first_index, last);
             }
             return;
         }
-        range.into_iter().for_each(|range| self.record_omitted_range(range));
+        range.into_iter().for_each(|range| self.last_ranges.add_range(range));
         evidence.ranges.truncate(first_index);
         if previous_role == Some(SenderRole::Listed) {
             // A profile without addresses would otherwise take the end of its saved runs for a silence.
@@ -172,13 +204,10 @@ impl ScopeFilter {
         }
     }
 
-    fn record_omitted_range(&mut self, range: &MessageRange) {
-        let last = self.last_ranges.entry(range.stream).or_insert_with(|| range.clone());
-        let get_end = |range: &MessageRange| *range.export_time_ms.end();
-        let is_ahead = range.sequence.end.wrapping_sub(last.sequence.end).cast_signed() >= 0;
-        if get_end(range) > get_end(last) || is_ahead {
-            last.clone_from(range);
-        }
+    /// Takes the last ranges of messages that the link was not given, because it ignored their senders.
+    pub fn add_ignored_ranges(&mut self, ranges: &LastRanges) {
+        let ignored = (ranges.0.values()).filter(|range| self.scope.is_omitted(range.stream.exporter));
+        ignored.for_each(|range| self.last_ranges.add_range(range));
     }
 
     fn may_feed_link(&mut self, options: &LinkOptions, address: IpAddr) -> bool {

@@ -22,7 +22,7 @@ mod selector;
 mod subscriber_prefixes;
 
 pub use copy_filter::CountedPoints;
-pub use exporter_scope::{ExporterScope, ScopeFilter};
+pub use exporter_scope::{ExporterScope, LastRanges, ScopeFilter};
 pub use findings::LinkFindings;
 pub use mapping::{InterfaceMapping, LinkOptions};
 pub use selector::LinkSelector;

@@ -13,13 +13,14 @@ use crate::link_decoder::{LinkFilter, LinkOutput};
 use anyhow::Result;
 use parking_lot::Mutex;
 use splitpath_netflow::{
-    CountedPoints, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, ExporterScope, Observation,
+    CountedPoints, CoverageFindings, ExportDomain, ExportedRun, ExporterNotice, ExporterScope, LastRanges, Observation,
     RecordOutput,
 };
 use splitpath_record::{
     Address, BatchBuilder, CoverageEvidence, DatedQuality, MessageRange, Record, SourceProgress, StatedAssumption,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 /// The records of one step are still in the L2 cache when they are queued.
@@ -32,6 +33,7 @@ const MAX_READ_STEP_COUNT: usize = 64;
 /// About 40 MB, or two seconds of a busy link.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 18;
 const MAX_QUEUED_STEP_COUNT: usize = 1024;
+const MAX_STATED_ADDRESS_COUNT: usize = 4096;
 
 /// What some consecutive frames hold for one link.
 struct DecodedStep {
@@ -71,6 +73,12 @@ impl GroupMember {
 struct MemberOutput {
     members: BTreeMap<u64, GroupMember>,
     record_count: usize,
+    /// For each sender, the members that do not ignore it. The messages of an unlisted sender go to all.
+    recipients: BTreeMap<IpAddr, Vec<u64>>,
+    /// Those of the listed senders, which the other members have not got.
+    last_ranges: LastRanges,
+    /// The pairs of a sender and another address in its records that all members have seen.
+    stated_addresses: BTreeSet<(IpAddr, IpAddr)>,
 }
 
 impl MemberOutput {
@@ -79,6 +87,41 @@ impl MemberOutput {
             filter: &mut member.filter,
             records: &mut member.records,
         })
+    }
+
+    /// Calls `visit` for each member that needs the messages of `sender`.
+    fn visit_recipients(&mut self, sender: Option<IpAddr>, mut visit: impl FnMut(LinkOutput)) {
+        let Some(member_ids) = sender.and_then(|sender| self.recipients.get(&sender)) else {
+            return self.iter_outputs().for_each(visit);
+        };
+        for member_id in member_ids {
+            if let Some(GroupMember { filter, records, .. }) = self.members.get_mut(member_id) {
+                visit(LinkOutput { filter, records });
+            }
+        }
+    }
+
+    /// Lists the recipients of `sender`, whose latest message all members have got.
+    fn list_recipients(&mut self, sender: IpAddr) {
+        let member_ids = self.members.iter_mut().filter_map(|(&member_id, member)| {
+            let LinkFilter {
+                options, scope_filter, ..
+            } = &mut member.filter;
+            let is_ignored = (scope_filter.as_mut()).is_some_and(|filter| filter.ignores_sender(options, sender));
+            (!is_ignored).then_some(member_id)
+        });
+        self.recipients.insert(sender, member_ids.collect());
+    }
+
+    /// Must precede any change after which a member can need another sender.
+    fn reset_recipients(&mut self) {
+        let last_ranges = std::mem::take(&mut self.last_ranges);
+        (self
+            .members
+            .values_mut()
+            .filter_map(|member| member.filter.scope_filter.as_mut()))
+        .for_each(|filter| filter.add_ignored_ranges(&last_ranges));
+        self.recipients.clear();
     }
 }
 
@@ -95,7 +138,17 @@ impl RecordOutput for MemberOutput {
 
     fn emit_exported_run(&mut self, run: &ExportedRun) {
         self.record_count += run.records.rows.len();
-        self.iter_outputs().for_each(|mut output| output.emit_exported_run(run));
+        if let Some((sender, stated)) = run.stream.exporter.zip(run.stated_exporter.map(IpAddr::from))
+            && stated != sender
+            && !self.stated_addresses.contains(&(sender, stated))
+        {
+            self.reset_recipients();
+            let has_space = self.stated_addresses.len() < MAX_STATED_ADDRESS_COUNT;
+            self.stated_addresses.extend(has_space.then_some((sender, stated)));
+        }
+        self.visit_recipients(run.exporter.and(run.stream.exporter), |mut output| {
+            output.emit_exported_run(run)
+        });
     }
 
     fn reject_on_links(
@@ -111,18 +164,24 @@ impl RecordOutput for MemberOutput {
     }
 
     fn finish_message(&mut self, range: &MessageRange, is_complete: bool) {
-        self.iter_outputs()
-            .for_each(|mut output| output.finish_message(range, is_complete));
+        self.visit_recipients(range.stream.exporter, |mut output| {
+            output.finish_message(range, is_complete)
+        });
+        match range.stream.exporter {
+            Some(sender) if !self.recipients.contains_key(&sender) => self.list_recipients(sender),
+            Some(_) if is_complete => self.last_ranges.add_range(range),
+            _ => {}
+        }
     }
 
     fn state_assumption(&mut self, stated: StatedAssumption) {
-        self.iter_outputs()
-            .for_each(|mut output| output.state_assumption(stated.clone()));
+        self.visit_recipients(stated.stream.exporter, |mut output| {
+            output.state_assumption(stated.clone())
+        });
     }
 
     fn report_notice(&mut self, domain: ExportDomain, notice: &ExporterNotice) {
-        self.iter_outputs()
-            .for_each(|mut output| output.report_notice(domain, notice));
+        self.visit_recipients(domain.exporter, |mut output| output.report_notice(domain, notice));
     }
 }
 
@@ -133,7 +192,7 @@ pub(super) struct LinkGroup {
     output: MemberOutput,
     last_member_id: u64,
     /// The senders whose saved sessions no member has brought.
-    unsaved_senders: BTreeSet<std::net::IpAddr>,
+    unsaved_senders: BTreeSet<IpAddr>,
 }
 
 impl LinkGroup {
@@ -160,6 +219,8 @@ impl LinkGroup {
             steps: VecDeque::new(),
             queued_record_count: 0,
         };
+        self.output.reset_recipients();
+        self.output.stated_addresses.clear();
         self.output.members.insert(self.last_member_id, member);
         Ok(Some(self.last_member_id))
     }
@@ -181,8 +242,9 @@ impl LinkGroup {
     fn take_step(&mut self, member_id: u64, may_omit_senders: bool) -> Result<Option<DecodedStep>> {
         if let Some(filter) =
             (self.output.members.get_mut(&member_id)).and_then(|member| member.filter.scope_filter.as_mut())
+            && std::mem::replace(&mut filter.may_omit, may_omit_senders) != may_omit_senders
         {
-            filter.may_omit = may_omit_senders;
+            self.output.reset_recipients();
         }
         if self
             .output
@@ -258,6 +320,8 @@ impl LinkGroup {
                 frame_count += 1;
                 let options = &cursor.decoder.filter.options;
                 if options.get_digest() != mappings_digest {
+                    output.reset_recipients();
+                    output.stated_addresses.clear();
                     (output.members.values_mut())
                         .for_each(|member| member.filter.options.set_mappings(options.mappings().to_vec()));
                 }
