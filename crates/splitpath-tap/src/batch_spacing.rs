@@ -3,8 +3,8 @@
 use splitpath_record::SourceProgress;
 use std::time::Duration;
 
-/// Well below the time after which a standby replaces a tap that saves nothing.
-pub(crate) const MAX_BATCH_SPACING: Duration = Duration::from_secs(8);
+/// Half of the time after which a standby replaces a tap that saves nothing.
+pub(crate) const MAX_BATCH_SPACING: Duration = Duration::from_secs(10);
 /// What the positions of all links of a tap may take without any input.
 const POSITION_BYTES_PER_SECOND: f64 = (32 << 10) as f64;
 /// They may also take this fraction of the tap's input.
@@ -45,6 +45,6 @@ mod tests {
         assert!(!waits(100, 10, 1_000_000, 750));
         assert!(!waits(24, 10, 50_000, 750));
         assert!(!waits(1, 0, 0, 0));
-        assert!(waits(1000, 0, 0, 7900) && !waits(1000, 0, 0, 8000));
+        assert!(waits(1000, 0, 0, 9900) && !waits(1000, 0, 0, 10_000));
     }
 }
