@@ -9,6 +9,7 @@ mod clock;
 mod declared_delay;
 mod directory_source;
 mod drain_pace;
+mod group_members;
 mod input_barrier;
 mod intake;
 mod intake_threads;
