@@ -241,8 +241,9 @@ pub async fn run_tap(
 }
 
 async fn report_fence(client: &ControlClient, stream: StreamId) -> Result<(), ControlError> {
-    // No process has replaced a tap that will resume.
-    if client.fetch_state().await?.streams.taps[&stream.tap].interrupted_epoch == Some(stream.epoch) {
+    // No process has replaced a tap that will resume, or one that a restored backup lacks.
+    let state = client.fetch_state().await?;
+    if (state.streams.taps.get(&stream.tap)).is_none_or(|tap| tap.interrupted_epoch == Some(stream.epoch)) {
         return Ok(());
     }
     let time_ms = client.fetch_clock().await?.get_time_ms();

@@ -89,6 +89,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         owner_clock_offsets: Default::default(),
     });
     clock_offsets::register_handler(coordinator.services.clone(), router);
+    scheduler::log_retention::register_handler(&coordinator.services, router);
     reduction::register_handler(coordinator.services.clone(), router);
     withdrawal::register_handlers(&coordinator, router);
     moves::register_handlers(&coordinator, router);

@@ -49,6 +49,8 @@ pub(super) struct Conditions {
     /// The position of an evicted checkpoint is being read from the object store, to make it the floor.
     pub is_loading_floor: bool,
     pub max_watermark_ms: u64,
+    /// The longest `retention_ms` of the members, once they have been asked.
+    pub log_retention_ms: Option<u64>,
 }
 
 impl Conditions {
@@ -213,7 +215,8 @@ impl Scheduler {
         let excess_until_ms = self
             .find_excess_until_ms(state, conditions)
             .min(conditions.max_watermark_ms);
-        let expired_until_ms = find_expired_until_ms(state, conditions, self.config.retention_ms);
+        let expired_until_ms = (conditions.log_retention_ms)
+            .map_or(0, |retention_ms| find_expired_until_ms(state, conditions, retention_ms));
         let target_ms = match state.object_store.retention_ms {
             None => (expired_until_ms.max(excess_until_ms)).max(find_stream_excess_until_ms(state)),
             Some(retention_ms) => {

@@ -2,6 +2,7 @@
 
 mod decisions;
 mod eviction;
+pub(super) mod log_retention;
 mod quorum_period;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use splitpath_record::time::format_time;
 use splitpath_state::ClusterState;
 use splitpath_state::processing::{BlockSelection, LogGap, ManifestCommand, ProcessingCommand, TrackChange};
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,6 +29,15 @@ const FLOOR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Coordinator {
     pub(super) async fn run_scheduler(&self) {
+        let log_retention_ms = watch::Sender::new(None);
+        tokio::select! {
+            biased;
+            () = log_retention::track_log_retention(&self.services, &log_retention_ms) => {}
+            () = self.propose_scheduled_commands(&log_retention_ms) => {}
+        }
+    }
+
+    async fn propose_scheduled_commands(&self, log_retention_ms: &watch::Sender<Option<u64>>) {
         let mut scheduler = Scheduler::new(self.services.config.clone(), Instant::now());
         let mut quorum_period = QuorumPeriod::new(Instant::now());
         let mut states = self.services.control.subscribe();
@@ -35,7 +46,10 @@ impl Coordinator {
         loop {
             let state = states.borrow_and_update().clone();
             floor_task.take_if(|task| task.is_finished());
-            let conditions = self.observe_conditions(&state, &mut quorum_period, floor_task.is_some());
+            let conditions = Conditions {
+                log_retention_ms: *log_retention_ms.borrow(),
+                ..self.observe_conditions(&state, &mut quorum_period, floor_task.is_some())
+            };
             let mut command = scheduler.choose_command(&state, &conditions);
             if let Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap))) = &mut command {
                 let prepared = tokio::time::timeout(EVIDENCE_TIMEOUT, self.prepare_gap(&state, gap)).await;
@@ -153,6 +167,7 @@ impl Coordinator {
             has_full_disk: inventories.has_full_disk(),
             has_nearly_full_disk: inventories.list_disk_usages().any(|usage| usage.is_nearly_full()),
             is_loading_floor,
+            log_retention_ms: None,
             max_watermark_ms: inventories
                 .get_saved_input(state)
                 .watermarks_ms

@@ -24,6 +24,7 @@ impl SchedulerFixture {
             has_nearly_full_disk: false,
             is_loading_floor: false,
             max_watermark_ms: u64::MAX,
+            log_retention_ms: Some(EngineConfig::default().retention_ms),
         };
         Self {
             cluster: StateFixture::with_hours(3),

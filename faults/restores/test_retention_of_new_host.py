@@ -1,0 +1,110 @@
+"""OT6: follows "Replace a node" of docs/operating/operations.md with the files of `provision`.
+
+Requires libfaketime.
+"""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster_driver import poll_until
+from flow_encoding import DAY, HOUR, START, build_records, encode_csv, format_time
+
+pytestmark = pytest.mark.slow
+
+LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+OLD_HOUR = START - 10 * DAY
+ENGINE_KEYS = f"retention_ms = {30 * DAY * 1000}\ncheckpoint_interval_ms = 1000\n"
+
+
+class Site:
+    def __init__(self, cluster):
+        self.cluster, self.processes = cluster, {}
+        self.hosts = [f"127.0.0.1:{cluster.base_port + 4 * index}" for index in range(4)]
+        cluster.environment["SPLITPATH_CLUSTER"] = "site/client.toml"
+
+    def provision_hosts(self, hosts, *options):
+        options = ["--hosts", ",".join(hosts), "--data-dir", "data", "--output-dir", "site", *options]
+        self.cluster.run_command("provision", *options)
+
+    def get_directory(self, host):
+        return self.cluster.directory / "site/hosts" / host
+
+    def set_retention(self, host):
+        path = self.get_directory(host) / "node.toml"
+        text = re.sub(r"(?ms)^\[engine\]\n[^\[]*", "", path.read_text())
+        path.write_text(f"{text}\n[engine]\n{ENGINE_KEYS}")
+
+    def start_nodes(self, hosts):
+        for host in hosts:
+            self.processes[host] = self.cluster.start_process(
+                "node", "--config", self.get_directory(host) / "node.toml"
+            )
+
+        self.cluster.wait_until(self.are_nodes_up, "all nodes")
+
+    def stop_nodes(self, hosts):
+        for host in hosts:
+            self.processes[host].terminate()
+        for host in hosts:
+            self.processes[host].wait(60)
+
+    def are_nodes_up(self):
+        if not self.cluster.has_leader():
+            return False
+        names = {node["name"] for node in self.cluster.query_json("status")["nodes"] if node["state"] != "down"}
+        return names >= {host for host, process in self.processes.items() if process.poll() is None}
+
+    def get_leader(self):
+        return next(node["name"] for node in self.cluster.query_json("status")["nodes"] if node["role"] == "leader")
+
+
+def send_hours(cluster, start):
+    for hour in range(start, start + 3 * HOUR, HOUR):
+        cluster.send_file(f"{hour}.csv", encode_csv(build_records(range(120), 1000, hour, direction="in")))
+        cluster.publish_hours(hour + HOUR)
+        # Covers checkpoint_interval_ms.
+        time.sleep(1.5)
+
+
+@pytest.mark.parametrize("is_edited", [False, True], ids=["as-provisioned", "control"])
+def test_new_host_keeps_log_retention_of_cluster(cluster, is_edited):
+    """The founders keep the log for 30 days, and the hour at OLD_HOUR is 10 days old."""
+    if not LIBRARY:
+        pytest.skip("requires libfaketime")
+    site = Site(cluster)
+    founders, new_host = site.hosts[:3], site.hosts[3]
+    environment = cluster.environment
+    clock = {"LD_PRELOAD": str(LIBRARY), "FAKETIME": f"-{10 * DAY}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    cluster.environment = environment | clock
+    site.provision_hosts(founders, "--taps", "a")
+    for host in founders:
+        site.set_retention(host)
+    cluster.permit_creation(site.get_directory(founders[0]) / "data")
+    site.start_nodes(founders)
+    send_hours(cluster, OLD_HOUR)
+    site.stop_nodes(founders)
+    cluster.environment = environment
+    site.start_nodes(founders)
+    send_hours(cluster, START)
+
+    site.provision_hosts([*founders[:2], new_host], "--taps", f"a@{new_host}")
+    if is_edited:
+        site.set_retention(new_host)
+    site.start_nodes([new_host])
+    cluster.run_command("nodes", "remove", founders[2])
+    site.stop_nodes(founders[2:])
+    has_alarm = any("retention" in alarm for alarm in cluster.query_json("status")["alarms"])
+    for _ in range(12):
+        if (leader := site.get_leader()) != new_host:
+            site.stop_nodes([leader])
+            site.start_nodes([leader])
+    assert site.get_leader() == new_host
+
+    def get_retained_from():
+        return cluster.query_json("status")["retained_from"] or ""
+
+    poll_until(lambda: get_retained_from() > format_time(OLD_HOUR), 20)
+    assert get_retained_from() <= format_time(OLD_HOUR), f"the log of {format_time(OLD_HOUR)} is deleted; {has_alarm=}"
