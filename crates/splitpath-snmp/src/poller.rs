@@ -7,10 +7,11 @@ use crate::router::Router;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use splitpath_netflow::{CoverageOptions, LinkOptions};
+use splitpath_netflow::LinkOptions;
 use splitpath_record::CounterSample;
 use splitpath_record::time::INTERVAL_MS;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The distance of both polls from the boundary.
@@ -28,6 +29,8 @@ pub struct LinkPoll {
     pub sample: Option<(u64, CounterSample)>,
     /// Why the link's counters cannot be read.
     pub failure: Option<String>,
+    /// The time in which one of its indexes can have been another interface.
+    pub renamed_ms: Option<Range<u64>>,
 }
 
 type PollResults<T> = BTreeMap<PolledInterface, Result<T, String>>;
@@ -36,7 +39,11 @@ pub struct Poller {
     routers: Vec<Router>,
     plans: BTreeMap<String, LinkPlan>,
     interfaces: BTreeSet<PolledInterface>,
-    options: CoverageOptions,
+    options: LinkOptions,
+    /// For each interface that has had its expected name: the last boundary up to which it had it, or was reported.
+    named_until_ms: BTreeMap<PolledInterface, u64>,
+    /// Those of them that had another name at that boundary.
+    renamed_interfaces: BTreeSet<PolledInterface>,
     previous: PollResults<BoundaryReadings>,
 }
 
@@ -50,7 +57,9 @@ impl Poller {
         Ok(Self {
             routers: configs.iter().map(Router::new).collect::<Result<_>>()?,
             interfaces: plans.values().flatten().flatten().copied().collect(),
-            options: options.coverage.clone(),
+            options: options.clone(),
+            named_until_ms: BTreeMap::new(),
+            renamed_interfaces: BTreeSet::new(),
             plans,
             previous: BTreeMap::new(),
         })
@@ -100,6 +109,73 @@ impl Poller {
             Some((start_ms, samples.into_iter().reduce(add_samples)?))
         });
         self.previous = current;
+        self.check_names(boundary_ms, polls)
+    }
+
+    /// Keeps watching the interfaces for which `previous` expects the same names.
+    pub fn inherit_names(&mut self, previous: &Self) {
+        let list_names = |poller: &Self, index: u32| {
+            let stored = poller
+                .options
+                .stored_names
+                .iter()
+                .filter(|stored| stored.index == index);
+            Vec::from_iter(stored.map(|stored| stored.name.clone()))
+        };
+        let mut named_until_ms = previous.named_until_ms.clone();
+        named_until_ms.retain(|key, _| {
+            self.interfaces.contains(key) && list_names(self, key.snmp_index) == list_names(previous, key.snmp_index)
+        });
+        self.renamed_interfaces = (previous
+            .renamed_interfaces
+            .iter()
+            .filter(|key| named_until_ms.contains_key(key)))
+        .copied()
+        .collect();
+        self.named_until_ms = named_until_ms;
+    }
+
+    /// Replaces the samples of the links with an interface that has lost its expected name by `boundary_ms`.
+    ///
+    /// A name that no poll has returned can be one of the export alone, so it is not expected.
+    fn check_names(&mut self, boundary_ms: u64, mut polls: Vec<LinkPoll>) -> Vec<LinkPoll> {
+        let mut renamed = BTreeMap::new();
+        for (&interface, result) in &self.previous {
+            let names = result
+                .as_ref()
+                .map(|boundary| boundary.readings.map(|reading| reading.has_expected_name));
+            let is_watched = self.named_until_ms.contains_key(&interface);
+            match names {
+                // The name can have returned at any time since the last boundary.
+                Ok([Some(true), _]) => {
+                    let since_ms = self.named_until_ms.insert(interface, boundary_ms);
+                    let was_renamed = self.renamed_interfaces.remove(&interface);
+                    renamed.extend(since_ms.filter(|_| was_renamed).map(|since_ms| (interface, since_ms)));
+                }
+                Ok([Some(false), _]) if is_watched => {
+                    self.renamed_interfaces.insert(interface);
+                    renamed.extend(
+                        self.named_until_ms
+                            .insert(interface, boundary_ms)
+                            .map(|since_ms| (interface, since_ms)),
+                    );
+                }
+                _ => {}
+            }
+        }
+        for poll in &mut polls {
+            let interfaces = self.plans[&poll.link].iter().flatten();
+            if let Some((since_ms, interface)) = interfaces.filter_map(|key| Some((*renamed.get(key)?, key))).min() {
+                poll.sample = None;
+                poll.renamed_ms = Some(since_ms.min(boundary_ms - INTERVAL_MS)..boundary_ms);
+                poll.failure = Some(format!(
+                    "interface {} of router {} no longer has its confirmed or stored name, so the link is partial; map its \
+                     new index, or else give the new name",
+                    interface.snmp_index,
+                    interface.router_index + 1
+                ));
+            }
+        }
         polls
     }
 
@@ -110,6 +186,7 @@ impl Poller {
     ) -> Vec<LinkPoll> {
         let describe_link = |(link, plan): (&String, &'a LinkPlan)| LinkPoll {
             link: link.clone(),
+            renamed_ms: None,
             sample: plan.as_ref().ok().and_then(&find_sample),
             failure: match plan {
                 Ok(interfaces) => interfaces.iter().find_map(|key| results[key].as_ref().err().cloned()),

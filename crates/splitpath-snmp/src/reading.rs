@@ -16,6 +16,8 @@ pub(crate) struct Reading {
     pub octets: [u64; 2],
     pub packets: Option<[u64; 2]>,
     pub has_confirmed_name: bool,
+    /// Whether it has the confirmed or the stored name. `None` if the router returns no name.
+    pub has_expected_name: Option<bool>,
     /// `ifOperStatus` says that the interface passes no packets.
     pub is_down: bool,
 }

@@ -4,7 +4,7 @@ use crate::config::RouterConfig;
 use crate::reading::Reading;
 use anyhow::{Context, Result, ensure};
 use async_snmp::{Auth, Client, Oid, Retry, UdpHandle, Value};
-use splitpath_netflow::CoverageOptions;
+use splitpath_netflow::LinkOptions;
 use std::time::Duration;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,7 +50,7 @@ impl Router {
 
 impl Session {
     /// The caller sets the result's `time_ms`.
-    pub async fn read_interface(&self, snmp_index: u32, options: &CoverageOptions) -> Result<Reading> {
+    pub async fn read_interface(&self, snmp_index: u32, options: &LinkOptions) -> Result<Reading> {
         let create_oid = |entry: &[u32], column| Oid::from_slice(&[entry, &[column, snmp_index]].concat());
         let mut oids = vec![Oid::from_slice(SYSTEM_UPTIME)];
         oids.extend(INTERFACE_COLUMNS.map(|column| create_oid(INTERFACE_ENTRY, column)));
@@ -77,6 +77,15 @@ impl Session {
             Some(others.fold(get_counter(unicast_index)?, u64::wrapping_add))
         };
         let octets = get_counter(0).zip(get_counter(4));
+        let names = Vec::from_iter(
+            [name, description]
+                .iter()
+                .filter_map(|value| value.as_str())
+                .filter(|name| !name.is_empty()),
+        );
+        let has_confirmed_name = names.iter().any(|name| options.coverage.is_confirmed(snmp_index, name));
+        let has_stored_name = (options.stored_names.iter())
+            .any(|stored| stored.index == snmp_index && names.contains(&stored.name.as_str()));
         Ok(Reading {
             time_ms: 0,
             uptime_ticks: uptime.as_u32().context("the response lacks sysUpTime")?,
@@ -84,10 +93,8 @@ impl Session {
             octets: octets.context("it has no ifHCInOctets and ifHCOutOctets")?.into(),
             packets: sum_packets(1).zip(sum_packets(5)).map(Into::into),
             is_down: status.as_i32().is_some_and(|state| DOWN_STATES.contains(&state)),
-            has_confirmed_name: [name, description]
-                .iter()
-                .filter_map(|value| value.as_str())
-                .any(|name| options.is_confirmed(snmp_index, name)),
+            has_confirmed_name,
+            has_expected_name: (!names.is_empty()).then_some(has_confirmed_name || has_stored_name),
         })
     }
 }

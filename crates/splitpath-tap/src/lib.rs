@@ -41,6 +41,7 @@ mod window;
 pub use cancellation::wait_for_pause;
 pub use config::{DEFAULT_BATCH_INTERVAL_MS, EventTimeSchedule, TapConfig};
 pub use ledger::wait_for_ledger;
+pub use loss_report::save_marks;
 pub use observer::{TapEvent, TapObserver, TapSummary};
 pub use poll_timer::PollTimer;
 pub use registry::{change_tap, find_running_watermark, retire_tap_now, seal_tap_streams};

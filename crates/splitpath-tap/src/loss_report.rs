@@ -1,4 +1,4 @@
-//! Saves the losses that a standby has found, in a stream beside that of the active tap.
+//! Saves the losses that a standby or a poll of the router has found, in a stream beside that of the active tap.
 
 use crate::activity::{WriterStatus, wait_for_writer};
 use crate::run::find_tap;
@@ -7,12 +7,38 @@ use crate::{TapConfig, run_tap};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use splitpath_control::ControlClient;
-use splitpath_record::{BatchBuilder, DatedQuality, Source, SourceProgress};
+use splitpath_record::{BatchBuilder, DatedQuality, SequenceSet, Source, SourceProgress, SourceQuality};
 use splitpath_state::streams::StreamKind;
 use std::sync::Arc;
 
-/// Fails instead of fencing a running process, such as one that sends files under the same name.
+/// Saves the `losses` of input that only a standby has received.
 pub(crate) async fn save_losses(client: &ControlClient, name: &str, losses: Vec<DatedQuality>) -> Result<()> {
+    save_source(
+        client,
+        name,
+        LossSource {
+            losses,
+            ..<_>::default()
+        },
+    )
+    .await
+}
+
+/// Makes `marks_ms` of the link `name` partial.
+pub async fn save_marks(client: &ControlClient, name: &str, marks_ms: SequenceSet) -> Result<()> {
+    save_source(
+        client,
+        name,
+        LossSource {
+            marks_ms,
+            ..<_>::default()
+        },
+    )
+    .await
+}
+
+/// Fails instead of fencing a running process, such as one that sends files under the same name.
+async fn save_source(client: &ControlClient, name: &str, source: LossSource) -> Result<()> {
     let (state, tap) = find_tap(client, name).await?;
     if let Some(stream) = find_conflicting_stream(&state, tap, StreamKind::Supplement) {
         let status = wait_for_writer(client, &state, stream).await;
@@ -26,10 +52,6 @@ pub(crate) async fn save_losses(client: &ControlClient, name: &str, losses: Vec<
         takeover_epoch: Some(0),
         ..TapConfig::new(name)
     };
-    let source = LossSource {
-        losses,
-        position: Bytes::new(),
-    };
     run_tap(
         client.environment().clone(),
         client.clone(),
@@ -42,7 +64,9 @@ pub(crate) async fn save_losses(client: &ControlClient, name: &str, losses: Vec<
 }
 
 /// Has no records, and leaves the position and the watermark as they are.
+#[derive(Default)]
 struct LossSource {
+    marks_ms: SequenceSet,
     losses: Vec<DatedQuality>,
     position: Bytes,
 }
@@ -55,6 +79,9 @@ impl Source for LossSource {
 
     fn read_records(&mut self, builder: &mut BatchBuilder, _max_record_count: usize) -> Result<SourceProgress> {
         builder.add_standby_losses(std::mem::take(&mut self.losses));
+        for time_ms in std::mem::take(&mut self.marks_ms).ranges() {
+            builder.add_quality(time_ms.clone(), SourceQuality::new_mark());
+        }
         Ok(SourceProgress {
             position: self.position.clone(),
             is_finished: true,

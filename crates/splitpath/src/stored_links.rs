@@ -16,7 +16,7 @@ use splitpath_tap::TapConfig;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -48,7 +48,11 @@ pub struct StoredLinks<'a> {
     copy_path: PathBuf,
     /// The content of the copy, if there is one.
     copied_inputs: Option<LinkInputs>,
+    /// When the copy was written.
+    copied_ms: u64,
     inputs: LinkInputs,
+    /// The links whose timeline in `inputs` is that of the copy, because the cluster has lost a change of it.
+    reverted_links: Vec<String>,
     /// The version of the link settings from which `inputs` are.
     version: Option<u32>,
     /// The time of the latest plan.
@@ -84,7 +88,13 @@ impl<'a> StoredLinks<'a> {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => None,
             Err(error) => return Err(error).with_context(|| format!("cannot read {}", copy_path.display())),
         };
+        let modified_at = copy_path
+            .metadata()
+            .and_then(|metadata| metadata.modified())
+            .unwrap_or(UNIX_EPOCH);
         Ok(Self {
+            copied_ms: modified_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
+            reverted_links: Vec::new(),
             cluster,
             client,
             holder: cluster.read_credential()?.certificate.peer,
@@ -137,11 +147,28 @@ impl<'a> StoredLinks<'a> {
                 _ => splitpath_archive::fetch_link_inputs(&self.client, &self.settings.name).await?,
             };
             self.version = Some(version);
+            self.keep_lost_changes();
         }
         self.fetched_ms = started_ms;
         let pending = state.streams.taps.values().filter(|tap| tap.is_pending());
         self.pending_links = pending.map(|tap| tap.name.clone()).collect();
         Ok(())
+    }
+
+    /// Keeps the copy's timeline of each link whose last change the cluster lacks, as after a restore. No command changes
+    /// the past, and the earlier mapping would discard records for good. The proof marks the input meanwhile.
+    fn keep_lost_changes(&mut self) {
+        self.reverted_links.clear();
+        for (link, copied) in self.copied_inputs.iter().flatten() {
+            if let Some((period_ms, input)) = copied.iter_periods(0..self.copied_ms).last()
+                && let Some(stored) = self.inputs.get_mut(link)
+                && stored.get_value(period_ms.start) != Some(input)
+                && stored.find_next_change_ms(period_ms.start.saturating_sub(1)) == u64::MAX
+            {
+                stored.clone_from(copied);
+                self.reverted_links.push(link.clone());
+            }
+        }
     }
 
     /// Fails if the options are invalid and nothing is stored.
@@ -209,6 +236,13 @@ impl<'a> StoredLinks<'a> {
             }),
         );
         alarms.extend(settings.list_conflicts());
+        if !self.reverted_links.is_empty() {
+            alarms.push(format!(
+                "the cluster has lost a change of the interfaces of the links {:?}, as a restore does; the tap keeps them, and \
+                 they are partial until you repeat `splitpath links apply`, or delete {COPY_FILE_NAME} in the stopped tap's spool",
+                self.reverted_links
+            ));
+        }
         if !uncovered_links.is_empty() {
             alarms.push(format!(
                 "its credential lacks the links {uncovered_links:?}, so their records are not saved; replace its file \
@@ -307,7 +341,7 @@ impl<'a> StoredLinks<'a> {
                 .run_blocking(WorkClass::Io, move || disk.replace_file(&path, &content))
                 .await)
                 .with_context(|| format!("cannot write {}", self.copy_path.display()))?;
-            self.copied_inputs = Some(self.inputs.clone());
+            (self.copied_inputs, self.copied_ms) = (Some(self.inputs.clone()), self.fetched_ms);
         }
         Ok(())
     }
