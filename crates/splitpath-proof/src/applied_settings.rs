@@ -3,8 +3,9 @@
 use crate::doubts::{Doubts, get_domain};
 use crate::{Cause, LinkProof};
 use splitpath_record::{
-    Assumption, CoverageEvidence, ExportStream, LinkExporters, LinkInputs, MappingDigest, SequenceSet,
-    find_next_input_change_ms, iter_candidate_profiles, select_profile,
+    ALL_TIME_MS, Assumption, CoverageEvidence, ExportStream, InterfaceKey, LinkExporters, LinkInput, LinkInputs,
+    LinkInterface, MappingDigest, SequenceSet, Timeline, find_next_input_change_ms, iter_candidate_profiles,
+    overrides_interface, select_profile,
 };
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -52,6 +53,21 @@ fn is_outdated(
     });
     let valid_ms = SequenceSet::from_iter(valid.map(|(period_ms, _)| period_ms));
     !SequenceSet::from(arrival_ms).is_subset(&valid_ms.widen_ranges(MAPPING_TOLERANCE_MS))
+}
+
+/// Returns the part of `inputs` on which [`compare_mappings`] depends for `link`, so that a batch's cost does not grow with
+/// the number of links.
+pub fn select_relevant_inputs(inputs: &LinkInputs, link: &str) -> LinkInputs {
+    fn iter_keys(timeline: &Timeline<LinkInput>) -> impl Iterator<Item = InterfaceKey> {
+        (timeline.iter_periods(ALL_TIME_MS)).flat_map(|(_, input)| input.interfaces.iter().map(LinkInterface::get_key))
+    }
+    let own_keys = BTreeSet::from_iter(inputs.get(link).into_iter().flat_map(iter_keys));
+    let relevant = inputs.iter().filter(|(name, timeline)| {
+        *name == link || iter_keys(timeline).any(|key| own_keys.iter().any(|&own| overrides_interface(key, own)))
+    });
+    relevant
+        .map(|(name, timeline)| (name.clone(), timeline.clone()))
+        .collect()
 }
 
 /// Returns `evidence` with `Assumption::OutdatedMapping` for the input of `link` whose mapping differs from `inputs`. Only
@@ -140,7 +156,6 @@ impl Doubts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use splitpath_record::{LinkInput, LinkInterface};
 
     const CHANGE_MS: u64 = 1_000_000;
 
@@ -168,6 +183,8 @@ mod tests {
             store_interface(&mut inputs, link, CHANGE_MS, index, vlan);
             let [old, new] =
                 [CHANGE_MS - 1, CHANGE_MS].map(|time_ms| MappingDigest::from_stored(&inputs, "a", time_ms).unwrap());
+            let inputs = select_relevant_inputs(&inputs, "a");
+            assert_eq!(inputs.contains_key(link), is_changed);
             let [early_ms, late_ms] = [CHANGE_MS - MAPPING_TOLERANCE_MS, CHANGE_MS + MAPPING_TOLERANCE_MS];
             for (applied, arrival_ms, expected) in [
                 (old, 0..late_ms, false),

@@ -28,7 +28,7 @@ mod transfer;
 mod withdrawal;
 
 pub use amendment::{Amendment, StreamPattern};
-pub use applied_settings::compare_mappings;
+pub use applied_settings::{compare_mappings, select_relevant_inputs};
 pub use compaction::MAX_RUN_COUNT;
 pub use coverage::Conditions;
 pub use finding::{Cause, Finding, Rule, unite_marks};

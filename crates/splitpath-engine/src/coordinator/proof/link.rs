@@ -42,6 +42,8 @@ pub(super) struct TrackedLink {
     /// The ranges of `pending` and of `history` after `join_pending_ranges` last joined each.
     joined_counts: [usize; 2],
     pub result: Arc<LinkResult>,
+    /// A version of the link settings, and its mappings that decide which records are the link's.
+    pub stored_inputs: (u32, splitpath_record::LinkInputs),
     /// The declarations of `result`, and the watermark up to which it holds. `None` after a change of the proof.
     validity: Option<(LinkExporters, u64)>,
     retirement_ms: Option<u64>,

@@ -219,9 +219,13 @@ impl LinkReader<'_> {
             withdrawal_count: next_withdrawal.map_or(u64::MAX, |entry| entry.index),
             watermark_ms: saved_watermark_ms.max(self.state.processing.live.ready_until_ms),
         };
-        let settings = self.coordinator.services.archive.load_links(self.state).await?;
         let name = &self.state.streams.taps[&self.tap].name;
-        let evidence = splitpath_proof::compare_mappings(evidence, &settings.inputs, name);
+        if self.link.stored_inputs.0 != self.state.links.get_version() {
+            let settings = self.coordinator.services.archive.load_links(self.state).await?;
+            let inputs = splitpath_proof::select_relevant_inputs(&settings.inputs, name);
+            self.link.stored_inputs = (self.state.links.get_version(), inputs);
+        }
+        let evidence = splitpath_proof::compare_mappings(evidence, &self.link.stored_inputs.1, name);
         self.link.add_evidence(&evidence, context);
         // The runs of a backlog take time to compare.
         tokio::task::yield_now().await;
