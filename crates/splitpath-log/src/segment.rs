@@ -10,7 +10,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 /// The version of the frame and index formats. It is part of each file name, where damage cannot alter it.
-pub(crate) const FORMAT_VERSION: u8 = 3;
+pub(crate) const FORMAT_VERSION: u8 = 4;
+/// Lacks the assumptions of cluster version 6. It is written until a batch has them, so that a node can return to 0.5.0.
+pub(crate) const EVIDENCE_FORMAT_VERSION: u8 = 3;
 /// Lacks the fields of cluster version 5. It is written until a batch has them, so that a node can return to 0.4.0.
 pub(crate) const PREVIOUS_FORMAT_VERSION: u8 = 2;
 pub(crate) const LEGACY_FORMAT_VERSION: u8 = 1;
@@ -36,7 +38,14 @@ impl SegmentId {
 
     /// Runs `convert`, which encodes or decodes the frames or index rows of this segment.
     pub fn with_schema<T>(self, convert: impl FnOnce() -> T) -> T {
-        with_schema_version(if self.format_version < FORMAT_VERSION { 4 } else { 5 }, convert)
+        with_schema_version(
+            if self.format_version < EVIDENCE_FORMAT_VERSION {
+                4
+            } else {
+                5
+            },
+            convert,
+        )
     }
 
     fn parse_stem(stem: &str) -> Option<Self> {

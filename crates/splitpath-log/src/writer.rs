@@ -4,7 +4,7 @@ use crate::catalog::{Segment, SegmentCatalog};
 use crate::frame::{FrameBounds, LogEntry, encode_frame_header};
 use crate::recovery::write_index;
 use crate::requests::{Append, DiskDurations};
-use crate::segment::{FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, SegmentDirectory, SegmentId};
+use crate::segment::{PREVIOUS_FORMAT_VERSION, SegmentDirectory, SegmentId};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -128,8 +128,9 @@ impl Writer {
         if frames.is_empty() {
             return Ok(DiskDurations::default());
         }
-        if self.format_version < FORMAT_VERSION && frames.iter().any(|frame| frame.entry.needs_current_format()) {
-            self.format_version = FORMAT_VERSION;
+        let min_versions = frames.iter().map(|frame| frame.entry.find_min_format_version());
+        if let Some(min_version) = min_versions.max().filter(|&version| version > self.format_version) {
+            self.format_version = min_version;
             if let Some(active) = self.active.take() {
                 self.seal_segment(active.id);
             }

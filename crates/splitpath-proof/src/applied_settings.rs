@@ -5,7 +5,7 @@ use crate::{Cause, LinkProof};
 use splitpath_record::{
     ALL_TIME_MS, Assumption, CoverageEvidence, ExportStream, InterfaceKey, LinkExporters, LinkInput, LinkInputs,
     LinkInterface, MappingDigest, SequenceSet, Timeline, find_next_input_change_ms, iter_candidate_profiles,
-    overrides_interface, select_profile,
+    overrides_interface,
 };
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -126,14 +126,9 @@ impl Doubts {
         let (address, domain) = (stream.exporter, get_domain(stream));
         let mut contradicted_ms = SequenceSet::default();
         for (period_ms, profiles) in exporters.profiles.iter_periods(export_time_ms.get_bounds()) {
-            // If several profiles can describe the stream, none was applied, and any can be the right one.
-            let candidates = match select_profile(profiles, address, domain) {
-                Some(selected) => vec![selected],
-                None => iter_candidate_profiles(profiles, address, domain).collect(),
-            };
-            let intervals = candidates
-                .into_iter()
-                .filter_map(|(_, profile)| profile.sampling_interval);
+            // If several profiles can describe the stream, any can be the right one.
+            let candidates = iter_candidate_profiles(profiles, address, domain);
+            let intervals = candidates.filter_map(|(_, profile)| profile.sampling_interval);
             for declared in intervals.filter(|&declared| declared != interval) {
                 let mut time_ms = export_time_ms.intersection(&period_ms.clone().into());
                 // An interval in which the announced rate has changed has both, and a declaration confirms the earlier one.

@@ -3,7 +3,10 @@
 use crate::Cause;
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, align_down};
-use splitpath_record::{Assumption, ExportStream, LinkExporters, Meter, SequenceSet, StatedAssumption, select_profile};
+use splitpath_record::{
+    Assumption, ExportStream, LinkExporters, Meter, SequenceSet, StatedAssumption, iter_candidate_profiles,
+    select_profile,
+};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -217,8 +220,9 @@ impl Doubts {
             } else {
                 let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
                 let confirmed = periods.filter(|(_, profiles)| {
-                    select_profile(profiles, stream.exporter, get_domain(stream))
-                        .is_some_and(|(_, profile)| assumption.is_confirmed_by(profile))
+                    select_profile(profiles, stream.exporter, get_domain(stream)).is_some()
+                        && iter_candidate_profiles(profiles, stream.exporter, get_domain(stream))
+                            .all(|(_, profile)| assumption.is_confirmed_by(profile))
                 });
                 (
                     cause,

@@ -7,15 +7,51 @@ use anyhow::{Context, Result};
 use splitpath_record::time::format_time;
 use splitpath_record::{EffectiveDates, ExporterProfile, ExporterProfiles, Timeline, select_profile};
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::ops::Range;
+
+/// Returns the one of `profiles` that applies to the streams of `profile`.
+fn find_original<'a>(
+    profiles: &'a ExporterProfiles,
+    profile: &ExporterProfile,
+) -> Option<(&'a String, &'a ExporterProfile)> {
+    // These stand for a value that no profile lists.
+    let address = profile
+        .addresses
+        .first()
+        .copied()
+        .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+    select_profile(
+        profiles,
+        Some(address),
+        Some(profile.domains.first().copied().unwrap_or(u32::MAX)),
+    )
+}
+
+/// Returns the names of the copies that `--exporter` has made of the profile `name`, and of their own copies.
+fn list_copies(profiles: &ExporterProfiles, name: &str) -> Vec<String> {
+    let is_within = |inner: &ExporterProfile, outer: &ExporterProfile| {
+        (outer.addresses.is_empty() || !inner.addresses.is_empty() && inner.addresses.is_subset(&outer.addresses))
+            && (outer.domains.is_empty() || !inner.domains.is_empty() && inner.domains.is_subset(&outer.domains))
+    };
+    let is_copy = |other: &str| other != name && other.trim_end_matches('_').parse::<StreamPattern>().is_ok();
+    let Some(original) = profiles.get(name) else {
+        return Vec::new();
+    };
+    let (copies, others): (ExporterProfiles, ExporterProfiles) =
+        (profiles.clone().into_iter()).partition(|(other, profile)| is_copy(other) && is_within(profile, original));
+    let own = copies
+        .into_iter()
+        .filter(|(_, copy)| find_original(&others, copy).is_some_and(|(found, _)| found == name));
+    own.map(|(copy_name, _)| copy_name).collect()
+}
 
 /// Returns the values that `profiles` have for the exporter `name`, or else for the streams of its `profile`.
 pub(crate) fn find_values(profiles: &ExporterProfiles, name: &str, profile: &ExporterProfile) -> ProfileValues {
     if let Some(named) = profiles.get(name) {
         return list_values(named);
     }
-    let (address, domain) = (profile.addresses.first(), profile.domains.first());
-    let described = select_profile(profiles, address.copied(), domain.copied());
+    let described = find_original(profiles, profile);
     let mut values = described.map(|(_, other)| list_values(other)).unwrap_or_default();
     values.retain(|key, _| !is_selector_key(key));
     values.extend(list_values(profile).into_iter().filter(|(key, _)| is_selector_key(key)));
@@ -28,11 +64,13 @@ fn restore_scheduled_values(
     old: &ExporterProfiles,
     scheduled: &[[ExporterProfiles; 2]],
 ) -> Result<()> {
+    let unscheduled = edited.clone();
     for [before, after] in scheduled {
         edited.retain(|name, _| old.contains_key(name) || !before.contains_key(name) || after.contains_key(name));
         for (name, profile) in old {
             if after.contains_key(name) && !before.contains_key(name) {
-                edited.entry(name.clone()).or_insert_with(|| profile.clone());
+                // Its other keys are those that its streams have without that change.
+                edited.insert(name.clone(), build_profile(find_values(&unscheduled, name, profile))?);
             }
         }
     }
@@ -89,26 +127,50 @@ pub enum FileMode {
 }
 
 /// Gives `profiles` the `values` of the exporter `name`. The copies that `--exporter` has made of that profile follow it
-/// in each key that they have not changed.
-fn merge_values(profiles: &mut ExporterProfiles, name: &str, values: &ProfileValues) -> Result<()> {
-    let old = profiles.get(name).cloned().unwrap_or_default();
-    let old_values = list_values(&old);
-    if profiles.contains_key(name) {
-        for (copy_name, copy) in profiles.iter_mut() {
-            if copy_name.trim_end_matches('_').parse::<StreamPattern>().is_ok() && old.encloses_profile(copy) {
-                let mut copy_values = list_values(copy);
-                for (key, value) in values.iter().filter(|(key, _)| !is_selector_key(key)) {
-                    if copy_values.get(key) == old_values.get(key) {
-                        copy_values.insert(key.clone(), value.clone());
-                    }
-                }
-                *copy = build_profile(copy_values)?;
+/// in each key that they have not changed, unless `file` has them too.
+fn merge_values(
+    profiles: &mut ExporterProfiles,
+    name: &str,
+    values: &ProfileValues,
+    file: &ExporterProfiles,
+) -> Result<()> {
+    let old_values = profiles.get(name).map(list_values).unwrap_or_default();
+    for copy_name in list_copies(profiles, name)
+        .into_iter()
+        .filter(|copy_name| !file.contains_key(copy_name))
+    {
+        let mut copy_values = list_values(&profiles[&copy_name]);
+        for (key, value) in values.iter().filter(|(key, _)| !is_selector_key(key)) {
+            if copy_values.get(key) == old_values.get(key) {
+                copy_values.insert(key.clone(), value.clone());
             }
         }
+        profiles.insert(copy_name, build_profile(copy_values)?);
     }
     let merged = old_values.into_iter().chain(values.clone());
     profiles.insert(name.to_owned(), build_profile(merged.collect())?);
     Ok(())
+}
+
+/// Gives each new name of `file` to the stored profile that `file` omits, and that describes the same exporter.
+fn rename_profiles(profiles: &mut ExporterProfiles, file: &ExporterProfiles) {
+    for (name, profile) in file {
+        let mut names = Vec::from_iter(profiles.keys().cloned());
+        names.retain(|stored| {
+            let ExporterProfile { addresses, domains, .. } = &profiles[stored];
+            !file.contains_key(stored)
+                && *addresses == profile.addresses
+                && (profile.domains.is_empty() || *domains == profile.domains)
+        });
+        let copies = BTreeSet::from_iter(names.iter().flat_map(|stored| list_copies(profiles, stored)));
+        names.retain(|stored| !copies.contains(stored));
+        if let [stored] = &names[..]
+            && !profiles.contains_key(name)
+            && let Some(renamed) = profiles.remove(stored)
+        {
+            profiles.insert(name.clone(), renamed);
+        }
+    }
 }
 
 /// Applies the profiles of a `file`. Without a start date, the first profiles of a link cover the past, and so does the
@@ -127,8 +189,8 @@ pub fn apply_profile_file(
             profiles.clone_from(file);
             return Ok(());
         }
-        // The file's own value for a copy overrides the one that it gets from its original.
-        (file.iter().chain(file)).try_for_each(|(name, profile)| merge_values(profiles, name, &list_values(profile)))
+        rename_profiles(profiles, file);
+        (file.iter()).try_for_each(|(name, profile)| merge_values(profiles, name, &list_values(profile), file))
     })?;
     for (name, profile) in file.iter().filter(|_| dates.from_ms.is_none()) {
         let stored = earlier.iter().filter_map(|profiles| profiles.get(name));
@@ -140,7 +202,7 @@ pub fn apply_profile_file(
     edit_timeline(timeline, 0..time_ms.start, dates, |profiles| {
         for (name, profile, values) in &first_values {
             if (profiles.get(*name)).is_some_and(|stored| stored.addresses == profile.addresses) {
-                merge_values(profiles, name, values)?;
+                merge_values(profiles, name, values, file)?;
             }
         }
         Ok(())

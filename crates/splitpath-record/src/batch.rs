@@ -53,6 +53,13 @@ pub struct BatchHeader {
     pub evidence: CoverageEvidence,
 }
 
+impl BatchHeader {
+    /// Whether it has content that 0.5.0 cannot decode.
+    pub fn needs_version_6(&self) -> bool {
+        (self.evidence.assumptions.iter()).any(|stated| stated.value > crate::Assumption::NoCreationEvents)
+    }
+}
+
 /// The running totals of a stream. They tell what a range of batches held after all its copies are gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamTotals {

@@ -250,9 +250,11 @@ impl LinkExporters {
     }
 }
 
-/// Returns the profiles of the highest rank that can describe a stream.
+/// Returns the profiles that can be the most specific one for a stream. There are several only if it lacks an address or
+/// a domain.
 ///
 /// A profile that names addresses precedes one that does not if the stream has an address, and follows it otherwise.
+/// A profile also precedes those that enclose it, if the stream states the address or the domain in which they differ.
 pub fn iter_candidate_profiles(
     profiles: &ExporterProfiles,
     address: Option<IpAddr>,
@@ -265,32 +267,36 @@ pub fn iter_candidate_profiles(
             profile.addresses.is_empty(),
         )
     };
-    let candidates = (profiles.iter()).filter(move |(_, profile)| profile.may_describe(address, domain));
-    let best_rank = candidates.clone().map(|(_, profile)| rank_profile(profile)).max();
-    candidates.filter(move |(_, profile)| Some(rank_profile(profile)) == best_rank)
+    let precedes = move |inner: &ExporterProfile, outer: &ExporterProfile| {
+        outer.encloses_profile(inner)
+            && (address.is_some() || inner.addresses == outer.addresses)
+            && (domain.is_some() || inner.domains == outer.domains)
+    };
+    let described = (profiles.iter()).filter(move |(_, profile)| profile.may_describe(address, domain));
+    let (best_rank, described_count) = (described.clone()).fold((None, 0), |(rank, count), (_, profile)| {
+        (rank.max(Some(rank_profile(profile))), count + 1)
+    });
+    let others = described.clone();
+    described.filter(move |(_, profile)| {
+        described_count == 1
+            || Some(rank_profile(profile)) == best_rank && !others.clone().any(|(_, inner)| precedes(inner, profile))
+    })
 }
 
-/// Returns the most specific of `profiles` that can describe a stream, unless several are equally specific.
-///
-/// A profile precedes those that enclose it, if the stream states the address or the domain in which they differ.
+/// Returns the only one of [`iter_candidate_profiles`], or else the one that encloses all others.
 pub fn select_profile(
     profiles: &ExporterProfiles,
     address: Option<IpAddr>,
     domain: Option<u32>,
 ) -> Option<(&String, &ExporterProfile)> {
     let candidates = iter_candidate_profiles(profiles, address, domain);
-    let precedes = |inner: &ExporterProfile, outer: &ExporterProfile| {
-        outer.encloses_profile(inner)
-            && (address.is_some() || inner.addresses == outer.addresses)
-            && (domain.is_some() || inner.domains == outer.domains)
-    };
     let mut others = candidates.clone();
     let first = others.next()?;
     let Some(second) = others.next() else {
         return Some(first);
     };
-    ([first, second].into_iter().chain(others)).find(|&(name, inner)| {
-        (candidates.clone()).all(|(other_name, outer)| name == other_name || precedes(inner, outer))
+    ([first, second].into_iter().chain(others)).find(|&(name, outer)| {
+        (candidates.clone()).all(|(other_name, inner)| name == other_name || outer.encloses_profile(inner))
     })
 }
 

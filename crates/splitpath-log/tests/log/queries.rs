@@ -134,10 +134,23 @@ async fn first_batch_with_evidence_begins_the_current_segment_format() {
     append.batches[0].1.header.evidence.closures.push(Closure::Until);
     let batch = append.batches[0].clone();
     log.append_batches(append).await.unwrap();
-    assert_eq!([".v2.", ".v3."].map(count_segments), [1, 1]);
+    assert_eq!([".v2.", ".v3.", ".v4."].map(count_segments), [1, 1, 0]);
+    let mut append = create_append(STREAMS[0], 4..5);
+    (append.batches[0].1.header.evidence.assumptions).push(splitpath_record::StatedAssumption {
+        stream: <_>::default(),
+        export_time_ms: 1..=1,
+        record_time_ms: 0..1,
+        value: splitpath_record::Assumption::OutdatedMapping,
+    });
+    let newest_evidence = append.batches[0].1.header.evidence.clone();
+    log.append_batches(append).await.unwrap();
+    assert_eq!([".v2.", ".v3.", ".v4."].map(count_segments), [1, 1, 1]);
     for log in [log, open_log(&disk).await, open_log(&disk).await] {
-        let listed = log.list_evidence(STREAMS[0], &(0..4).into()).await.unwrap();
-        assert_eq!(listed, [(3, batch.1.header.evidence.clone())]);
+        let listed = log.list_evidence(STREAMS[0], &(0..5).into()).await.unwrap();
+        assert_eq!(
+            listed,
+            [(3, batch.1.header.evidence.clone()), (4, newest_evidence.clone())]
+        );
         let batches = log.read_batches(STREAMS[0], (2..4).into(), u64::MAX).await.unwrap();
         assert_eq!(batches, [(2, create_batch(STREAMS[0], 2)), batch.clone()]);
     }

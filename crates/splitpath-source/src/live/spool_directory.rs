@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the frames, the entries and the snapshots. Those of earlier formats are still read.
-pub(super) const FORMAT_VERSION: u8 = 5;
+pub(super) const FORMAT_VERSION: u8 = 6;
 /// A run id has its start time in milliseconds above these.
 pub(super) const RUN_ID_RANDOM_BITS: u32 = 20;
 pub(super) const QUARANTINE_PREFIX: &str = "skipped-";

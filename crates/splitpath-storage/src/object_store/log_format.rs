@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::{Batch, BatchHeader, BlockInfo};
 use std::ops::Range;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// Lacks the assumptions of cluster version 6. An object without them has this version, so that 0.5.0 can read it.
+const PREVIOUS_FORMAT_VERSION: u8 = 1;
 /// The format version, and the little-endian `u32` length of the headers.
 const PREFIX_BYTES: usize = 5;
 
@@ -47,8 +49,13 @@ pub(super) fn encode_object(batches: Vec<Batch>) -> Result<Vec<Bytes>> {
         headers.push(batch.header);
     }
     let order = sort_blocks(&headers);
+    let version = if headers.iter().any(BatchHeader::needs_version_6) {
+        FORMAT_VERSION
+    } else {
+        PREVIOUS_FORMAT_VERSION
+    };
     let encoded = postcard::to_vec(&LogObjectHeaders(headers))?;
-    let prefix = [&[FORMAT_VERSION][..], &u32::try_from(encoded.len())?.to_le_bytes()].concat();
+    let prefix = [&[version][..], &u32::try_from(encoded.len())?.to_le_bytes()].concat();
     let blocks = (order.into_iter()).map(|(batch_index, block_index)| contents[batch_index][block_index].clone());
     Ok([prefix.into(), encoded.into()].into_iter().chain(blocks).collect())
 }
@@ -58,7 +65,7 @@ impl LogObjectIndex {
     pub fn parse_length(start: &[u8]) -> Result<usize> {
         let [version, length @ ..] = *start.first_chunk::<PREFIX_BYTES>().context("the object is too short")?;
         ensure!(
-            version == FORMAT_VERSION,
+            (PREVIOUS_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
             "the object has format version {version}, which this release does not know"
         );
         Ok(PREFIX_BYTES + u32::from_le_bytes(length) as usize)
