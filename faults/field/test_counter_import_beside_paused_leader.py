@@ -11,7 +11,7 @@ from configured_cluster import find_leader
 from flow_encoding import DAY, HOUR, INTERVAL, START, build_rate_records, encode_csv, format_time
 
 MEGABIT_BYTES = 125_000 * INTERVAL
-HOURS = range(START, START + 3 * HOUR, HOUR)
+HOURS = range(START, START + 5 * HOUR, HOUR)
 # With this many clients, the leader nearly always has an import in progress.
 CLIENT_COUNT = 6
 MAX_IMPORT_COUNT = 200
@@ -36,7 +36,7 @@ def import_hour(cluster, hour, client_count, is_paused):
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         try:
             futures = [executor.submit(import_other_link, cluster, stop_event, results) for _ in range(client_count)]
-            cluster.wait_until(lambda: len(results) >= client_count, "the first imports of link b", 90)
+            cluster.wait_until(lambda: len(results) >= 1.5 * client_count, "the first imports of link b", 90)
             if is_paused:
                 os.kill(pid, signal.SIGSTOP)
                 stop_event.set()
@@ -58,7 +58,7 @@ def import_hour(cluster, hour, client_count, is_paused):
 @pytest.mark.slow
 def test_saved_counters_survive_resumed_leader(cluster, client_count, is_paused):
     cluster.start_nodes("a", "b")
-    write_counters(cluster, "b.csv", START - 10 * DAY, 10 * DAY)
+    write_counters(cluster, "b.csv", START - 25 * DAY, 25 * DAY)
     for hour in HOURS:
         import_hour(cluster, hour, client_count, is_paused)
     records = build_rate_records(START, [100] * 12 * len(HOURS), direction="in", packets=2_500_000)
