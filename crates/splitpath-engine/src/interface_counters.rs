@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::CounterSamples;
 use splitpath_record::time::format_time;
 use splitpath_runtime::{Access, Lane, Rpc, define_rpc};
-use splitpath_state::Rejection;
+use splitpath_state::{Rejection, RequestId};
 use std::time::Duration;
 
 /// Covers the new versions of [`MAX_COUNTER_HOUR_COUNT`] hours.
@@ -17,6 +17,8 @@ pub const MAX_COUNTER_HOUR_COUNT: usize = 73;
 pub struct ImportCounters {
     pub link: String,
     pub samples: CounterSamples,
+    #[serde(with = "splitpath_record::since_v6")]
+    pub request_id: Option<RequestId>,
 }
 
 impl Rpc for ImportCounters {

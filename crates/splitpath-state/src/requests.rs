@@ -137,6 +137,20 @@ impl RequestLog {
         Some(RequestId { topic, index, nonce })
     }
 
+    /// Returns `id` with the next index, if other requests have superseded it and no attempt of it has ended. This spares
+    /// the retries of requests that do not depend on each other.
+    pub fn renew_id(&self, id: RequestId) -> RequestId {
+        let Some(log) = (self.topics.get(&id.topic)).filter(|_| self.get_status(id) == RequestStatus::Superseded)
+        else {
+            return id;
+        };
+        let age = log.entries.iter().position(|entry| entry.nonce == id.nonce);
+        RequestId {
+            index: log.next_index - age.map_or(0, |age| age as u64 + 1),
+            ..id
+        }
+    }
+
     /// Returns whether the request `id` has taken effect. Fails if it has ended otherwise.
     fn check_applied(&self, id: RequestId) -> Result<bool, Rejection> {
         match self.get_status(id) {
@@ -185,6 +199,11 @@ impl ClusterState {
     pub fn create_request_id(&self, topic: RequestTopic, nonce: u64) -> RequestId {
         let index = self.requests.get_next_index(topic);
         RequestId { topic, index, nonce }
+    }
+
+    /// Returns a command without an effect, with which a request that has nothing to store records its success.
+    pub fn create_empty_command(&self) -> Command {
+        Command::RaiseClusterVersion(self.cluster_version)
     }
 
     /// Returns the command that applies `command` as the request `id`, and keeps `response` for its other copies.
@@ -277,6 +296,20 @@ mod tests {
         assert_eq!(statuses, [RequestStatus::Aborted, RequestStatus::Superseded]);
         assert!(ids.iter().all(|&id| write_text(&mut state, id, "text").is_err()));
         assert_eq!(state.requests.get_status(other_topic_id), RequestStatus::Open);
+    }
+
+    #[test]
+    fn renewed_request_takes_effect_once() {
+        let mut state = create_state();
+        let [first_id, second_id, aborted_id] = [1, 2, 3].map(|nonce| create_id(&state, nonce));
+        write_text(&mut state, first_id, "first").unwrap();
+        let abort = RequestCommand::create_abort(create_id(&state, 3));
+        state.apply_command(abort).unwrap();
+        for (id, is_ok) in [(second_id, true), (second_id, true), (aborted_id, false)] {
+            let id = state.requests.renew_id(id);
+            assert_eq!(write_text(&mut state, id, "second").is_ok(), is_ok);
+            assert_eq!(state.billing.version, 2);
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use splitpath_record::{AlarmKind, CounterSamples, TapId};
 use splitpath_report::{CounterCheck, ImplausibleTraffic, LinkCounters};
 use splitpath_runtime::{Authorize, Peer, Request, Router, Rpc, WorkClass};
 use splitpath_state::encoding::encode_with_version;
-use splitpath_state::{ClusterState, Command, Rejection, RequestTopic};
+use splitpath_state::{ClusterState, Command, Rejection, RequestId, RequestTopic};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,6 +90,21 @@ fn check_samples(state: &ClusterState, link: &str, samples: &CounterSamples) -> 
     Err(Rejection::Invalid(cause))
 }
 
+fn create_write_command(state: &ClusterState, mut document: CounterDocument) -> Result<Command, Rejection> {
+    document.imported = select_counters(&document.imported, state.archive.published_until_ms..u64::MAX);
+    let sample_count: usize = document.imported.values().map(CounterSamples::len).sum();
+    if sample_count > MAX_IMPORTED_SAMPLE_COUNT {
+        return Err(Rejection::Invalid(format!(
+            "{sample_count} samples of unpublished hours exceed the limit of {MAX_IMPORTED_SAMPLE_COUNT}; send their \
+             records first"
+        )));
+    }
+    Ok(Command::WriteCounters(encode_with_version(
+        state.cluster_version,
+        &document,
+    )))
+}
+
 impl Coordinator {
     /// Returns `None` on the leader.
     pub(super) async fn forward_to_leader<R: Rpc>(&self, request: &Request<R>) -> Result<Option<R::Response>> {
@@ -112,7 +127,11 @@ impl Coordinator {
 
     async fn import_counters(
         &self,
-        ImportCounters { link, mut samples }: ImportCounters,
+        ImportCounters {
+            link,
+            mut samples,
+            request_id,
+        }: ImportCounters,
     ) -> Result<Result<(), Rejection>> {
         let _publication_guard = self.lock_published_hours().await;
         let state = self.services.archive.synchronize_catalog().await?;
@@ -120,17 +139,23 @@ impl Coordinator {
             Ok(tap) => tap,
             Err(rejection) => return Ok(Err(rejection)),
         };
+        let request_id = request_id.map(|id| state.requests.renew_id(id));
+        if let Some(response) = state.requests.find_response(request_id).transpose() {
+            return Ok(response);
+        }
         let unpublished = samples.split_off(&state.archive.published_until_ms);
+        let mut command = state.create_empty_command();
         if !unpublished.is_empty() {
             let mut document = self.services.archive.read_counter_document(&state).await?;
             merge_counters(&mut document.imported, [(tap, unpublished)].into());
-            if let Err(rejection) = self.write_counter_document(&state, document).await? {
-                return Ok(Err(rejection));
-            }
+            command = match create_write_command(&state, document) {
+                Ok(command) => command,
+                Err(rejection) => return Ok(Err(rejection)),
+            };
         }
         self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
-            .await
-            .map(Ok)
+            .await?;
+        self.commit_request(&state, request_id, command).await.map(Ok)
     }
 
     async fn add_polls(
@@ -173,26 +198,13 @@ impl Coordinator {
         Ok(Ok(published_until_ms))
     }
 
-    /// Replaces the document of `state`, and fails if another write has done that.
-    async fn write_counter_document(
-        &self,
-        state: &ClusterState,
-        mut document: CounterDocument,
-    ) -> Result<Result<(), Rejection>> {
-        document.imported = select_counters(&document.imported, state.archive.published_until_ms..u64::MAX);
-        let sample_count: usize = document.imported.values().map(CounterSamples::len).sum();
-        if sample_count > MAX_IMPORTED_SAMPLE_COUNT {
-            return Ok(Err(Rejection::Invalid(format!(
-                "{sample_count} samples of unpublished hours exceed the limit of {MAX_IMPORTED_SAMPLE_COUNT}; send their \
-                 records first"
-            ))));
-        }
-        let command = Command::WriteCounters(encode_with_version(state.cluster_version, &document));
-        // Only one request can follow `state`, so a former leader cannot replace what its successor has written.
+    /// Commits `command` unless another request has followed `state`, so that a former leader cannot replace what its
+    /// successor has written.
+    async fn commit_request(&self, state: &ClusterState, id: Option<RequestId>, command: Command) -> Result<()> {
         let nonce = self.services.environment.host.generate_random();
-        let id = (state.cluster_version >= 6).then(|| state.create_request_id(RequestTopic::Counters, nonce));
+        let id = id.or((state.cluster_version >= 6).then(|| state.create_request_id(RequestTopic::Counters, nonce)));
         let command = state.create_request_command(id, command, &());
-        Ok(Ok(self.services.control.propose(command).await?))
+        Ok(self.services.control.propose(command).await?)
     }
 
     /// Checks the published `hours_ms` again, with the `added` samples. The caller holds the publication lock.
@@ -264,7 +276,8 @@ impl Coordinator {
                 links_version,
                 ..archive.read_counter_document(&state).await?
             };
-            self.write_counter_document(&state, document).await??;
+            self.commit_request(&state, None, create_write_command(&state, document)?)
+                .await?;
         }
         self.counter_status.lock().checked_links_version = links_version;
         Ok(())

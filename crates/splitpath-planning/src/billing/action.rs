@@ -230,8 +230,8 @@ impl BillingRequest {
                 content,
                 more_documents: documents,
             }),
-            // This has no effect, but records the success, so that a repetition cannot act on a later bill.
-            None => Command::RaiseClusterVersion(state.cluster_version),
+            // A repetition must not act on a later bill.
+            None => state.create_empty_command(),
         };
         Ok(archive
             .get_control()

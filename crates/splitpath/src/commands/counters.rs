@@ -8,6 +8,7 @@ use splitpath_planning::dispute::{ImportOptions, import_samples};
 use splitpath_record::CounterSample;
 use splitpath_record::time::{DAY_MS, INTERVAL_MS, format_time};
 use splitpath_report::range::find_time_zone;
+use splitpath_state::RequestTopic;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -51,13 +52,22 @@ pub async fn run_command(
         (start_ms, sample)
     }));
     let client = cluster.connect()?;
+    let cluster_version = client.fetch_state().await?.cluster_version;
     for day in samples.chunk_by(|(left_ms, _), (right_ms, _)| left_ms / DAY_MS == right_ms / DAY_MS) {
-        let request = ImportCounters {
-            link: link.clone(),
-            samples: day.iter().copied().collect(),
+        let (client, link) = (&client, &link);
+        let send_request = |request_id| async move {
+            let request = ImportCounters {
+                link: link.clone(),
+                samples: day.iter().copied().collect(),
+                request_id,
+            };
+            Ok(client.call_any(&request, COUNTERS_TIMEOUT).await??)
         };
-        let import_day = async { anyhow::Ok(client.call_any(&request, COUNTERS_TIMEOUT).await??) };
-        import_day.await.map_err(|error| match day[0].0 {
+        let result = match cluster_version {
+            ..6 => send_request(None).await,
+            _ => client.run_request(RequestTopic::Counters, send_request).await,
+        };
+        result.map_err(|error| match day[0].0 {
             start_ms if start_ms == samples[0].0 => error,
             start_ms => error.context(format!(
                 "the import ended after it had saved the samples before {}",
