@@ -69,6 +69,12 @@ pub enum DryRunResult {
 
 define_rpc!(GetDryRun => DryRunResult, method = 307, lane = Bulk, access = Confidential);
 
+/// Tells the leader that a client has read a page of the dry run, and will request the next.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExtendDryRun;
+
+define_rpc!(ExtendDryRun => (), method = 311, lane = Bulk, access = Node);
+
 /// Returns the text of the rules of the schedule's last period.
 #[derive(Serialize, Deserialize)]
 pub struct GetRules;

@@ -3,7 +3,8 @@
 - **Found by.** The model tester of real sizes (LM), and the model review of the code (CR).
 - **Design.** [publication-parts.md](../../design/publication-parts.md).
 - **Tests.** `faults/sizes/test_large_publications.py`, `faults/review/test_review_large_versions.py`,
-  `crates/splitpath-archive/tests/archive/packs.rs`, `crates/splitpath-report/src/parts/tests.rs`.
+  `crates/splitpath-archive/tests/archive/packs.rs`, `crates/splitpath-report/src/parts/tests.rs`,
+  `finished_dry_run_is_kept_while_its_pages_are_read`.
 
 | Id | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -13,7 +14,7 @@
 | LM2, CR5 | `export` failed for good on a version above 64 MiB, and took 6 GiB for two smaller ones | One response, one row group, four versions at once | Pages of 32 MiB, row groups of 2^18 rows, and 32 MiB of versions at once |
 | CR6 | Each import of counters, mark or late record stored the hour again | A version was a full copy | Equal sections are shared, and a changed table adds its difference |
 | CR7 | One large publication ended all backups | One object, with one timeout | Packs. An old file above 32 MiB is uploaded in slices |
-| LM3 | A dry run of 24 dense hours timed out, and was discarded | Three lookups by name for each cell, pages that ended only after 20,000 changes and summed all earlier stages again, and a timer that ignored the reader | Cells are summed by index first. A page ends after 10 s and skips earlier stages |
+| LM3 | A dry run of 24 dense hours timed out, and was discarded | Three lookups by name for each cell, pages that ended only after 20,000 changes and summed all earlier stages again, and a timer that ignored the reader | Cells are summed by index first. A page ends after 10 s, skips earlier stages, and restarts the timer |
 
 **Cost.** A read of a corrected table copies and hashes it once more, and decodes the changed runs. All runs are decoded if the
 correction has added or removed a class. A correction reads the previous version twice. Exported files have several row groups.

@@ -43,7 +43,7 @@ pub(crate) mod withdrawal;
 use crate::exporters::GetLinkProof;
 use crate::protocol::{AnnounceTotals, ListCopies};
 use crate::provisional::GetProvisionalTraffic;
-use crate::rules::GetDryRun;
+use crate::rules::{ExtendDryRun, GetDryRun};
 use crate::services::Services;
 use crate::status::GetStatus;
 use futures::future::{join, join3, join5};
@@ -64,6 +64,8 @@ struct Coordinator {
     published_hours_lock: Mutex<()>,
     refusals: parking_lot::Mutex<refusals::RefusalDetector>,
     label_cache: label_cache::LabelCache,
+    /// The time of the last [`ExtendDryRun`].
+    dry_run_read_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     minute_cache: minute_cache::MinuteCache,
     early_sum: parking_lot::Mutex<early_sum::EarlySum>,
     proofs: proof::ProofChannels,
@@ -81,6 +83,7 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
         published_hours_lock: Mutex::new(()),
         refusals: refusals::RefusalDetector::new(tokio::time::Instant::now()).into(),
         label_cache: Default::default(),
+        dry_run_read_at: Default::default(),
         minute_cache: Default::default(),
         early_sum: Default::default(),
         proofs: Default::default(),
@@ -96,6 +99,11 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     interface_counters::register_handlers(&coordinator, router);
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetDryRun>| handle.clone().get_dry_run(request.header));
+    let handle = coordinator.clone();
+    router.register_handler(move |_: Request<ExtendDryRun>| {
+        *handle.dry_run_read_at.lock() = Some(tokio::time::Instant::now());
+        std::future::ready(Ok(()))
+    });
     let handle = coordinator.clone();
     router.register_body_handler(move |request: Request<GetProvisionalTraffic>| {
         handle.clone().serve_provisional_traffic(request.header)

@@ -10,7 +10,7 @@ use crate::coordinator::hour_builder::{HourInputs, INCOMPLETE_NOTE};
 use crate::coordinator::losses::HourLosses;
 use crate::coordinator::sums::{HourSums, SUM_WORK_CLASS, push_unique, split_last_addend};
 use crate::protocol::SliceExtent;
-use crate::rules::{DryRunResult, GetDryRun};
+use crate::rules::{DryRunResult, ExtendDryRun, GetDryRun};
 use crate::services::Services;
 use anyhow::{Context, Result};
 use splitpath_archive::{HourQuery, PublicationDraft, VersionListQuery, VersionSelection};
@@ -25,12 +25,14 @@ use splitpath_state::processing::{
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// A page of a dry run ends before the first hour after this many changed rows.
 const MAX_PAGE_CHANGE_COUNT: usize = 20_000;
 /// The same after this time, so that the request does not time out.
-const MAX_PAGE_DURATION: std::time::Duration = std::time::Duration::from_secs(10);
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(10);
+const EXTENSION_TIMEOUT: Duration = Duration::from_secs(2);
 const UNKNOWN_RULES_NOTE: &str = "The rule changes of this time were not kept, because its log was deleted before \
                                   `nodes finish-upgrade`. Records that arrived since may have the labels of other rules.";
 
@@ -167,6 +169,11 @@ impl Coordinator {
             for (&hour_start_ms, _) in differences.added.0.range(from_ms.unwrap_or(0)..) {
                 let is_page_full = change_count >= MAX_PAGE_CHANGE_COUNT || started_at.elapsed() >= MAX_PAGE_DURATION;
                 if std::mem::replace(&mut has_compared, true) && from_ms.is_some() && is_page_full {
+                    let leader = *services.control.subscribe_leader().borrow();
+                    if let Some(leader) = leader {
+                        // After a failure, the leader discards the result if the next pages fail to extend it too.
+                        _ = services.call_node(leader, &ExtendDryRun, EXTENSION_TIMEOUT).await;
+                    }
                     return Ok(DryRunResult::Page {
                         diffs,
                         next_ms: hour_start_ms,

@@ -51,6 +51,8 @@ pub(super) struct Conditions {
     pub max_watermark_ms: u64,
     /// The longest `retention_ms` of the members, once they have been asked.
     pub log_retention_ms: Option<u64>,
+    /// When a client last read a page of a dry run.
+    pub dry_run_read_at: Option<Instant>,
 }
 
 impl Conditions {
@@ -206,7 +208,7 @@ impl Scheduler {
         if processing.live.spans.front().is_some_and(|span| span.is_ended) {
             self.busy_at = conditions.now;
         }
-        if let Some(id) = self.find_abandoned_dry_run(state, conditions.now) {
+        if let Some(id) = self.find_abandoned_dry_run(state, conditions) {
             return Some(ProcessingCommand::DiscardDryRun { id });
         }
         if let Some(command) = self.abort_abandoned_cancellation(state, conditions.now) {
@@ -277,14 +279,16 @@ impl Scheduler {
     }
 
     /// Returns a dry run that has timed out, or that keeps an operator's correction from starting.
-    fn find_abandoned_dry_run(&mut self, state: &ClusterState, now: Instant) -> Option<u64> {
+    fn find_abandoned_dry_run(&mut self, state: &ClusterState, conditions: &Conditions) -> Option<u64> {
+        let now = conditions.now;
         let dry_run = list_running(state).find(|correction| correction.get_dry_run_id().is_some());
         if !dry_run.is_some_and(|dry_run| matches!(dry_run.phase, CorrectionPhase::Publishing)) {
             self.dry_run_unfinished_at = now;
         }
+        let used_at = (conditions.dry_run_read_at.into_iter()).fold(self.dry_run_unfinished_at, Instant::max);
         dry_run?
             .get_dry_run_id()
-            .filter(|_| find_requested_change(state).is_some() || now - self.dry_run_unfinished_at > DRY_RUN_TIMEOUT)
+            .filter(|_| find_requested_change(state).is_some() || now - used_at > DRY_RUN_TIMEOUT)
     }
 
     /// Returns the first time whose shed labels can be restored now.

@@ -168,6 +168,7 @@ impl Coordinator {
             has_nearly_full_disk: inventories.list_disk_usages().any(|usage| usage.is_nearly_full()),
             is_loading_floor,
             log_retention_ms: None,
+            dry_run_read_at: *self.dry_run_read_at.lock(),
             max_watermark_ms: inventories
                 .get_saved_input(state)
                 .watermarks_ms

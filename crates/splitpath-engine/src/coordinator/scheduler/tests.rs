@@ -25,6 +25,7 @@ impl SchedulerFixture {
             is_loading_floor: false,
             max_watermark_ms: u64::MAX,
             log_retention_ms: Some(EngineConfig::default().retention_ms),
+            dry_run_read_at: None,
         };
         Self {
             cluster: StateFixture::with_hours(3),
@@ -288,4 +289,27 @@ fn excess_streams_advance_the_floor_only_without_a_store() {
         fixture.apply_next_command(1);
         assert_eq!(fixture.get_floor_ms(), expected_ms);
     }
+}
+
+#[test]
+fn finished_dry_run_is_kept_while_its_pages_are_read() {
+    use splitpath_state::processing::{RuleChange, RuleChangeMode};
+    let mut fixture = SchedulerFixture::new();
+    let change = RuleChange {
+        change_index: fixture.cluster.state.processing.rules.change_count,
+        mode: RuleChangeMode::DryRun { id: 7 },
+        text: "# new".into(),
+        from_ms: 0,
+        until_ms: None,
+    };
+    (fixture.cluster.apply_processing(ProcessingCommand::ChangeRules(change))).unwrap();
+    let id = fixture.cluster.state.processing.corrections[0].id;
+    fixture.cluster.plan_stage(id, None).unwrap();
+    for _ in 0..10 {
+        fixture.conditions.dry_run_read_at = Some(fixture.conditions.now);
+        fixture.apply_next_command(100);
+        assert!(fixture.cluster.state.processing.find_dry_run(7).is_some());
+    }
+    fixture.apply_next_command(21);
+    assert!(fixture.cluster.state.processing.find_dry_run(7).is_none());
 }
