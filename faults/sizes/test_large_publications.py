@@ -11,6 +11,7 @@ from configured_cluster import find_leader, start_configured_nodes
 from flow_encoding import HOUR, START, build_key, build_record, encode_csv, format_time
 from limits_support import build_rules, write_dense_file
 from store_driver import DirectoryStore, add_store, restore_from_store, wait_for_backup
+from test_lost_publications import wait_for_success
 from test_review_large_versions import measure_stored_bytes, publish_wide_hours, start_links, write_rules
 
 pytestmark = pytest.mark.slow
@@ -188,3 +189,25 @@ def test_next_hour_is_published_while_long_correction_is_built(cluster, has_open
     publications = {(version["hour"], version["version"]): version["publication"] for version in versions}
     assert publications[format_time(START + 2 * HOUR), 1] < publications[format_time(hours[0]), 2]
     assert {row["label"][:5] for row in query_rows(cluster)} == {"other"}
+
+
+def test_vote_only_node_keeps_packs_that_only_one_site_has(cluster):
+    cluster.tap_names = [f"link{index}" for index in range(4)]
+    write_rules(cluster, 2 * LABEL_COUNT)
+    cluster.resources.callback(cluster.stop_nodes)
+    options = ["--nodes", 5, "--zones", "east,east,west,west,office", "--vote-only", 5, "--rules", "rules.toml"]
+    options += ["--taps", ",".join(cluster.tap_names), "--base-port", cluster.base_port]
+    cluster.run_command("cluster", "up", "--data-dir", "cluster", *options)
+    cluster.stop_node(3)
+    cluster.stop_node(4)
+    cluster.wait_until_down(3, 4)
+    publish_wide_hours(cluster, [START], 2 * LABEL_COUNT)
+    rows = query_rows(cluster)
+    assert list_packs(cluster, 5)
+    cluster.destroy_nodes(1, 2)
+    cluster.start_node(3)
+    cluster.start_node(4)
+    cluster.wait_until_down(1, 2)
+    wait_for_success(cluster, "nodes", "remove", "--force", "node-1", "node-2")
+    wait_for_success(cluster, "versions", "verify")
+    assert query_rows(cluster) == rows
