@@ -33,8 +33,8 @@ def pipe_text(cluster: Cluster, content: bytes, *options: str) -> None:
 
 @pytest.mark.parametrize(
     ("is_in_first_run", "offset"),
-    [(True, -10), (True, -HOUR - 60), (True, 8 * HOUR), (False, -180)],
-    ids=["control", "old-last-row", "future-last-row", "idle-first-row"],
+    [(True, -10), (True, -HOUR - 60), (True, 8 * HOUR), (False, -180), (True, 20 * 60), (False, 8 * HOUR)],
+    ids=["control", "old-last-row", "future-last-row", "idle-first-row", "early-last-row", "future-first-row"],
 )
 def test_gap_between_runs_is_marked(cluster: Cluster, is_in_first_run: bool, offset: int) -> None:
     """The extra row is next to the gap. It has ended `offset` seconds after the rows beside it."""
