@@ -16,7 +16,7 @@ its callers to the original's leader, and all nodes of the rehearsal joined prod
 3. Each node stores that id, and checks the first snapshot of any leader against it before it registers. The check is on the node's side, so it also holds against an original of 0.5.0.
 
 A node of the original can still join a restored cluster at its own seeds, under the earlier conditions: its control state is not newer, and the backup's voters are replaced or removed.
-Refusing it would discard the only copies of batches after a real disaster. A node of the restored cluster never joins the original or another restore.
+Refusing it would discard the only copies of batches after a real disaster. The same holds for a member in the backup that has joined an earlier restore of it; the first version refused those, which a test of repeated restores showed. No other node of a restored cluster joins the original or another restore.
 
 ## Which backup
 A rehearsal beside a stopped original leaves the same objects as a real restore. So `restore` needs `--backup` whenever the store has two generations with backups. It proposes the newer one

@@ -111,9 +111,13 @@ impl AlarmInput<'_> {
         let down_nodes = members
             .filter(|member| !member.is_up() || replication.unreachable_nodes.contains(&member.name))
             .map(|member| {
+                let location = match member.address.as_str() {
+                    "" => String::new(),
+                    address => format!(" at {address}"),
+                };
                 let message = format!(
-                    "node {:?} at {} is down; restart it, or remove it with `splitpath nodes remove`",
-                    member.name, member.address
+                    "node {:?}{location} is down; restart it, or remove it with `splitpath nodes remove`",
+                    member.name
                 );
                 Alarm {
                     node: Some(member.name.clone()),

@@ -89,9 +89,11 @@ pub(crate) async fn check_restore_id(service: &ControlService, state: &ClusterSt
         let markers = (list_markers(service).await)
             .map_err(|error| ControlError::Unavailable(format!("cannot read the restore id: {error}")))?;
         let has_id = |id: Option<u64>| id.map_or(markers.is_empty(), |id| markers.contains(&format_marker_name(id)));
+        // A member in the backup may have joined an earlier restore of it. It has no address until it registers here.
+        let is_awaited = state.membership.get_address(service.node.id) == Some("");
         if service.identity.lock().cluster_id.is_none()
             || has_id(state.settings.get_restore_id())
-            || restored.is_some_and(|restored| has_id(restored.previous_id))
+            || restored.is_some_and(|restored| has_id(restored.previous_id) || is_awaited)
         {
             return Ok(());
         }
