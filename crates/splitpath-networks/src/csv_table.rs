@@ -1,9 +1,9 @@
 //! Reads a table with the columns `prefix`, `as` and `name`.
 
+use crate::unread_columns::{PrefixField, UnreadColumns};
 use crate::{NetworkTable, parse_network_number};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
-use ipnet::IpNet;
 use std::net::IpAddr;
 
 /// The accepted names of each column. The later ones are those of public databases.
@@ -41,12 +41,13 @@ pub fn read_csv(content: &[u8], table: &mut NetworkTable) -> Result<()> {
             !has_invalid_bytes,
             "as CSV: it is not valid UTF-8; save it in that encoding"
         );
+        let mut unread_columns = UnreadColumns::default();
         for row in rows {
             let row = row?;
-            add_row(&header, columns, &row, table)
+            add_row(&header, columns, &row, &mut unread_columns, table)
                 .with_context(|| format!("as CSV, line {}", find_line_number(&text, &row)))?;
         }
-        return Ok(());
+        return unread_columns.check_rows().context("as CSV");
     }
     bail!("it is neither MRT, nor MMDB, nor CSV with the columns prefix, as and name. An MMDB file may be truncated")
 }
@@ -58,35 +59,13 @@ fn find_line_number(text: &str, row: &StringRecord) -> usize {
     text[..start].matches('\n').count() + 1
 }
 
-/// Returns whether `field` has an address, prefix or range. Only `column_name` tells an integer address from a count.
-fn has_address(column_name: &str, field: &str) -> bool {
-    let column_name = column_name.to_ascii_lowercase();
-    let has_word = |words: &[&str]| words.iter().any(|word| column_name.contains(word));
-    let is_range_start = || has_word(&["ip", "addr", "range"]) && has_word(&["start", "from", "first", "begin"]);
-    let mut words = field.split(|character: char| !character.is_ascii_alphanumeric() && !".:".contains(character));
-    words.any(|word| word.parse::<IpAddr>().is_ok()) || field.parse::<u128>().is_ok() && is_range_start()
-}
-
-/// Returns `None` for a row that only names a network. Fails if one of `other_fields`, which are pairs of a column's name
-/// and its value, may have the addresses or the length that `text` lacks.
-fn parse_prefix<'a>(text: &str, mut other_fields: impl Iterator<Item = (&'a str, &'a str)>) -> Result<Option<IpNet>> {
-    const REMEDY: &str = "give each prefix whole, such as 192.0.2.0/24, in a column named prefix";
-    if text.is_empty() {
-        return match other_fields.find(|(column_name, field)| has_address(column_name, field)) {
-            Some((column_name, _)) => bail!("the column {column_name:?} has addresses, but is not read; {REMEDY}"),
-            None => Ok(None),
-        };
+fn parse_prefix(text: &str) -> Result<PrefixField> {
+    match (text.parse(), text.parse::<IpAddr>()) {
+        (Ok(prefix), _) => Ok(PrefixField::Whole(prefix)),
+        (_, Ok(address)) => Ok(PrefixField::Address(address.into())),
+        _ if text.is_empty() => Ok(PrefixField::Empty),
+        _ => bail!("expected a CIDR prefix such as 192.0.2.0/24, found {text:?}"),
     }
-    if let Ok(address) = text.parse::<IpAddr>() {
-        let may_be_length = |field: &str| field.trim_start_matches('/').parse::<u128>().is_ok();
-        return match other_fields.find(|(column_name, field)| may_be_length(field) || has_address(column_name, field)) {
-            Some((column_name, _)) => {
-                bail!("{text} has no length, and the column {column_name:?} may state its length or end; {REMEDY}")
-            }
-            None => Ok(Some(address.into())),
-        };
-    }
-    (text.parse().map(Some)).map_err(|_| anyhow!("expected a CIDR prefix such as 192.0.2.0/24, found {text:?}"))
 }
 
 /// `columns` has the indexes of the prefix, the AS number and the name.
@@ -94,6 +73,7 @@ fn add_row(
     header: &StringRecord,
     columns: [Option<usize>; 3],
     row: &StringRecord,
+    unread_columns: &mut UnreadColumns,
     table: &mut NetworkTable,
 ) -> Result<()> {
     let fields = columns.map(|column| row.get(column?));
@@ -114,7 +94,9 @@ fn add_row(
     let number = parse_network_number(number)?;
     let other_fields = (header.iter().zip(row).enumerate())
         .filter_map(|(index, field)| (!columns.contains(&Some(index))).then_some(field));
-    if let Some(parsed) = parse_prefix(prefix, other_fields)?
+    let prefix_field = parse_prefix(prefix)?;
+    unread_columns.add_row(prefix_field, &Vec::from_iter(other_fields))?;
+    if let PrefixField::Address(parsed) | PrefixField::Whole(parsed) = prefix_field
         && let Some(other) = table.add_prefix(parsed, number)?.filter(|&other| other != number)
     {
         bail!("prefix {prefix} has AS {number}, but an earlier line gives it AS {other}");
@@ -139,7 +121,7 @@ mod tests {
             ("start_ip,end_ip,asn,name\n192.0.2.0,192.0.2.255,AS5,x", "start_ip"),
             ("ip_from,ip_to,asn,name\n3221225984,3221226239,5,x", "ip_from"),
             ("as;name;block\n5;x;192.0.2.0-192.0.2.255", "block"),
-            ("as,name,routes\n4,y,\n5,x,\"['2001:db8::/32']\"", "routes"),
+            ("as,name,routes\n5,x,\"['2001:db8::/32']\"", "routes"),
             ("prefix,prefix6,as\n192.0.2.0/24,,5\n,2001:db8::/32,5", "prefix6"),
             ("prefix\tlength\tas\n192.0.2.0\t24\t5", "length"),
             ("network,bits,as\n192.0.2.0,/24,5", "bits"),

@@ -3,6 +3,7 @@
 mod csv_table;
 mod mmdb;
 mod mrt;
+mod unread_columns;
 
 use anyhow::{Context, Result, bail, ensure};
 use ipnet::{IpNet, Ipv4Net};
@@ -70,13 +71,7 @@ impl NetworkTable {
 
     /// Returns the number that `prefix` had before.
     fn add_prefix(&mut self, prefix: IpNet, number: u32) -> Result<Option<u32>> {
-        let prefix = match prefix.trunc() {
-            IpNet::V6(prefix) if let Some(address) = prefix.addr().to_ipv4_mapped() => {
-                Ipv4Net::new(address, prefix.prefix_len() - 96)?.into()
-            }
-            prefix => prefix,
-        };
-        let previous = self.prefixes.insert(prefix, number);
+        let previous = self.prefixes.insert(to_canonical_prefix(prefix), number);
         self.check_size().map(|()| previous)
     }
 
@@ -107,6 +102,16 @@ impl NetworkTable {
             network_count: networks.len(),
             name_count: networks.iter().filter(|number| self.names.contains_key(number)).count(),
         })
+    }
+}
+
+/// Clears the host bits, and converts an IPv4-mapped prefix.
+fn to_canonical_prefix(prefix: IpNet) -> IpNet {
+    match prefix.trunc() {
+        IpNet::V6(prefix) if let Some(address) = prefix.addr().to_ipv4_mapped() => {
+            Ipv4Net::new_assert(address, prefix.prefix_len() - 96).into()
+        }
+        prefix => prefix,
     }
 }
 

@@ -1,7 +1,8 @@
 //! Reads the origins of the unicast routes in an MRT table dump (RFC 6396).
 
-use crate::NetworkTable;
+use crate::{NetworkTable, to_canonical_prefix};
 use anyhow::{Context, Result, bail, ensure};
+use bgpkit_parser::error::BgpValidationWarning;
 use bgpkit_parser::models::{
     AsPathSegment, AttrType, Attributes, EntryType, MrtMessage, TableDumpV2Message, TableDumpV2Type,
 };
@@ -33,6 +34,7 @@ fn find_origin(attributes: &Attributes) -> u32 {
 /// Adds `prefix` with the origin that most peers see, the lowest among equals. A default route, whole or in parts, names
 /// no origin.
 fn add_route(table: &mut NetworkTable, prefix: IpNet, origins: &mut [u32]) -> Result<()> {
+    let prefix = to_canonical_prefix(prefix);
     let min_length = match prefix {
         IpNet::V4(_) => MIN_IPV4_PREFIX_LENGTH,
         IpNet::V6(_) => MIN_IPV6_PREFIX_LENGTH,
@@ -77,6 +79,10 @@ fn parse_origins(record: RawMrtRecord) -> Result<Option<Vec<(IpNet, u32)>>> {
         match TableDumpV2Type::try_from(header.entry_subtype)? {
             RibIpv4Unicast | RibIpv6Unicast => check_entry_lengths(&record.message_bytes, false)?,
             RibIpv4UnicastAddPath | RibIpv6UnicastAddPath => check_entry_lengths(&record.message_bytes, true)?,
+            // The AFI of IPv4 or IPv6, and the SAFI of unicast.
+            RibGeneric | RibGenericAddPath if matches!(record.message_bytes.get(4..7), Some([0, 1 | 2, 1])) => {
+                bail!("it has a unicast route in the subtype RIB_GENERIC, which is not read")
+            }
             _ => return Ok(Some(Vec::new())),
         }
     }
@@ -119,15 +125,10 @@ fn check_entry_lengths(body: &[u8], has_path_ids: bool) -> Result<()> {
     Ok(())
 }
 
-/// The parser only warns of an attribute that it cannot read. A local route has no path, whatever its other attributes.
+/// The parser only warns of an attribute that it cannot read, and a wrong length of any attribute can hide the path.
+/// A local route has no path.
 fn has_damaged_path(attributes: &Attributes) -> bool {
-    use bgpkit_parser::error::BgpValidationWarning::*;
-    let is_damage = |warning: &_| match warning {
-        MalformedAsPath { .. } | MalformedAttributeList { .. } => true,
-        AttributeFlagsError { attr_type, .. }
-        | AttributeLengthError { attr_type, .. }
-        | PartialAttributeError { attr_type, .. } => *attr_type == AttrType::AS_PATH,
-        _ => false,
-    };
-    attributes.as_path().is_none() && attributes.validation_warnings().iter().any(is_damage)
+    let is_length_error = |warning: &_| matches!(warning, BgpValidationWarning::AttributeLengthError { .. });
+    attributes.as_path().is_none()
+        && (attributes.has_attr(AttrType::AS_PATH) || attributes.validation_warnings().iter().any(is_length_error))
 }
