@@ -31,5 +31,5 @@ def test_refused_import_stores_no_sample(cluster, free_count):
     cluster.publish_hours(hour + HOUR, timeout=90)
 
     checked_periods = cluster.get_statement(start=hour, end=hour + HOUR)["checked_periods"]
-    states_effect = re.search("stored|saved|unknown", result.stdout + result.stderr, re.IGNORECASE)
+    states_effect = re.search(r"had saved the samples before \d{4}-", result.stderr)
     assert states_effect or not checked_periods, f"{result.stdout}{result.stderr}"

@@ -100,11 +100,7 @@ impl Archive {
     /// Returns the starts of the hours whose checks may differ between the link settings of `state` and any version from
     /// `links_version` on, since a publication can have used each of those. The catalog must have reached `state`.
     pub fn list_outdated_checks(&self, state: &ClusterState, links_version: u32) -> Vec<u64> {
-        let catalog = self.catalog.read();
-        let latest = catalog.iter_hours(0..u64::MAX).filter_map(<[_]>::last);
-        let checked = latest.filter(|version| has_counter_checks(version));
-        let mut hours_ms = Vec::from_iter(checked.map(|version| version.get_header().hour_start_ms));
-        drop(catalog);
+        let mut hours_ms = self.list_checked_hours();
         if hours_ms.is_empty() {
             return hours_ms;
         }
@@ -133,6 +129,32 @@ impl Archive {
             });
         outdated_ms.sort_unstable();
         outdated_ms
+    }
+
+    /// Returns the starts of the hours in which 0.5.0 has derived an outage from counters that the operator has declared
+    /// wrong. The catalog must have reached `state`.
+    pub async fn list_false_outages(&self, state: &ClusterState) -> Result<Vec<u64>> {
+        let links = self.get_links(state);
+        let mut hours_ms = Vec::new();
+        for hour_start_ms in self.list_checked_hours() {
+            let is_declared_wrong =
+                |link: &String| ComparisonSettings::from_links(&links, link, hour_start_ms).accepts_any_difference();
+            if links.counter_tolerances.keys().any(is_declared_wrong) {
+                let version = self.find_latest_version(&state.archive, hour_start_ms);
+                let checks = self.read_counter_checks(version).await?;
+                let has_false_outage =
+                    (checks.values()).any(|check| check.has_outage() && is_declared_wrong(&check.link));
+                hours_ms.extend(has_false_outage.then_some(hour_start_ms));
+            }
+        }
+        Ok(hours_ms)
+    }
+
+    fn list_checked_hours(&self) -> Vec<u64> {
+        let catalog = self.catalog.read();
+        let latest = catalog.iter_hours(0..u64::MAX).filter_map(<[_]>::last);
+        let checked = latest.filter(|version| has_counter_checks(version));
+        checked.map(|version| version.get_header().hour_start_ms).collect()
     }
 }
 

@@ -28,6 +28,10 @@ pub struct CounterCheck {
 }
 
 impl CounterCheck {
+    pub fn has_outage(&self) -> bool {
+        !self.outages_ms.is_empty()
+    }
+
     pub(crate) fn list_mismatches(&self) -> BTreeSet<u64> {
         let starts_ms = self.comparisons.iter().flat_map(|comparison| &comparison.mismatched_ms);
         starts_ms.copied().collect()

@@ -6,3 +6,4 @@
   lacked the contracts and the change itself.
 - **Fix.** Each digest has all three. The client adds the change as the operator gave it, since the resulting settings differ with the time if there is no `--from`.
 - **Test.** `faults/bills/test_outdated_digests.py`.
+- **During an upgrade (VB7).** The first fix made the two releases refuse each other's digests. The added inputs now count from cluster version 6 on: `test_digest_holds_on_other_node_during_upgrade`.

@@ -12,3 +12,5 @@
   has a mismatch if records continued. If the meter failed at the same moment, the input equals that of an outage.
 - **Test.** `test_counters_that_never_change_prove_no_outage`, `test_only_working_counters_prove_outage`,
   `counters_that_have_never_counted_prove_an_outage_only_while_down`.
+- **Hours of 0.5.0 (VB5).** The model tester of this change found that they kept their false outage. A new leader now checks those again that have an outage
+  and a tolerance of 100: `test_false_outage_is_not_billed`.

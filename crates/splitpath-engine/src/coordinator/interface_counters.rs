@@ -261,7 +261,10 @@ impl Coordinator {
         let links_version = state.links.get_version();
         let stored_version = archive.read_counter_document(&state).await?.links_version;
         let checked_version = stored_version.max(self.counter_status.lock().checked_links_version);
-        let hours_ms = archive.list_outdated_checks(&state, checked_version);
+        let mut hours_ms = archive.list_outdated_checks(&state, checked_version);
+        if self.counter_status.lock().checked_links_version == 0 {
+            hours_ms.extend(archive.list_false_outages(&state).await?);
+        }
         // Other publications can take place between these.
         for hours_ms in hours_ms.chunks(MAX_COUNTER_HOUR_COUNT) {
             let _publication_guard = self.lock_published_hours().await;

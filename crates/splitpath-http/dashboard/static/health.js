@@ -55,11 +55,19 @@ export function createHealthNotices(isSummary) {
     createLink(`Show all ${formatQuantity(ordered.length, "alarm")}`, buildPageUrl("cluster"));
   const startupText = taps.some((tap) => tap.watermark)
     ? `No hour is published yet. The first report waits for ${waiting_for}.`
-    : `No tap has sent records yet. Send a file with: splitpath tap --cluster CLIENT_TOML --name ${taps[0]?.name ?? "NAME"} FILE`;
+    : `No tap has sent records yet. Send a file with: splitpath tap --cluster CLIENT_TOML --name ${quoteArgument(taps[0]?.name ?? "NAME")} FILE`;
   return [
     listed.map(({ message, severity }, index) =>
       createNotice(message, severity === "critical" ? "bad" : "warning", index === listed.length - 1 && link),
     ),
     published_until === null && createNotice(startupText, ""),
   ];
+}
+
+/**
+ * Quotes `text` for a POSIX shell, where it needs that.
+ * @param {string} text
+ */
+function quoteArgument(text) {
+  return /^[\w./:-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;
 }

@@ -93,7 +93,7 @@ pub async fn post_link_change(
         let (settings, command) = plan_settings(&state, &dates, version, |_, _| Ok(vec![change.clone()])).await?;
         if confirmation.dry_run || confirmation.expected_digest.is_some() {
             let mut outcome = state.node.archive.run_query(LinkChangeQuery(settings)).await?;
-            outcome.bind_digest(&change, &dates);
+            outcome.bind_digest(&state.node.control.get_state(), &change, &dates);
             confirmation.check_digest(&outcome)?;
             if confirmation.dry_run {
                 return Ok(Json(outcome).into_response());

@@ -82,14 +82,8 @@ impl BillingStore<'_> {
         let mut outcome = self
             .compute_effects(link, [(&old_contract, None), (&contract, None)])
             .await?;
-        outcome.digest = compute_short_digest(&(
-            link,
-            &old_history,
-            settings.version,
-            dates,
-            change,
-            outcome.list_issued_effects(),
-        ));
+        outcome.digest = compute_short_digest(&(link, &old_history, dates, change, outcome.list_issued_effects()));
+        outcome.extend_digest(self.state, &settings.version);
         outcome.message = message;
         outcome.contracts = DatedContract::list_periods(link, &contract);
         let mut contracts = BTreeMap::from([(link.to_owned(), contract)]);

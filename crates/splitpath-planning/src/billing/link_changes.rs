@@ -38,6 +38,7 @@ async fn preview_link_change(archive: &Archive, LinkChangeQuery(settings): LinkC
     let old_warnings = describe_double_billing(&current, &contracts, None);
     let new_warnings = describe_double_billing(&settings, &contracts, None).into_iter();
     (outcome.warnings).extend(new_warnings.filter(|warning| !old_warnings.contains(warning)));
-    outcome.digest = compute_short_digest(&(current.version, &contracts, outcome.list_issued_effects()));
+    outcome.digest = compute_short_digest(&(current.version, outcome.list_issued_effects()));
+    outcome.extend_digest(&state, &contracts);
     Ok(outcome)
 }

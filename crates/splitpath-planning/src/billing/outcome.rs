@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 use splitpath_report::DateParameters;
+use splitpath_state::ClusterState;
 use utoipa::ToSchema;
 
 use super::bill::compute_short_digest;
@@ -45,8 +46,15 @@ pub struct BillingOutcome {
 impl BillingOutcome {
     /// Makes the digest of a [`LinkChangeQuery`](super::LinkChangeQuery) valid only for the same `change` and `dates`.
     /// The query cannot do that: without a `from`, the settings that it gets depend on the time.
-    pub fn bind_digest(&mut self, change: &dyn Debug, dates: &DateParameters) {
-        self.digest = compute_short_digest(&(&self.digest, format!("{change:?}"), dates));
+    pub fn bind_digest(&mut self, state: &ClusterState, change: &dyn Debug, dates: &DateParameters) {
+        self.extend_digest(state, &(format!("{change:?}"), dates));
+    }
+
+    /// Adds `input` to the digest, unless a node of 0.5.0 may have to compute the same one.
+    pub(super) fn extend_digest(&mut self, state: &ClusterState, input: &impl Serialize) {
+        if state.cluster_version >= 6 {
+            self.digest = compute_short_digest(&(&self.digest, input));
+        }
     }
 
     /// Drafts follow the traffic and the clock, so only these effects belong in a digest.

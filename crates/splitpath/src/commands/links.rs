@@ -302,7 +302,7 @@ async fn review_change(
         return Ok(None);
     }
     let mut preview = splitpath_archive::fetch_result(client, LinkChangeQuery(settings)).await?;
-    preview.bind_digest(change, dates);
+    preview.bind_digest(&state, change, dates);
     arguments.confirmation.check_digest(&preview)?;
     if arguments.needs_answer() {
         confirm_preview(&preview)?;
