@@ -40,7 +40,13 @@ impl Storage {
     }
 
     async fn scrub_batches(&self, stream: StreamId, mut sequences: SequenceSet) -> Result<()> {
-        self.log.list_blocks(stream, &sequences, 0..u64::MAX).await?;
+        // A failure removes the batches of one segment from the inventory. The others still need their check.
+        while let Err(error) = self.log.list_blocks(stream, &sequences, 0..u64::MAX).await {
+            let held = self.log.find_held(stream, &sequences);
+            if std::mem::replace(&mut sequences, held) == sequences {
+                return Err(error);
+            }
+        }
         while !sequences.is_empty() {
             let result = self.log.read_batches(stream, sequences.clone(), READ_BYTES).await;
             let held = self.log.find_held(stream, &sequences);

@@ -88,7 +88,7 @@ impl Joiner {
         Ok(frames)
     }
 
-    /// Moves each spilled flow whose key has the hash of an entry of `frames` into memory.
+    /// Moves each spilled flow whose key has the hash of an entry of `frames` into memory, and the rest of sparse runs.
     fn load_continued_flows(&mut self, frames: &[IndexedFrame]) -> Result<(), JoinError> {
         let partitions = frames.iter().flat_map(|frame| &frame.partitions);
         for group in BTreeSet::from_iter(partitions.map(|(partition, _)| partition / PARTITIONS_PER_GROUP)) {
@@ -114,6 +114,14 @@ impl Joiner {
                         self.live_flows.entry(group).or_default().push(loaded);
                     }
                 }
+            }
+            // These flows are spilled again with others. There are fewer of them than the run has already given.
+            for run in runs.iter_mut().filter(|run| run.needs_compaction()) {
+                let flows = run.find_flows(&run.partitions, |_| true)?;
+                let loaded = run.load_flows(&flows, &mut self.classes)?;
+                self.live_flows.entry(group).or_default().extend(loaded);
+                run.remove_flows(&flows);
+                run.partitions = PartitionSet::default();
             }
         }
         Ok(())

@@ -112,6 +112,12 @@ impl SpilledRun {
         page_bytes + self.content.fingerprints.get_length()
     }
 
+    /// Returns whether most flows are removed, so that the others no longer justify the run's disk space.
+    pub fn needs_compaction(&self) -> bool {
+        let written_count = self.content.fingerprints.get_length() / size_of::<Fingerprint>();
+        self.flow_count > 0 && 2 * self.flow_count < written_count
+    }
+
     /// See [`FlowRun::is_live_at`].
     pub fn is_live_at(&self, time_ms: u64) -> bool {
         self.expiry_ms >= time_ms && self.flow_count > 0 && !self.partitions.is_empty()
