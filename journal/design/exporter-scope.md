@@ -16,7 +16,7 @@ A position has a *scope*, which gives each sender one role.
 - A listed sender that becomes omitted, as at the upgrade, gets `Closure::Retired`. Otherwise a profile without addresses takes the end of its ranges for a silence.
 - A takeover borrows the omitted sessions from the other links' positions, and keeps them in a file of its spool.
 - The link group passes a message only to the links that need its sender.
-- A link waits up to 10 s for more input while the positions of all links would exceed 32 KiB/s and an eighth of the tap's input, and its own exceeds its records. It never delays a slice.
+- A link waits up to 10 s for more input while the positions of all links would exceed 32 KiB/s and an eighth of the tap's input, and its records take less than four positions. It never delays a slice.
 - The coordinator counts joined ranges, so it stores a checkpoint for each hour, or for 16,384 ranges that stay separate.
 
 ## Measurements
@@ -30,7 +30,8 @@ A position has a *scope*, which gives each sender one role.
 | Also recipients for each sender | not run | 21 GB of log; the tap is current, with 0.6 cores and 2.3 GB |
 
 The third row exits 0 in the large size too, because a tap that is behind writes little. The pytest case therefore requires current watermarks.
-The spacing became 10 s afterwards, which gives three batches for each slice instead of four.
+The applied settings that each batch has since stated raised the large size to 31 GB. Its batches ended after 4 s, once their records were as large as one position,
+so they now wait for four times that, and for up to 10 s, which gives three batches for each slice.
 
 ## Options not taken
 - **A link does not decode foreign messages.** It is the simplest rule, but a link that moves to another router would lack its templates, rates and running totals.

@@ -11,6 +11,8 @@ const POSITION_BYTES_PER_SECOND: f64 = (32 << 10) as f64;
 const INPUT_DIVISOR: u64 = 8;
 /// About the size of a record in a batch.
 const RECORD_BYTES: u64 = 16;
+/// The log has each position twice, and the ranges and assumptions of its sessions take about as much again.
+const OVERHEAD_FACTOR: u64 = 4;
 
 /// Returns whether a batch with `progress`, which has been filled for `elapsed`, has too little input for its position.
 pub(crate) fn needs_more_input(progress: &SourceProgress, elapsed: Duration) -> bool {
@@ -18,7 +20,7 @@ pub(crate) fn needs_more_input(progress: &SourceProgress, elapsed: Duration) -> 
     let total_bytes = position_bytes * progress.spool_link_count;
     progress.spool_link_count > 1
         && elapsed < MAX_BATCH_SPACING
-        && progress.record_count * RECORD_BYTES < position_bytes
+        && progress.record_count * RECORD_BYTES < OVERHEAD_FACTOR * position_bytes
         && progress.spool_bytes / INPUT_DIVISOR < total_bytes
         && elapsed.as_secs_f64() * POSITION_BYTES_PER_SECOND < total_bytes as f64
 }
@@ -41,7 +43,7 @@ mod tests {
         };
         assert!(waits(100, 10, 50_000, 750));
         assert!(!waits(100, 10, 50_000, 3100));
-        assert!(!waits(100, 100, 50_000, 750));
+        assert!(!waits(100, 250, 50_000, 750));
         assert!(!waits(100, 10, 1_000_000, 750));
         assert!(!waits(24, 10, 50_000, 750));
         assert!(!waits(1, 0, 0, 0));
