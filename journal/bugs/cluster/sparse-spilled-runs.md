@@ -1,0 +1,7 @@
+# A spilled flow took 342 bytes of disk instead of 25 (DP2)
+
+- **Found by.** The model tester of the data path, on 0.5.0: 1.2M spilled flows get a record each minute, and 1% end each minute.
+- **Cause.** A continued flow was only marked as removed from its spilled run, and spilled again. The few flows that had ended kept each whole run, and so its file, until their idle timeout.
+- **Fix.** Once over half of a run's flows are removed, the slice loads the others too, and drops the run. They are spilled again with new flows.
+- **Cost.** At most one further read and write for each flow that was continued.
+- **Test.** `faults/data_path/test_spill_disk_space.py`.
