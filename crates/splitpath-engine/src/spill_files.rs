@@ -1,6 +1,7 @@
 //! The files that hold the flows and frames that exceed the memory budget.
 //!
-//! They are never synced and belong to one process. Buffers are appended, and a file is deleted with its last buffer.
+//! They are never synced and belong to one process. Buffers are appended, each frees its own space, and the last
+//! one deletes its file.
 //! A disk that hangs counts as a failed one until it responds again.
 
 use crate::spill_threads::SpillThreads;
@@ -41,8 +42,13 @@ struct SharedState {
     threads: SpillThreads,
     /// After a failed read, nothing is written before this time.
     paused_until: Mutex<Option<Instant>>,
-    /// Takes each unused file. Its last owner may be a thread that must not block.
-    deletions: mpsc::UnboundedSender<UnusedFile>,
+    /// Takes each unused file or buffer. Its last owner may be a thread that must not block.
+    deletions: mpsc::UnboundedSender<Deletion>,
+}
+
+enum Deletion {
+    File(UnusedFile),
+    Range(Arc<SpillFile>, Range<u64>),
 }
 
 struct UnusedFile {
@@ -56,12 +62,15 @@ struct SpillFile {
     handle: Option<Arc<dyn File>>,
     path: PathBuf,
     length: AtomicU64,
+    /// The part of `length` whose space is already released.
+    freed_bytes: AtomicU64,
     shared: Arc<SharedState>,
 }
 
 struct FileBuffer {
     file: Arc<SpillFile>,
     offset: u64,
+    length: u64,
 }
 
 impl SpillFiles {
@@ -98,13 +107,20 @@ impl SpillFiles {
         self.storage.get_disk_monitor().is_hung()
     }
 
-    async fn delete_unused_files(self: Arc<Self>, mut deletions: mpsc::UnboundedReceiver<UnusedFile>) {
+    async fn delete_unused_files(self: Arc<Self>, mut deletions: mpsc::UnboundedReceiver<Deletion>) {
         let files = self.clone();
         let delete_earlier_files = move || files.delete_earlier_files();
         if let Err(error) = self.environment.run_blocking(WorkClass::Io, delete_earlier_files).await {
             tracing::warn!(%error, "cannot delete the spill files of an earlier process");
         }
-        while let Some(UnusedFile { handle, path, length }) = deletions.recv().await {
+        while let Some(deletion) = deletions.recv().await {
+            let UnusedFile { handle, path, length } = match deletion {
+                Deletion::File(file) => file,
+                Deletion::Range(file, range) => {
+                    self.free_range(file, range).await;
+                    continue;
+                }
+            };
             let disk = self.environment.disk.clone();
             let monitor = self.storage.get_disk_monitor().clone();
             let remove_file = move || {
@@ -117,6 +133,20 @@ impl SpillFiles {
             }
             self.storage.release_spill_space(length);
         }
+    }
+
+    /// If the file system cannot do this, the deletion of `file` frees the space.
+    async fn free_range(&self, file: Arc<SpillFile>, range: Range<u64>) {
+        let storage = self.storage.clone();
+        let free_range = move || {
+            let _access = storage.get_disk_monitor().start_access(AccessKind::Write);
+            let length = range.end - range.start;
+            if file.get_handle().free_range(range.start, length).is_ok() {
+                file.freed_bytes.fetch_add(length, Ordering::Relaxed);
+                storage.release_spill_space(length);
+            }
+        };
+        self.environment.run_blocking(WorkClass::Io, free_range).await;
     }
 
     fn delete_earlier_files(&self) -> std::io::Result<()> {
@@ -147,6 +177,7 @@ impl SpillFiles {
                 handle: Some(disk.open_file(&path, OpenMode::Create)?),
                 path,
                 length: AtomicU64::new(0),
+                freed_bytes: AtomicU64::new(0),
                 shared,
             }))
         };
@@ -166,7 +197,7 @@ impl SpillFiles {
         let write_content = move || written_file.get_handle().write_at(offset, &content);
         let written = self.shared.threads.run_access(AccessKind::Write, write_content);
         written.with_context(|| format!("cannot write {}", file.path.display()))?;
-        Ok(FileBuffer { file, offset })
+        Ok(FileBuffer { file, offset, length })
     }
 }
 
@@ -201,11 +232,20 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         // Closing can block too. After a shutdown, the next process deletes the file.
-        _ = self.shared.deletions.send(UnusedFile {
+        _ = self.shared.deletions.send(Deletion::File(UnusedFile {
             handle: self.handle.take(),
             path: std::mem::take(&mut self.path),
-            length: *self.length.get_mut(),
-        });
+            length: *self.length.get_mut() - *self.freed_bytes.get_mut(),
+        }));
+    }
+}
+
+impl Drop for FileBuffer {
+    fn drop(&mut self) {
+        if self.file.get_handle().can_free_ranges() {
+            let range = self.offset..self.offset + self.length;
+            _ = (self.file.shared.deletions).send(Deletion::Range(self.file.clone(), range));
+        }
     }
 }
 

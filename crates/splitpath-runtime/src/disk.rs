@@ -96,6 +96,14 @@ pub trait File: Send + Sync {
         content.resize(content.len().next_multiple_of(DIRECT_IO_ALIGNMENT as usize), 0);
         self.write_at(offset, &content)
     }
+    /// Whether `free_range` is implemented. The file system can still lack it.
+    fn can_free_ranges(&self) -> bool {
+        false
+    }
+    /// Frees the disk space of `length` bytes, which then read as zeros. The file keeps its length.
+    fn free_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     fn sync_data(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
