@@ -31,7 +31,7 @@ A position has a *scope*, which gives each sender one role.
 
 The third row exits 0 in the large size too, because a tap that is behind writes little. The pytest case therefore requires current watermarks.
 The applied settings that each batch has since stated raised the large size to 31 GB. Its batches ended after 4 s, once their records were as large as one position,
-so they now wait for four times that, and for up to 10 s, which gives three batches for each slice.
+so they now wait for four times that, and for up to 10 s, which gives three batches for each slice. That makes it 14.8 GB, with 1.8 GB of memory.
 
 ## Options not taken
 - **A link does not decode foreign messages.** It is the simplest rule, but a link that moves to another router would lack its templates, rates and running totals.

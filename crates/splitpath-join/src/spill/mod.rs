@@ -82,7 +82,9 @@ impl Joiner {
         let mut buffer_bytes = 0;
         let buffers = selected.chunk_by(|last, next| {
             buffer_bytes += get_run(last).memory_bytes();
-            let is_continued = last.0 == next.0 && buffer_bytes < max_buffer_bytes;
+            // A buffer is freed with its last run, and the idle flows of an earlier slice outlast those that continue.
+            let is_same_slice = get_run(last).slice_start_ms == get_run(next).slice_start_ms;
+            let is_continued = last.0 == next.0 && is_same_slice && buffer_bytes < max_buffer_bytes;
             buffer_bytes *= usize::from(is_continued);
             is_continued
         });
