@@ -5,7 +5,7 @@ use crate::kept_gaps::KEPT_GAP;
 use crate::matching::{Matching, Succession};
 use crate::run::{Ending, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, may_be_same_domain};
 use crate::{Cause, Finding, LinkProof, Rule};
-use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS};
 use splitpath_record::{
     ALL_TIME_MS, Assumption, BOUNDARY_TOLERANCE_MS, ExportStream, LinkExporters, Numbering, Retirement, SequenceSet,
     combine_ages_ms, select_profile,
@@ -437,7 +437,9 @@ impl<'a> Evaluation<'a> {
                 });
                 let retired_ms = retirements
                     .map(|retirement| retirement.time_ms)
-                    .find(|&time_ms| time_ms >= period_ms.start);
+                    .find(|&time_ms| time_ms >= period_ms.start)
+                    // The earliest time that a command accepts also ends a declaration without a date.
+                    .map(|time_ms| if time_ms <= MIN_TIME_MS { 0 } else { time_ms });
                 if first_ms > expected_ms {
                     let end_ms = first
                         .map_or(first_ms, |index| self.find_clock_set_ms(index, 0).max(first_ms))

@@ -284,6 +284,23 @@ fn declared_stream_must_start_with_the_link_and_have_one_numbering() {
 }
 
 #[test]
+fn printed_retirement_ends_the_entry_of_a_domain_that_never_sends() {
+    let mut link = Link::default();
+    link.send_minutes(create_router(1, 1, 0), 0..END_MINUTE);
+    assert_eq!(link.close_input(), []);
+    link.declare_profiles("[exporter.a]\naddresses = ['192.0.2.1']\ndomains = [1, 2]");
+    let explanations = (link.proof).explain_findings("a", &link.exporters, &link.list_findings(), 10);
+    assert!(
+        explanations[0]
+            .command
+            .ends_with("192.0.2.1/2 --at 2000-01-01T00:00:00Z")
+    );
+    let retirements = (link.proof).create_retirements("192.0.2.1/2".parse().unwrap(), Some(MIN_TIME_MS), &[]);
+    link.exporters.retirements.extend(retirements.unwrap());
+    assert_eq!(link.list_findings(), []);
+}
+
+#[test]
 fn messages_that_count_twice_are_marked_and_resent_ones_are_not() {
     let (mut link, router) = (Link::default(), create_router(0, 1, 0));
     link.send_minutes(router, 0..END_MINUTE);

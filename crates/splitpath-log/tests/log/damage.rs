@@ -90,14 +90,14 @@ async fn transient_read_errors_cause_no_permanent_loss() {
 #[tokio::test]
 async fn segment_of_another_format_version_is_refused() {
     let (disk, _) = create_filled_log(1).await;
-    disk.open_file("/log/0000000009-00000000000000ab.v4.segment".as_ref(), OpenMode::Create)
+    disk.open_file("/log/0000000009-00000000000000ab.v5.segment".as_ref(), OpenMode::Create)
         .unwrap();
     let error = Log::open(create_environment(disk), "/log".into(), OPTIONS)
         .await
         .err()
         .unwrap();
     assert!(
-        format!("{error:#}").ends_with("v4.segment is not a segment of format v1 to v3"),
+        format!("{error:#}").ends_with("v5.segment is not a segment of format v1 to v4"),
         "{error:#}"
     );
 }
