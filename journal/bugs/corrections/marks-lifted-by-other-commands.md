@@ -10,6 +10,7 @@ In each case, an interval was measured with 10 to 83% of its bytes.
 | CO10 | Another router's moved run became the successor of the link's own end | The same kept gap |
 | CO11 | The findings of withdrawn messages stayed on the source | Their missing runs move, and are lifted by those messages |
 | CO7 | A loss named only the tap of its stream | From cluster version 6 on, each reported loss follows the retained moves |
+| CO4 | The opposite error: after a move, a live link's marks did not change. The proof had read batches that no plan had, and nothing asked for one | A proof that is ahead of the plan asks for one. faults/core/test_marks_after_move_of_live_link.py shows it |
 | TP7 | The profile at the *end* of the later run explained the gap before it | The profiles at both ends of the gap must |
 | TP9, OP4 | A retirement applied to an end up to 10 minutes after it | Before a gap, it must lie within that gap |
 | TP15 | A declared stream could begin 10 minutes after the link | 1 minute, which is the reordering of export times |

@@ -88,7 +88,10 @@ impl ProofChannels {
                 .values()
                 .any(|link| link.proof.count_runs() > 0)
         };
-        !awaited.is_empty() || ready_until_ms > state.processing.live.ready_until_ms && has_evidence()
+        // A move makes the proofs read batches ahead of the plan, and their marks are published only after it.
+        let is_proof_ahead =
+            (state.proof.batch_counts.iter()).any(|(&stream, &count)| !is_planned(state, stream, count));
+        !awaited.is_empty() || is_proof_ahead || ready_until_ms > state.processing.live.ready_until_ms && has_evidence()
     }
 }
 
