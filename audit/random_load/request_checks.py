@@ -67,9 +67,31 @@ def check_publication_order(audit: RandomAudit) -> Iterator[str]:
                 yield f"{audit.describe_event(event)} is older than publication {publication}"
 
 
+def remove_pending_corrections(original: Json, reproduced: Json) -> Json:
+    """Returns the statement `original` with the coverage of `reproduced`, as far as pending corrections explain that.
+
+    They make measured intervals partial, with a note, and a statement with `as_of` ignores them."""
+    notes = [note for note in original["range"]["notes"] if "until a correction has published" not in note]
+    if notes == original["range"]["notes"]:
+        return original
+
+    def replace_counts(row: Json, other: Json) -> Json:
+        added_count = row["partial_sample_count"] - other["partial_sample_count"]
+        if added_count < 0 or row["is_complete"]:
+            return row
+        counts = {"measured_sample_count": row["measured_sample_count"] + added_count}
+        return row | counts | {name: other[name] for name in ("is_complete", "partial_sample_count")}
+
+    limits = replace_counts(original["range"], reproduced["range"])
+    return original | {
+        "range": limits | {"notes": notes, "gaps": reproduced["range"]["gaps"]},
+        "usage": [replace_counts(*rows) for rows in zip(original["usage"], reproduced["usage"], strict=True)],
+    }
+
+
 def check_reproductions(audit: RandomAudit) -> Iterator[str]:
     for event, body in audit.history.list_responses("reproduction"):
-        if body != (original := parse_json(event["original"])):
+        if body != (original := remove_pending_corrections(parse_json(event["original"]), body)):
             yield f"{event['request']} differs in {[name for name in body if body[name] != original[name]]}"
 
 
