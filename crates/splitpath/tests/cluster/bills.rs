@@ -380,8 +380,11 @@ fn restore_keeps_the_saved_bills_and_reuses_no_number() {
     let mut restored = cluster.query_json("bills show east --month 2026-04");
     let note = restored["range"]["notes"].as_array_mut().unwrap().pop().unwrap();
     assert!(note.as_str().unwrap().contains("come from a backup"), "{note}");
+    let error = restored["adjustment_error"].take();
+    assert!(error.as_str().unwrap().contains("incomplete now"), "{error}");
     assert_eq!(restored, saved);
     cluster.run_command("links confirm-restore");
+    assert!(cluster.query_json("bills show east --month 2026-04")["adjustment_error"].is_null());
     let issued = cluster.query_json("bills issue west --month 2026-04");
     assert!(issued["number"].as_u64().unwrap() > lost["number"].as_u64().unwrap());
 }
