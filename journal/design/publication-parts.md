@@ -27,6 +27,8 @@ decoding them, and it would cost each of them 21 to 29 ns per cell. A part start
 Packs alone took the reclassification of 36 hours from 991 to 960 MiB. The rest was a stage's totals. Shorter stages would repeat the join
 from the checkpoint before each, so the owners instead store their totals at each hour's close. The control state does not say which hours
 a blob has, so the leader reads the blobs of a stage above two hours once more to find out. With hourly checkpoints it never does.
+Ending every step at a close was a mistake: a year of one record an hour then took over 90 s in an unoptimised build, since each of its
+8,760 steps encoded all totals so far. A step now ends there only once it has 64 kB of input.
 
 ## The lock
 

@@ -108,6 +108,15 @@ impl SliceCatalog {
             .map(|(&(slice_start_ms, _), _)| slice_start_ms)
     }
 
+    /// Returns the start of the first slice with which the input has at least `min_bytes`.
+    pub fn find_slice_at_size(&self, min_bytes: u64) -> Option<u64> {
+        let mut size_bytes = 0;
+        self.extents.iter().find_map(|(&(slice_ms, _), extent)| {
+            size_bytes += extent.size_bytes;
+            (size_bytes >= min_bytes).then_some(slice_ms)
+        })
+    }
+
     /// Returns the stored size of the blocks of the slice that starts at `slice_ms`.
     pub fn count_slice_bytes(&self, slice_ms: u64) -> u64 {
         (self.extents.iter())

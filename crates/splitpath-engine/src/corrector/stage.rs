@@ -35,6 +35,8 @@ const MIN_EARLY_TOTALS_DIVISOR: usize = 32;
 /// The owners of a stage store about one blob before its end for every so many bytes of the control state's budget.
 const STATE_BYTES_PER_EARLY_BLOB: usize = 8192;
 const MIN_EARLY_BLOB_COUNT: usize = 8;
+/// Steps with little input do not end where an hour closes. Their totals are checked after this many.
+const MAX_UNCHECKED_STEP_COUNT: usize = 64;
 
 /// Both joins at the end of a stage. They save the next stage from reading a checkpoint.
 pub(super) struct JoinedFlows {
@@ -130,15 +132,16 @@ impl StageJoin {
         Ok(difference)
     }
 
-    /// Whether `step` closes an hour whose totals should not stay in memory until the stage ends.
-    fn may_store_early(&self, step: &CorrectionStep) -> bool {
+    /// Whether the totals up to `step`, the last of `step_count`, should not stay in memory until the stage ends.
+    fn may_store_early(&self, step: &CorrectionStep, step_count: usize) -> bool {
         let state = &self.job.state;
-        let [from_ms, until_ms] =
-            [step.time_ms.start, step.time_ms.end].map(|time_ms| get_closed_until_ms(time_ms, &state.settings.join));
+        let settings = &state.settings.join;
+        let closes_hour =
+            step.time_ms.end == get_closed_until_ms(step.time_ms.end, settings) + settings.get_lookahead_ms();
         let owner_count = state.membership.assignment.len().max(1);
         let max_count =
             (get_limits().max_state_bytes / STATE_BYTES_PER_EARLY_BLOB / owner_count).max(MIN_EARLY_BLOB_COUNT);
-        from_ms < until_ms
+        (closes_hour || step_count.is_multiple_of(MAX_UNCHECKED_STEP_COUNT))
             && step.time_ms.end < self.job.stage.plan.time_ms.end
             && self.stored_totals.len() as f64 <= step.completed_fraction * max_count as f64
     }
@@ -260,6 +263,7 @@ impl StageJoin {
             }
         };
         drop(keys);
+        let mut step_count = 0;
         let mut reader = LogReader::start(&job, plan.time_ms.clone(), ReadScope::Keys(filter));
         while let Some(step) = reader.read_step().await? {
             let changed = step.changed.clone();
@@ -277,7 +281,8 @@ impl StageJoin {
                 self.advance_joiner(new, &step, 1).await?,
             ];
             difference = JoinDifference { joiners, changed_keys };
-            if self.may_store_early(&step.plan) {
+            step_count += 1;
+            if self.may_store_early(&step.plan, step_count) {
                 let min_bytes = get_limits().target_page_bytes / MIN_EARLY_TOTALS_DIVISOR;
                 difference = self.store_totals(difference, min_bytes).await?;
             }

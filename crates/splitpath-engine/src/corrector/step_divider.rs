@@ -14,6 +14,9 @@ use splitpath_state::processing::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+/// A step ends where an hour closes once it has `step_bytes` divided by this. Sparse hours would take too many steps.
+const MIN_HOURLY_STEP_DIVISOR: u64 = 64;
+
 /// Event time in which the policies and the statuses of a batch's blocks are constant.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CorrectionStep {
@@ -155,7 +158,12 @@ impl<'a> StepDivider<'a> {
         // The totals of a step are in memory, and a few records can have cells in many hours.
         let settings = &self.log.state.settings.join;
         let get_close_ms = |slice_ms| get_closed_until_ms(slice_ms, settings) + HOUR_MS + settings.get_lookahead_ms();
-        let limit_ms = limit_ms.min(self.catalog.find_first_slice().map_or(u64::MAX, get_close_ms));
+        let min_bytes = self.log.services.config.step_bytes / MIN_HOURLY_STEP_DIVISOR;
+        let limit_ms = limit_ms.min(
+            self.catalog
+                .find_slice_at_size(min_bytes)
+                .map_or(u64::MAX, get_close_ms),
+        );
         let content = self.catalog.take_step(limit_ms, step_bytes);
         self.remaining_ms.start = content.end_ms;
         let mut step = CorrectionStep {
