@@ -3,9 +3,9 @@
 use crate::doubts::{Doubts, get_domain};
 use crate::{Cause, LinkProof};
 use splitpath_record::{
-    ALL_TIME_MS, Assumption, CoverageEvidence, ExportStream, InterfaceKey, LinkExporters, LinkInput, LinkInputs,
-    LinkInterface, MappingDigest, SequenceSet, Timeline, find_next_input_change_ms, iter_candidate_profiles,
-    overrides_interface,
+    ALL_TIME_MS, Assumption, CoverageEvidence, ExportStream, ExporterProfile, InterfaceKey, LinkExporters, LinkInput,
+    LinkInputs, LinkInterface, MappingDigest, SequenceSet, Timeline, find_next_input_change_ms,
+    iter_candidate_profiles, overrides_interface,
 };
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -128,6 +128,13 @@ impl Doubts {
         for (period_ms, profiles) in exporters.profiles.iter_periods(export_time_ms.get_bounds()) {
             // If several profiles can describe the stream, any can be the right one.
             let candidates = iter_candidate_profiles(profiles, address, domain);
+            // An announced rate that one of them allows shows no mistake.
+            let allows_interval = |(_, profile): (_, &ExporterProfile)| {
+                profile.sampling_interval.is_none_or(|declared| declared == interval)
+            };
+            if is_announced && candidates.clone().any(allows_interval) {
+                continue;
+            }
             let intervals = candidates.filter_map(|(_, profile)| profile.sampling_interval);
             for declared in intervals.filter(|&declared| declared != interval) {
                 let mut time_ms = export_time_ms.intersection(&period_ms.clone().into());

@@ -6,6 +6,7 @@ use crate::live::clock::read_wall_clock_ms;
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Default)]
 pub(super) struct AdmissionState {
@@ -15,13 +16,15 @@ pub(super) struct AdmissionState {
     admitted_files: BTreeSet<FileVersion>,
 }
 
-/// Returns when `file` was last written or moved. A copy can keep the modification time of its original, but not this.
+/// Returns when `file` was created or last written. A copy can keep the modification time of its original, but not the
+/// creation time. Without that, the time of the inode's last change stands for it, which `chmod` also sets.
 fn read_arrival_ms(file: &FileVersion) -> u64 {
-    let changed_ms =
-        (file.path.symlink_metadata()).map(|metadata| metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000);
-    changed_ms
-        .map_or(u64::MAX, |time_ms| time_ms.max(0) as u64)
-        .min(read_wall_clock_ms())
+    let arrival_ms = file.path.symlink_metadata().ok().and_then(|metadata| {
+        let changed_at = UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let written_at = metadata.created().unwrap_or(changed_at).max(metadata.modified().ok()?);
+        Some(written_at.min(changed_at).duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+    });
+    arrival_ms.unwrap_or(u64::MAX).min(read_wall_clock_ms())
 }
 
 impl AdmissionState {
