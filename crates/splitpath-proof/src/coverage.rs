@@ -14,6 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
+/// An idle timeout can hold a record this much longer than its profile declares. An older record has a wrong start, or is
+/// a first running total, and says nothing about the others.
+const MAX_IDLE_TIMEOUT_MS: u64 = splitpath_record::time::HOUR_MS;
+
 /// All that the result depends on, beside the evidence.
 #[derive(Clone, Copy)]
 pub struct Conditions<'a> {
@@ -145,7 +149,9 @@ impl<'a> Evaluation<'a> {
     /// Returns the longest time from the start of a record of the run `index` to its export.
     fn get_max_age_ms(&self, index: usize) -> u64 {
         let declared_ms = self.matching.profiles[index].and_then(|profile| profile.get_max_age_ms());
-        (declared_ms.max(self.find_observed_age_ms(self.matching.runs[index].stream)))
+        let observed_ms = self.find_observed_age_ms(self.matching.runs[index].stream);
+        (declared_ms.map(|age_ms| observed_ms.unwrap_or(0).clamp(age_ms, age_ms + MAX_IDLE_TIMEOUT_MS)))
+            .or(observed_ms)
             .filter(|_| !self.conditions.disabled_rules.contains(&Rule::MaxAge))
             .unwrap_or(0)
     }

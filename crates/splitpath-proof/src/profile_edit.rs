@@ -152,21 +152,16 @@ fn merge_values(
     Ok(())
 }
 
-/// Gives each new name of `file` to the stored profile that `file` omits, and that describes the same exporter.
+/// Gives each new name of `file` to the stored profile that `file` omits, and that has the same addresses and domains.
 fn rename_profiles(profiles: &mut ExporterProfiles, file: &ExporterProfiles) {
     for (name, profile) in file {
-        let mut names = Vec::from_iter(profiles.keys().cloned());
-        names.retain(|stored| {
-            let ExporterProfile { addresses, domains, .. } = &profiles[stored];
-            !file.contains_key(stored)
-                && *addresses == profile.addresses
-                && (profile.domains.is_empty() || *domains == profile.domains)
+        let same = profiles.iter().find(|(stored_name, stored)| {
+            !file.contains_key(*stored_name)
+                && (&stored.addresses, &stored.domains) == (&profile.addresses, &profile.domains)
         });
-        let copies = BTreeSet::from_iter(names.iter().flat_map(|stored| list_copies(profiles, stored)));
-        names.retain(|stored| !copies.contains(stored));
-        if let [stored] = &names[..]
+        if let Some(stored_name) = same.map(|(stored_name, _)| stored_name.clone())
             && !profiles.contains_key(name)
-            && let Some(renamed) = profiles.remove(stored)
+            && let Some(renamed) = profiles.remove(&stored_name)
         {
             profiles.insert(name.clone(), renamed);
         }
