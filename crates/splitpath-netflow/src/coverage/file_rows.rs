@@ -1,6 +1,7 @@
 //! Derives the time of one file of another collector from the bulk of its rows, so that a few rows cannot move it.
 
 use serde::{Deserialize, Serialize};
+use splitpath_record::SequenceSet;
 use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -142,6 +143,13 @@ impl FileRows {
                 received_ms: [received_ms.unwrap_or(0); 2],
             },
         });
+    }
+
+    /// Returns whole intervals that include each row of `exporter`, from its start to its end.
+    pub(super) fn collect_row_ms(&self, exporter: Option<IpAddr>) -> SequenceSet {
+        let buckets = (self.0.get(&exporter).into_iter()).flat_map(|histogram| histogram.buckets.values());
+        SequenceSet::from_iter(buckets.map(|bucket| bucket.times.first_start_ms..bucket.times.last_end_ms + 1))
+            .align_ranges(INTERVAL_MS)
     }
 
     pub(super) fn iter_times(&self) -> impl Iterator<Item = (Option<IpAddr>, RowTimes)> {

@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_record::{AlarmKind, DatedQuality, LinkExporters, SequenceSet};
 use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::ops::Range;
 
 /// A week of 5-minute files of one exporter. The marks of older files are final. It also bounds the ranges of each set.
 const MAX_ENTRY_COUNT: usize = 2048;
+/// Beyond this, the shortest silences in the `record_ms` of an entry are filled.
+const MAX_RECORD_RANGE_COUNT: usize = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RowFiles {
@@ -44,9 +47,24 @@ fn to_intervals(time_ms: &Range<u64>) -> Range<u64> {
 }
 
 fn collect_intervals<'a>(files: impl IntoIterator<Item = &'a RowFile>) -> SequenceSet {
-    let times_ms = files.into_iter().map(RowFile::get_record_ms);
-    (times_ms.filter(|time_ms| !time_ms.is_empty()))
-        .map(|time_ms| to_intervals(&time_ms))
+    (files.into_iter())
+        .flat_map(|file| Vec::from_iter(file.get_record_ms().ranges().iter().map(to_intervals)))
+        .collect()
+}
+
+/// Returns the intervals from each retirement of `exporter` in a withdrawn range to the end of that range, or to the first
+/// of its `counted` files after the retirement. That of one domain says nothing about rows, which name none.
+fn list_retired_intervals(exporter: Option<IpAddr>, counted: &[&RowFile], history: &LinkHistory) -> SequenceSet {
+    (history.exporters.retirements.iter())
+        .filter(|retirement| retirement.address == exporter && retirement.domain.is_none())
+        .filter_map(|retirement| {
+            let first_interval = retirement.time_ms.div_ceil(INTERVAL_MS);
+            let end_ms = (counted.iter().flat_map(|file| file.times))
+                .filter(|times| times.last_end_ms > first_interval * INTERVAL_MS)
+                .map(|times| times.first_start_ms)
+                .fold(history.withdrawn_ms.find_first_missing(retirement.time_ms), u64::min);
+            Some(first_interval..end_ms / INTERVAL_MS).filter(|intervals| !intervals.is_empty())
+        })
         .collect()
 }
 
@@ -89,11 +107,16 @@ impl RowFiles {
             is_withdrawn: false,
         };
         let mut added = Vec::from_iter(rows.iter_times().map(|(exporter, times)| {
-            let row_ms = (times.first_start_ms..times.last_end_ms + 1).into();
+            let row_ms =
+                (rows.collect_row_ms(exporter)).intersection(&(times.first_start_ms..times.last_end_ms + 1).into());
             RowFile {
                 exporter,
                 times: Some(times),
-                record_ms: Some(record_ms.intersection(&row_ms).get_bounds()),
+                record_ms: Some(
+                    record_ms
+                        .intersection(&row_ms)
+                        .limit_range_count(MAX_RECORD_RANGE_COUNT),
+                ),
                 ..idle_file.clone()
             }
         }));
@@ -187,8 +210,9 @@ impl RowFiles {
                     || explained_ms.contains(middle_ms))
                     && counted.iter().all(|other| other.name != file.name)
             };
-            intervals = (intervals.union(&collect_intervals(withdrawn.iter().copied().filter(is_outside))))
+            let unsent = collect_intervals(withdrawn.iter().copied().filter(is_outside))
                 .union(&missing.intersection(&collect_intervals(withdrawn)));
+            intervals = intervals.union(&unsent.difference(&list_retired_intervals(exporter, &counted, history)));
         }
         intervals.intersection(&candidates)
     }
@@ -240,7 +264,7 @@ impl RowFiles {
         self.replaced_ms = self.replaced_ms.difference(withdrawn_ms);
         self.unlisted_ms = self.unlisted_ms.difference(withdrawn_ms);
         for file in &mut self.files {
-            file.is_withdrawn |= !withdrawn_ms.is_disjoint(&file.get_record_ms().into());
+            file.is_withdrawn |= !withdrawn_ms.is_disjoint(&file.get_record_ms());
         }
     }
 

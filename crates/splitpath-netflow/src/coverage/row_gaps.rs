@@ -6,8 +6,8 @@
 use super::file_numbers::{FileNumber, SeriesSteps, is_between};
 use super::file_rows::RowTimes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::LinkExporters;
 use splitpath_record::time::{HOUR_MS, MINUTE_MS, align_down};
+use splitpath_record::{LinkExporters, SequenceSet};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -30,15 +30,15 @@ pub(super) struct RowFile {
     pub other_numbers: Vec<FileNumber>,
     /// The part of `times` with records on the link. `None` if an earlier release has listed the file.
     #[serde(with = "splitpath_record::since_v6")]
-    pub record_ms: Option<Range<u64>>,
+    pub record_ms: Option<SequenceSet>,
     /// A withdrawal has overlapped its records since it was last sent.
     #[serde(with = "splitpath_record::since_v6")]
     pub is_withdrawn: bool,
 }
 
 impl RowFile {
-    pub fn get_record_ms(&self) -> Range<u64> {
-        let row_ms = self.times.map(|times| times.first_start_ms..times.last_end_ms);
+    pub fn get_record_ms(&self) -> SequenceSet {
+        let row_ms = self.times.map(|times| (times.first_start_ms..times.last_end_ms).into());
         self.record_ms.clone().or(row_ms).unwrap_or_default()
     }
 
