@@ -1,12 +1,22 @@
-"""The remainders of TF8, TF10 and TF12, which are expected to fail."""
+"""The remainders of TF8, TF9, TF10 and TF12, which are expected to fail."""
 
 import tarfile
 
 from cluster_driver import Cluster
-from flow_encoding import HOUR, START, build_key, build_nfdump_row, build_record, encode_csv, encode_nfdump
+from flow_encoding import (
+    DAY,
+    HOUR,
+    INTERVAL,
+    START,
+    build_key,
+    build_nfdump_row,
+    build_record,
+    encode_csv,
+    encode_nfdump,
+)
 from interval_checker import assert_exact_and_complete, assert_measured_intervals_exact
 from test_misdated_piped_rows import FLOW_COUNT, MINUTE_BYTES, build_total_rows, pipe_text
-from test_watched_rejection_marks import INTERVAL_BYTES, RECORD_BYTES, RECORDS, watch_files
+from test_watched_rejection_marks import INTERVAL_BYTES, RECORD_BYTES, RECORDS, watch_files, watch_last_rotation
 
 
 def test_thousands_separator_in_first_row_is_refused(cluster: Cluster) -> None:
@@ -41,3 +51,13 @@ def test_archived_refused_file_keeps_its_marks(cluster: Cluster) -> None:
     cluster.wait_until_saved(tap)
     tap.stop_process()
     assert_measured_intervals_exact(cluster, INTERVAL_BYTES)
+
+
+def test_row_without_times_beside_record_of_last_month_marks_only_its_neighbours(cluster: Cluster) -> None:
+    cluster.start_nodes()
+    times = range(START - DAY, START, INTERVAL)
+    cluster.send_file("days.csv", encode_csv([build_record(time, RECORD_BYTES) for time in times]))
+    undated_record = RECORDS[0] | {"start": "never", "end": "never"}
+    watch_last_rotation(cluster, undated_record, build_record(START - 2 * DAY, RECORD_BYTES))
+    cluster.publish_hours(timeout=100)
+    assert cluster.is_complete(start=START - DAY, end=START - 2 * HOUR)

@@ -1,7 +1,7 @@
 //! What a tap could not count exactly, and the event times that it concerns.
 
 use crate::SequenceSet;
-use crate::time::{DAY_MS, HOUR_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, SLICE_MS, align_down};
+use crate::time::{DAY_MS, INTERVAL_MS, MAX_TIME_MS, MIN_TIME_MS, SLICE_MS, align_down};
 use crate::{BlockInfo, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -437,10 +437,12 @@ impl BatchQuality {
     }
 }
 
-/// Returns the times of the groups of `blocks` that are over an hour apart, in ascending order of their record counts.
+/// Returns the times of the groups of `blocks` that are over `MAX_MARKED_DISTANCE_MS` apart, in ascending order of their
+/// record counts. A shorter silence can be the time of the undated input itself.
 fn list_block_groups(blocks: &[BlockInfo]) -> Vec<Range<u64>> {
-    let mut groups =
-        Vec::from_iter(blocks.chunk_by(|left, right| right.slice_start_ms <= left.slice_start_ms + HOUR_MS));
+    let mut groups = Vec::from_iter(
+        blocks.chunk_by(|left, right| right.slice_start_ms <= left.slice_start_ms + MAX_MARKED_DISTANCE_MS),
+    );
     groups.sort_by_cached_key(|group| group.iter().map(|block| u64::from(block.record_count)).sum::<u64>());
     let get_time_ms = |group: &[BlockInfo]| group[0].slice_start_ms..group[group.len() - 1].slice_start_ms + SLICE_MS;
     groups.into_iter().map(get_time_ms).collect()

@@ -65,6 +65,7 @@ impl Decoder for ExporterOptionCheck {
             length,
             byte_count,
             time_ms: None,
+            fragment_time_ms: None,
         }))
     }
 

@@ -13,4 +13,6 @@ pub struct InvalidRecord {
     pub byte_count: Option<u64>,
     /// The record's start and end, if either is readable.
     pub time_ms: Option<std::ops::Range<u64>>,
+    /// The times in a unit that can be the remains of several records. It is marked at these, and as undated input.
+    pub fragment_time_ms: Option<std::ops::Range<u64>>,
 }

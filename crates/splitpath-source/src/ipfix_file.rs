@@ -38,6 +38,7 @@ impl Decoder for IpfixDecoder {
                 length: input.len(),
                 byte_count: None,
                 time_ms: None,
+                fragment_time_ms: None,
             })
         };
         let frame = match read_ipfix_frame(input).map_err(|error| reject_rest(error.to_string()))? {

@@ -290,6 +290,7 @@ impl TraceDecoder {
             length,
             byte_count: None,
             time_ms: None,
+            fragment_time_ms: None,
         }))
     }
 }

@@ -65,6 +65,7 @@ impl Decoder for UnsupportedFormat {
             length: input.len(),
             byte_count: None,
             time_ms: None,
+            fragment_time_ms: None,
         }))
     }
 }

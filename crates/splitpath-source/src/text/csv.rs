@@ -78,7 +78,7 @@ pub(crate) struct CsvDecoder {
     title_line_number: Option<usize>,
     /// The last line of the latest nfdump footer, or 0.
     footer_line_number: usize,
-    /// The line after the header.
+    /// The first line after the header that is not skipped.
     first_row_line_number: usize,
     /// A row after the header has had blank surplus fields, so that is how their writer ends a row.
     has_padded_rows: bool,
@@ -182,6 +182,9 @@ impl CsvDecoder {
                 || first_field == NO_RECORDS_LINE
                 || line_number <= self.footer_line_number
             {
+                if line_number == self.first_row_line_number {
+                    self.first_row_line_number = self.line_number;
+                }
                 return Ok(length);
             }
             if let Some(header) = Header::parse(row) {
@@ -200,7 +203,12 @@ impl CsvDecoder {
                     "line {line_number}, column {column_number} ({})",
                     header.dialect.format_name(error.column)
                 );
-                error.describe_record(&mut self.parser, &RowFields { row, header }, location, length)
+                let mut invalid = error.describe_record(&mut self.parser, &RowFields { row, header }, location, length);
+                // A zeroed block can join two rows so that the number of fields is right.
+                if input[..length].contains(&0) {
+                    invalid.fragment_time_ms = invalid.time_ms.take();
+                }
+                invalid
             }
             None if header.may_hide_comment(input) => {
                 let cause = "the row begins with # and has an address; delete it, or quote its first field";
@@ -221,7 +229,8 @@ impl CsvDecoder {
                     cause,
                     length,
                     byte_count: None,
-                    time_ms: read_misaligned_times(&mut self.parser, row, header),
+                    time_ms: None,
+                    fragment_time_ms: read_misaligned_times(&mut self.parser, row, header),
                 })
             }
         })
@@ -238,6 +247,7 @@ impl CsvDecoder {
             length,
             byte_count: None,
             time_ms: None,
+            fragment_time_ms: None,
         })
     }
 
@@ -299,6 +309,7 @@ fn build_line_error(line_number: usize, cause: String, length: usize) -> Box<Inv
         length,
         byte_count: None,
         time_ms: None,
+        fragment_time_ms: None,
     })
 }
 

@@ -139,6 +139,7 @@ impl JsonDecoder {
             length: memchr(b'\n', input).map_or(input.len(), |end| end + 1),
             byte_count: None,
             time_ms: None,
+            fragment_time_ms: None,
         }))
     }
 }

@@ -65,6 +65,7 @@ impl FieldError {
             length,
             byte_count,
             time_ms: parser.read_time_range(fields),
+            fragment_time_ms: None,
         })
     }
 }
@@ -84,6 +85,7 @@ pub(super) fn describe_row<'a>(
         length,
         byte_count: parse_byte_count(fields).ok(),
         time_ms: parser.read_time_range(fields),
+        fragment_time_ms: None,
     })
 }
 

@@ -45,6 +45,7 @@ impl<D: TextDecoder> RowLimiter<D> {
                 length: self.skip_line(input).max(1),
                 byte_count: None,
                 time_ms: None,
+                fragment_time_ms: None,
             })),
             result => result,
         }
