@@ -55,9 +55,12 @@ impl VersionExport<'_> {
         let mut rows = Vec::from_iter(cells.map(|(key, class, counters)| (key, class, UNKNOWN_VALUE, counters)));
         sort_rows(&mut rows);
         let partial_ms = self.gaps.collect_partial_times();
+        // An inactive interval is no sample, and so no gap, but it can have rows and marks.
+        let marked_intervals = self.version.read_marked_intervals()?;
         let is_partial = |&(key, ..): &Row| {
             let time_ms = self.find_link_name(key.tap).and_then(|link| partial_ms.get(link));
-            Some(time_ms.is_some_and(|time_ms| time_ms.contains(key.interval.start_ms())))
+            let is_gap = time_ms.is_some_and(|time_ms| time_ms.contains(key.interval.start_ms()));
+            Some(is_gap || marked_intervals.contains(&(key.interval, key.tap)))
         };
         let file = self.encode_rows(&rows, |rows| {
             vec![

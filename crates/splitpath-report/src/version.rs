@@ -48,6 +48,13 @@ pub trait SectionReader {
         ))
     }
 
+    /// Returns the intervals and taps with a stored mark.
+    fn read_marked_intervals(&self) -> Result<BTreeSet<(Interval, TapId)>, Self::Error> {
+        let (_, qualities, _) = read_tap_counters(self)?;
+        let marked = qualities.into_iter().filter(|(_, quality)| quality.has_loss());
+        Ok(marked.map(|(key, _)| key).collect())
+    }
+
     fn read_counter_checks(&self) -> Result<CounterChecks, Self::Error> {
         match self.get_header().find_section(SectionKind::CounterChecks) {
             Some(_) => decode_section(self, SectionKind::CounterChecks),

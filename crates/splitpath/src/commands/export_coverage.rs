@@ -1,10 +1,11 @@
 //! Fetches the coverage that `splitpath export` writes. It is that of a traffic report, so the two cannot differ.
 
 use anyhow::Result;
-use splitpath_archive::fetch_result;
+use splitpath_archive::{FeedQuery, fetch_result};
 use splitpath_control::ControlClient;
 use splitpath_export::{Gap, RangeGaps};
-use splitpath_record::time::{INTERVAL_MS, MIN_TIME_MS, align_down, format_time};
+use splitpath_record::SequenceSet;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_report::range::{Coverage, Dimension, RangeParameters, TrafficOptions, TrafficQuery, parse_utc_time};
 use std::ops::Range;
 
@@ -50,20 +51,34 @@ pub async fn fetch_gaps(client: &ControlClient, time_ms: Range<u64>, as_of: u64)
     Ok(result)
 }
 
+/// Returns the bounds of the hours that had a stored version as of publication `as_of`. A range query cannot give them,
+/// since its length is limited.
+async fn fetch_stored_range(client: &ControlClient, as_of: u64) -> Result<Range<u64>> {
+    let mut stored_ms = SequenceSet::default();
+    let mut since = 0;
+    while since < as_of {
+        let feed = fetch_result(client, FeedQuery { since }).await?;
+        for info in feed.versions.iter().filter(|info| info.publication <= as_of) {
+            let hour_ms = parse_utc_time(&info.hour)?;
+            stored_ms.insert_range(hour_ms..hour_ms + HOUR_MS);
+        }
+        if !feed.has_more {
+            break;
+        }
+        since = feed.next_since;
+    }
+    Ok(stored_ms.get_bounds())
+}
+
 /// Returns the name and the time of each UTC month that had a stored version as of publication `as_of`, or lies between
 /// two such months. The first one starts with the first stored hour.
 pub async fn list_stored_months(client: &ControlClient, as_of: u64) -> Result<Vec<(String, Range<u64>)>> {
-    // Without published hours, the query only resolves the default range.
-    let parameters = RangeParameters {
-        as_of: Some(as_of),
-        unpublished_from: Some(format_time(MIN_TIME_MS)),
-        ..RangeParameters::default()
-    };
-    let stored = fetch_coverage(client, parameters).await?;
-    let (mut start_ms, end_ms) = (parse_utc_time(&stored.from)?, parse_utc_time(&stored.to)?);
+    let Range {
+        start: mut start_ms,
+        end: end_ms,
+    } = fetch_stored_range(client, as_of).await?;
     let mut months = Vec::new();
-    // No publication has stored the default range of an empty archive.
-    while start_ms < end_ms && stored.as_of > 0 {
+    while start_ms < end_ms {
         let month = format!("{:.7}", format_time(start_ms));
         let parameters = RangeParameters {
             month: Some(month.clone()),
