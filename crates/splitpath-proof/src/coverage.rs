@@ -200,12 +200,7 @@ impl<'a> Evaluation<'a> {
             may_be_same_domain(run.stream, stream) && run.first_ms < kept_ms.end && kept_ms.start <= run.last_ms
         };
         if !self.matching.runs.iter().any(is_overlapping) {
-            self.add_finding(
-                stream,
-                Cause::Gap,
-                kept_ms.clone().into(),
-                kept_ms.start..kept_ms.start + 1,
-            );
+            self.add_kept_marks(stream, kept_ms.clone());
         }
         for start in 0..self.matching.runs.len() {
             let run = &self.matching.runs[start];
@@ -216,8 +211,34 @@ impl<'a> Evaluation<'a> {
             {
                 continue;
             }
-            let marks_ms = align_to_intervals(kept_ms.start..run.first_ms + 1);
-            self.add_finding(stream, Cause::Gap, marks_ms, kept_ms.start..kept_ms.start + 1);
+            self.add_kept_marks(stream, kept_ms.start..run.first_ms + 1);
+        }
+    }
+
+    /// Marks `time_ms` of a kept gap of `stream`, up to a retirement in that gap, as `mark_after_end` does.
+    fn add_kept_marks(&mut self, stream: ExportStream, time_ms: Range<u64>) {
+        let doubt = self.proof.doubts.0.get(&(stream, KEPT_GAP));
+        let gaps_ms = doubt.iter().flat_map(|doubt| doubt.export_time_ms.ranges());
+        let gaps_ms = gaps_ms.filter(|gap_ms| gap_ms.start < time_ms.end && time_ms.start <= gap_ms.end + 1);
+        // Adjacent gaps have one range of marks, and each needs its own retirement.
+        let find_marks_end_ms = |gap_ms: &Range<u64>| {
+            let mut retirements = self.conditions.exporters.retirements.iter();
+            match retirements
+                .find(|retirement| names_stream(retirement, stream) && gap_ms.contains(&retirement.time_ms))
+            {
+                Some(retirement) if retirement.time_ms <= gap_ms.start + MAX_REORDER_MS => 0,
+                Some(retirement) => retirement.time_ms,
+                None => u64::MAX,
+            }
+        };
+        let end_ms = gaps_ms
+            .map(find_marks_end_ms)
+            .max()
+            .unwrap_or(u64::MAX)
+            .min(time_ms.end);
+        if time_ms.start < end_ms {
+            let marks_ms = align_to_intervals(time_ms.start..end_ms);
+            self.add_finding(stream, Cause::Gap, marks_ms, time_ms.start..time_ms.start + 1);
         }
     }
 

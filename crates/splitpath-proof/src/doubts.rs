@@ -34,7 +34,7 @@ pub(crate) fn align_to_intervals(time_ms: Range<u64>) -> SequenceSet {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     pub record_time_ms: SequenceSet,
-    /// Only for an assumption.
+    /// Only for an assumption, in whole intervals, and for a kept gap, from its last message to the next one.
     pub export_time_ms: SequenceSet,
     /// The furthest that a record's interval is before, and after, an interval in which it needs a confirmation.
     max_lag_ms: u64,

@@ -42,6 +42,12 @@ impl LinkProof {
                     (end.last_ms.saturating_sub(end.max_age_ms)).max((end.first_ms + 1).next_multiple_of(INTERVAL_MS));
                 let marks_ms = align_to_intervals(start_ms..start.first_ms + 1).difference(withdrawn_ms);
                 self.doubts.add_marks(start.stream, KEPT_GAP, &marks_ms);
+                // A retirement explains the gap only if it lies between these messages. Leaving out the last
+                // millisecond keeps the gaps around a single message apart.
+                let doubt = self.doubts.0.entry((start.stream, KEPT_GAP)).or_default();
+                doubt
+                    .export_time_ms
+                    .insert_range(end.last_ms..start.first_ms.saturating_sub(1));
             }
         }
     }
