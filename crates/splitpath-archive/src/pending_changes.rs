@@ -51,7 +51,10 @@ pub fn find_pending_times(state: &ClusterState, range_ms: Range<u64>) -> Pending
     let processing = &state.processing;
     let entries = &processing.withdrawals.entries;
     let mut changes = Vec::<(TapId, Range<u64>)>::new();
-    changes.extend((processing.list_uncounted_blocks()).map(|late| (late.blocks.stream.tap, late.slices_ms.clone())));
+    for late in processing.list_uncounted_blocks() {
+        let tap = late.blocks.stream.tap;
+        changes.extend((late.get_occupied_ms().ranges().iter()).map(|time_ms| (tap, time_ms.clone())));
+    }
     changes.extend(iter_unplanned_streams(state).map(|(stream, _, time_ms)| (stream.tap, time_ms)));
     let losses = processing.losses.list_unpublished().iter();
     changes.extend(losses.flat_map(|loss| loss.taps.iter().map(|&tap| (tap, loss.time_ms.clone()))));

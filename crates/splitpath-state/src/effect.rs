@@ -40,6 +40,8 @@ pub(crate) enum Effect {
     EarlierStarts,
     /// A loss also marks the taps to which its time was moved.
     MovedLosses,
+    /// Queued late blocks keep the intervals that they have records of.
+    LateIntervals,
 }
 
 impl Effect {
@@ -61,7 +63,7 @@ impl Effect {
             | Self::NarrowFloor
             | Self::CancellableWithdrawals
             | Self::PlannedPrefixes => 4,
-            Self::EarlierStarts | Self::MovedLosses => 6,
+            Self::EarlierStarts | Self::MovedLosses | Self::LateIntervals => 6,
         };
         cluster_version >= first_version
     }

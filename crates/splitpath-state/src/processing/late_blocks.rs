@@ -3,7 +3,12 @@
 
 use super::plan::BlockSelection;
 use serde::{Deserialize, Serialize};
+use splitpath_record::SequenceSet;
+use splitpath_record::time::INTERVAL_MS;
 use std::ops::{Range, RangeInclusive};
+
+/// Beyond this, the shortest times between the ranges of `LateBlocks::intervals_ms` are included too.
+pub(super) const MAX_INTERVAL_RANGE_COUNT: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LateBlocks {
@@ -17,9 +22,21 @@ pub struct LateBlocks {
     pub withheld_hour_ms: Option<u64>,
     /// The wall times at which the first and the last of them were queued.
     pub queued_at_ms: RangeInclusive<u64>,
+    /// Includes each interval of `slices_ms` that has blocks. `None` before cluster version 6.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub intervals_ms: Option<SequenceSet>,
 }
 
 impl LateBlocks {
+    /// Returns the parts of `slices_ms` that can have blocks.
+    pub fn get_occupied_ms(&self) -> SequenceSet {
+        let slices_ms = SequenceSet::from(self.slices_ms.clone());
+        match &self.intervals_ms {
+            Some(intervals_ms) => slices_ms.intersection(intervals_ms),
+            None => slices_ms,
+        }
+    }
+
     /// Returns the part in `time_ms`, unless it has no blocks.
     pub(super) fn select_time(&self, time_ms: Range<u64>) -> Option<Self> {
         let intersect = |range: &Range<u64>| range.start.max(time_ms.start)..range.end.min(time_ms.end);
@@ -47,6 +64,10 @@ impl LateBlocks {
         };
         if get_key(self) != get_key(other) {
             return false;
+        }
+        if self.intervals_ms.is_some() || other.intervals_ms.is_some() {
+            let intervals_ms = (self.get_occupied_ms().union(&other.get_occupied_ms())).align_ranges(INTERVAL_MS);
+            self.intervals_ms = Some(intervals_ms.limit_range_count(MAX_INTERVAL_RANGE_COUNT));
         }
         self.blocks.sequences = self.blocks.sequences.union(&other.blocks.sequences);
         self.slices_ms = self.slices_ms.start.min(other.slices_ms.start)..self.slices_ms.end.max(other.slices_ms.end);

@@ -1,10 +1,11 @@
 //! Queues late blocks until a correction counts them.
 
-use super::late_blocks::LateBlocks;
+use super::late_blocks::{LateBlocks, MAX_INTERVAL_RANGE_COUNT};
 use super::plan::BlockSelection;
 use super::state::ProcessingState;
-use splitpath_record::time::HOUR_MS;
-use splitpath_record::{SequenceSet, StreamId};
+use crate::effect::Effect;
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
+use splitpath_record::{ClusterVersion, SequenceSet, StreamId};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ impl ProcessingState {
         slices_ms: &SequenceSet,
         open_hour_ms: u64,
         wall_time_ms: u64,
+        cluster_version: ClusterVersion,
     ) {
         let floor_ms = self.live.get_floor().0;
         let gaps_ms = Vec::from_iter(self.live.list_gaps());
@@ -66,7 +68,10 @@ impl ProcessingState {
                 .chain([0, floor_ms, open_hour_ms.saturating_sub(HOUR_MS), open_hour_ms, end_ms]);
             let bounds = Vec::from_iter(BTreeSet::from_iter(bounds.map(|time_ms| time_ms.min(end_ms))));
             for time_ms in bounds.windows(2).map(|pair| pair[0]..pair[1]) {
-                let slices_ms = slices_ms.intersection(&time_ms.clone().into()).get_bounds();
+                let slices_ms = slices_ms.intersection(&time_ms.clone().into());
+                let intervals_ms = (Effect::LateIntervals.applies_at(cluster_version))
+                    .then(|| (slices_ms.align_ranges(INTERVAL_MS)).limit_range_count(MAX_INTERVAL_RANGE_COUNT));
+                let slices_ms = slices_ms.get_bounds();
                 let is_expired = expired_ms.contains(time_ms.start);
                 let is_retained = !is_expired || frozen_ms.contains(time_ms.start);
                 let kinds = [is_expired.then_some(true), is_retained.then_some(false)];
@@ -81,6 +86,7 @@ impl ProcessingState {
                         is_expired,
                         withheld_hour_ms: (time_ms.start >= open_hour_ms).then_some(open_hour_ms),
                         queued_at_ms: wall_time_ms..=wall_time_ms,
+                        intervals_ms: intervals_ms.clone(),
                     });
                 }
             }

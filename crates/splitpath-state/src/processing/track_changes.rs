@@ -95,6 +95,7 @@ fn record_position(state: &mut ClusterState, plan: &Plan) -> Result<(), Rejectio
                 slices_ms,
                 open_hour_ms,
                 plan.wall_time_ms,
+                state.cluster_version,
             );
         }
         processing

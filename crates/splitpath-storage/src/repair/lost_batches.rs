@@ -514,6 +514,7 @@ mod tests {
         state.archive.published_until_ms = 100;
         state.processing.planned_batch_counts.insert(stream, 7);
         state.processing.late_blocks = vec![LateBlocks {
+            intervals_ms: None,
             blocks: BlockSelection {
                 stream,
                 sequences: (5..6).into(),

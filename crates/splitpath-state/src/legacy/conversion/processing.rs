@@ -40,6 +40,7 @@ pub(super) fn convert_processing(
                            }| LateBlocks {
         withheld_hour_ms: (time_ms.end > published_until_ms).then_some(published_until_ms),
         slices_ms: time_ms.clone(),
+        intervals_ms: None,
         blocks: BlockSelection {
             stream,
             sequences,
