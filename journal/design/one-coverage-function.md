@@ -32,7 +32,8 @@ asks for the gaps of a traffic report, so it needs no request that 0.5.0 lacks.
 
 The two inputs that a version cannot tell apart: a live link begins up to 6 minutes after its first message, whose records are older
 still, and is retired at a watermark minutes before its last record; and a file or a move has a few intervals too many. So records within
-15 minutes of the life stay no samples, as the contract says, and further ones are partial. `taps add --from` can now move a start earlier, which lifts that.
+a margin of the life stay no samples, as the contract says, and further ones are partial. One margin of 15 minutes blocked healthy live links
+([VA5](../bugs/planning/regressions-of-one-coverage-function.md)), so it is 2 hours except where the ledger has a file or a move. `taps add --from` can now move a start earlier, which lifts that.
 
 ## What remains
 

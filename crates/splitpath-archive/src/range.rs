@@ -162,6 +162,7 @@ impl Archive {
                     name: tap.name.clone(),
                     is_added,
                     first_link: tap.first_link,
+                    imported_ms: tap.find_imported_ms(),
                 },
             )
         });

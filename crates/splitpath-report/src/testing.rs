@@ -86,6 +86,7 @@ pub fn run_query<Q: RangeQuery>(
         .iter()
         .filter(|version| hours_ms.contains(&version.header.hour_start_ms));
     let taps = list_tap_names().map(|name| RegisteredTap {
+        imported_ms: Default::default(),
         name,
         is_added: true,
         first_link: None,

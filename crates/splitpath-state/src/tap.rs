@@ -4,7 +4,7 @@ use super::decoder_checkpoint::DecoderBlobs;
 use super::file_ledger::LedgerState;
 use super::tap_changes::{TapChange, TapChangeKind, find_inactive_periods};
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, align_down};
+use splitpath_record::time::{HOUR_MS, INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_record::{SavedPrefix, SequenceSet, SourceQuality, TapId};
 use std::collections::BTreeMap;
 
@@ -42,6 +42,18 @@ pub struct Tap {
 }
 
 impl Tap {
+    /// Returns the intervals to which files or moves can have added records, if the tap has inactive time.
+    pub fn find_imported_ms(&self) -> SequenceSet {
+        if self.changes.is_empty() {
+            return SequenceSet::default();
+        }
+        let ledger = &self.ledger.value;
+        let file_ms = (ledger.content.pages.iter()).flat_map(|page| page.time_ms.ranges());
+        let moved_ms = ledger.incoming_moves.iter().map(|(time_ms, _)| time_ms);
+        let times_ms = (file_ms.chain(moved_ms)).map(|time_ms| time_ms.start..time_ms.end.min(MAX_TIME_MS));
+        SequenceSet::from_iter(times_ms).align_ranges(INTERVAL_MS)
+    }
+
     /// Returns the empty prefix with which the tap's next stream starts.
     pub fn get_resume_point(&self) -> SavedPrefix {
         SavedPrefix {

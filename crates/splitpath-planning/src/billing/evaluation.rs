@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use splitpath_archive::{HourChange, find_pending_times};
 use splitpath_record::time::{HOUR_MS, format_time};
-use splitpath_record::{LinkSettings, TapId};
+use splitpath_record::{ALL_TIME_MS, LinkSettings, SequenceSet, TapId};
 use splitpath_report::range::{Coverage, PendingTimes, QueryError, SampleBatchQuery, SampleRow};
 
 use super::bill::{IssuedBill, IssuedCharges, SampleChange};
@@ -41,6 +41,8 @@ pub(super) struct LatestCharges {
     pub charges: Charges,
     /// A correction will change the period. `charges` are incomplete, but their samples are those of the versions.
     pub has_pending_changes: bool,
+    /// `charges` follow the rules of 0.5.0, so their counts lack some partial intervals.
+    has_omitted_marks: bool,
 }
 
 /// The inputs of the coverage that a [`BillingBasis`] lacks.
@@ -48,6 +50,7 @@ pub(super) struct LatestCharges {
 struct CoverageOptions {
     pending_ms: PendingTimes,
     has_legacy_rules: bool,
+    imported_ms: Option<SequenceSet>,
 }
 
 /// Asks for the [`LatestCharges`] of one period.
@@ -64,24 +67,29 @@ pub(super) struct ChargeRequest<'a> {
 
 /// The last charges that this node computed, by link and start of the period.
 #[derive(Default)]
-struct ChargeCache(Mutex<BTreeMap<(String, u64), LatestCharges>>);
+struct ChargeCache(Mutex<BTreeMap<(String, u64), (LatestCharges, ImportedTimes)>>);
+
+/// For each member with inactive time, the billed intervals to which files or moves can have added records.
+type ImportedTimes = Vec<SequenceSet>;
 
 /// The changed hours, by the bounds of a range and the two publication numbers that were compared.
 type HourChanges = BTreeMap<[u64; 4], Vec<Arc<HourChange>>>;
 
 impl ChargeCache {
-    fn find_charges(&self, basis: &BillingBasis) -> Option<LatestCharges> {
-        self.0.lock().get(&(basis.link.clone(), basis.period_ms.start)).cloned()
+    fn find_charges(&self, basis: &BillingBasis, imported_ms: &ImportedTimes) -> Option<LatestCharges> {
+        let entries = self.0.lock();
+        let (latest, cached_ms) = entries.get(&(basis.link.clone(), basis.period_ms.start))?;
+        (cached_ms == imported_ms).then(|| latest.clone())
     }
 
-    fn insert_charges(&self, latest: &LatestCharges) {
+    fn insert_charges(&self, latest: &LatestCharges, imported_ms: ImportedTimes) {
         let mut entries = self.0.lock();
         if entries.len() >= MAX_CACHED_CHARGES_COUNT {
             entries.pop_first();
         }
         entries.insert(
             (latest.basis.link.clone(), latest.basis.period_ms.start),
-            latest.clone(),
+            (latest.clone(), imported_ms),
         );
     }
 }
@@ -92,19 +100,24 @@ impl LatestCharges {
             basis,
             charges,
             has_pending_changes: false,
+            has_omitted_marks: false,
         }
     }
 
     pub fn describe_gaps(&self) -> String {
         let segments = self.charges.segments.iter();
         format!(
-            "unpublished hours: {}, partial intervals: {}, unmeasured intervals: {}{}",
+            "unpublished hours: {}, partial intervals: {}, unmeasured intervals: {}{}{}",
             (self.basis.get_billed_ms().end - self.basis.published_until_ms).div_ceil(HOUR_MS),
             segments
                 .clone()
                 .map(|segment| segment.partial_sample_count)
                 .sum::<u64>(),
             segments.map(|segment| segment.unmeasured_sample_count).sum::<u64>(),
+            match self.has_omitted_marks {
+                true => ", and the statement has partial intervals that bills count only after `nodes finish-upgrade`",
+                false => "",
+            },
             match self.has_pending_changes {
                 true => ", and late records, a withdrawal or a move await their correction",
                 false => "",
@@ -162,7 +175,10 @@ impl BillingStore<'_> {
     /// Evaluates the latest data. Its charges are those that `compute_latest_charges` gives.
     pub(super) async fn evaluate_draft(self, basis: BillingBasis) -> Result<Evaluation> {
         let pending_ms = self.find_pending_times(&basis);
-        let draft = self.evaluate_basis(basis.clone(), CoverageOptions::default()).await?;
+        let mut draft = self.evaluate_basis(basis.clone(), CoverageOptions::default()).await?;
+        if let Some(charges) = self.compute_compatible_charges(&basis, &draft.charges).await? {
+            draft.charges = charges;
+        }
         if pending_ms.is_empty() {
             return Ok(draft);
         }
@@ -195,10 +211,16 @@ impl BillingStore<'_> {
             bases.push(basis);
         }
         let mut mismatches = Vec::new();
-        for has_legacy_rules in [false, true] {
+        let mut variants = vec![(false, None), (true, None)];
+        // Later files, moves and withdrawals can have changed which inactive time counts as imported.
+        if !issue.basis.links.inactive_periods.is_empty() {
+            variants.extend([0..0, ALL_TIME_MS].map(|time_ms| (false, Some(time_ms.into()))));
+        }
+        for (has_legacy_rules, imported_ms) in variants {
             for basis in &bases {
                 let options = CoverageOptions {
                     has_legacy_rules,
+                    imported_ms: imported_ms.clone(),
                     ..CoverageOptions::default()
                 };
                 let mut evaluation = self.evaluate_basis(basis.clone(), options).await?;
@@ -207,13 +229,13 @@ impl BillingStore<'_> {
                     continue;
                 }
                 let coverage = &mut evaluation.coverage;
-                if let Some((_, notes)) = mismatches.first() {
+                if let Some((_, notes)) = mismatches.first().filter(|_| imported_ms.is_none()) {
                     coverage.notes.clone_from(notes);
                     coverage.notes.push(EARLIER_RULES_NOTE.to_owned());
                 }
                 if evaluation.charges.is_complete && !issue.charges.is_complete {
                     coverage.is_complete = false;
-                    coverage.notes.push(PENDING_NOTE.to_owned());
+                    (coverage.notes).extend(mismatches.is_empty().then(|| PENDING_NOTE.to_owned()));
                 }
                 return Ok(evaluation);
             }
@@ -255,6 +277,37 @@ impl BillingStore<'_> {
         times
     }
 
+    fn find_imported_times(self, basis: &BillingBasis) -> ImportedTimes {
+        let streams = &self.state.streams;
+        let taps = (basis.links.inactive_periods.keys()).filter_map(|name| streams.find_tap(name));
+        taps.map(|tap| (streams.taps[&tap].find_imported_ms()).intersection(&basis.get_billed_ms().into()))
+            .collect()
+    }
+
+    /// Before `finish-upgrade`, a node of 0.5.0 must be able to reproduce each bill. Returns the charges under its rules,
+    /// as incomplete ones, if they have other samples than `charges`.
+    async fn compute_compatible_charges(self, basis: &BillingBasis, charges: &Charges) -> Result<Option<Charges>> {
+        let links = &basis.links;
+        // The rules differ only in partial intervals of outages and of inactive time.
+        if self.state.cluster_version >= 6
+            || charges.is_complete
+            || links.outages.is_empty() && links.inactive_periods.is_empty()
+        {
+            return Ok(None);
+        }
+        let options = CoverageOptions {
+            has_legacy_rules: true,
+            ..CoverageOptions::default()
+        };
+        let evaluations = self.evaluate_batch(vec![basis.clone()], options, |_, evaluation| evaluation.charges);
+        let legacy = evaluations.await?.remove(0).ok();
+        let legacy = legacy.filter(|legacy| legacy.samples_digest != charges.samples_digest);
+        Ok(legacy.map(|legacy| Charges {
+            is_complete: false,
+            ..legacy
+        }))
+    }
+
     /// Evaluates `bases`, which have the same range and versions, in one pass over their hours.
     async fn evaluate_batch<T: Send + 'static>(
         self,
@@ -271,6 +324,7 @@ impl BillingStore<'_> {
                 .collect(),
             pending_ms: options.pending_ms,
             has_legacy_rules: options.has_legacy_rules,
+            imported_ms: options.imported_ms,
         };
         let sample_sets = self.archive.aggregate_range(query).await?;
         let evaluations = bases.into_iter().zip(sample_sets).map(move |(basis, sample_set)| {
@@ -317,7 +371,9 @@ impl BillingStore<'_> {
                 }
             };
             let issued = request.bill.and_then(|bill| self.find_reusable_charges(bill, &basis));
-            let candidates = [cache.find_charges(&basis), issued].into_iter().flatten();
+            let candidates = [cache.find_charges(&basis, &self.find_imported_times(&basis)), issued]
+                .into_iter()
+                .flatten();
             let known = candidates
                 .filter(|known| known.basis.has_same_settings(&basis) && known.basis.as_of <= basis.as_of)
                 .max_by_key(|known| known.basis.as_of);
@@ -362,12 +418,15 @@ impl BillingStore<'_> {
                 batch_results
                     .iter()
                     .flatten()
-                    .for_each(|latest| cache.insert_charges(latest));
+                    .for_each(|latest| cache.insert_charges(latest, self.find_imported_times(&latest.basis)));
                 results.extend(indexes.into_iter().zip(batch_results));
             }
         }
         // No cached value has this input.
         for latest in results.values_mut().flatten() {
+            if let Some(charges) = self.compute_compatible_charges(&latest.basis, &latest.charges).await? {
+                (latest.charges, latest.has_omitted_marks) = (charges, true);
+            }
             latest.has_pending_changes = !self.find_pending_times(&latest.basis).is_empty();
             latest.charges.is_complete &= !latest.has_pending_changes;
         }

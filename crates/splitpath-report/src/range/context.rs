@@ -20,6 +20,8 @@ pub struct RegisteredTap {
     pub is_added: bool,
     /// Equal for the links that one tap process has fed from one export.
     pub first_link: Option<TapId>,
+    /// The intervals to which files or moves can have added records. Empty for a tap that was always active.
+    pub imported_ms: SequenceSet,
 }
 
 /// Everything that a range query needs apart from the content of the versions.

@@ -20,8 +20,11 @@ use crate::{Interval, SectionReader, VersionHeader};
 /// Later gaps are only counted.
 const MAX_GAP_COUNT: usize = 10_000;
 /// A live link begins at an interval boundary after its first message, and is retired at a watermark before its last
-/// record. So healthy input has records this far outside a link's life.
-pub const INACTIVE_MARGIN_MS: u64 = 3 * INTERVAL_MS;
+/// record. So healthy input has records outside a link's life, as far as its active timeout and `--max-delay` reach.
+/// This covers an active timeout of an hour, with a delayed watermark.
+pub const INACTIVE_MARGIN_MS: u64 = 2 * HOUR_MS;
+/// The same for the time of files and moves, whose bounds the operator has chosen.
+const IMPORT_MARGIN_MS: u64 = 3 * INTERVAL_MS;
 
 /// What is known about one 5-minute interval of a link. That of a group is the greatest of its members'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -222,18 +225,19 @@ impl LinkCoverage {
             set_flag(whole_ms, IntervalFlags::WHOLLY_INACTIVE);
             set_flag(time_ms, IntervalFlags::PARTLY_INACTIVE);
         }
-        let unexpected_ms: SequenceSet = (inactive_periods
-            .iter()
-            .flat_map(|periods| periods.iter_periods(ALL_TIME_MS)))
-        .filter(|_| !context.has_legacy_rules)
-        .map(|(time_ms, _)| {
-            let start_ms = time_ms
-                .start
-                .saturating_add(INACTIVE_MARGIN_MS)
-                .next_multiple_of(INTERVAL_MS);
-            start_ms..align_down(time_ms.end.saturating_sub(INACTIVE_MARGIN_MS), INTERVAL_MS)
-        })
-        .collect();
+        let find_distant_ms = |margin_ms: u64| -> SequenceSet {
+            (inactive_periods.iter())
+                .flat_map(|periods| periods.iter_periods(ALL_TIME_MS))
+                .filter(|_| !context.has_legacy_rules)
+                .map(|(time_ms, _)| {
+                    let start_ms = time_ms.start.saturating_add(margin_ms).next_multiple_of(INTERVAL_MS);
+                    start_ms..align_down(time_ms.end.saturating_sub(margin_ms), INTERVAL_MS)
+                })
+                .collect()
+        };
+        let unexpected_ms = find_distant_ms(IMPORT_MARGIN_MS)
+            .intersection(&context.taps[&tap].imported_ms)
+            .union(&find_distant_ms(INACTIVE_MARGIN_MS));
         // The correction can add records there.
         for time_ms in pending_ms.intersection(&unexpected_ms).ranges() {
             let indexes = context.to_indexes(time_ms.clone());

@@ -245,6 +245,8 @@ pub struct SampleBatchQuery {
     /// These two replace the fields of the [`RangeContext`].
     pub pending_ms: PendingTimes,
     pub has_legacy_rules: bool,
+    /// Replaces `RegisteredTap::imported_ms` of each tap.
+    pub imported_ms: Option<splitpath_record::SequenceSet>,
 }
 
 pub struct SampleBatchAggregator {
@@ -263,6 +265,9 @@ impl RangeQuery for SampleBatchQuery {
     fn create_aggregator(self, mut context: RangeContext) -> Result<SampleBatchAggregator, QueryError> {
         context.published_ms.end = self.published_until_ms;
         (context.pending_ms, context.has_legacy_rules) = (self.pending_ms, self.has_legacy_rules);
+        if let Some(imported_ms) = &self.imported_ms {
+            (context.taps.values_mut()).for_each(|tap| tap.imported_ms.clone_from(imported_ms));
+        }
         let create_aggregator = |(link, settings): (String, LinkSettings)| {
             let query = SampleQuery {
                 range: self.range.clone(),
