@@ -44,7 +44,7 @@ def export_files(cluster, directory_name):
     """Returns the content of each table of traffic, by path."""
     cluster.run_command("export", "--output-dir", directory_name, timeout=600)
     directory = cluster.directory / directory_name
-    paths = (path for path in directory.rglob("*.parquet") if path.parent.name != "versions")
+    paths = (path for path in directory.rglob("*.parquet") if path.parent.name not in ("versions", "coverage"))
     return {path.relative_to(directory): path.read_bytes() for path in paths}
 
 
@@ -136,10 +136,12 @@ def test_large_version_and_its_correction_reach_every_copy(cluster, first_releas
     expected_bytes = cluster.get_total_bytes() + send_late_record(cluster, [START])
     cluster.wait_until_published(300)
     assert measure_stored_bytes(cluster) - first_bytes < first_bytes / 10
-    digests, rows, files = list_digests(cluster), query_rows(cluster), export_files(cluster, "export")
+    digests, rows = list_digests(cluster), query_rows(cluster)
     assert first_digests < digests
     assert sum(row["bytes"] for row in rows) == expected_bytes
     wait_for_backup(cluster)
+    # That has set a capacity, on which `is_partial` depends.
+    files = export_files(cluster, "export")
     max_object_bytes = MAX_FILE_BYTES if first_release == "current" else MAX_SLICE_BYTES
     assert max(path.stat().st_size for path in store.list_objects("*/reports/*")) <= max_object_bytes
 
@@ -160,6 +162,8 @@ def test_large_version_and_its_correction_reach_every_copy(cluster, first_releas
     for index in (2, 3):
         has_files = lambda index=index: set(large_names) <= set(list_report_files(cluster, index))  # noqa: E731
         cluster.wait_until(has_files, "the copies of a new node", timeout=120)
+    # Until then, the restored hours are exported as partial.
+    cluster.run_command("links", "confirm-restore")
     restored_files = export_files(cluster, "restored")
     assert files
     assert [path for path in files if restored_files.get(path) != files[path]] == []

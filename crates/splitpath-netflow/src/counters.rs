@@ -36,7 +36,7 @@ pub(crate) struct CounterLayout {
     reverse: Option<[Target; 2]>,
     pub has_totals: bool,
     /// The template has elements 23/24 beside other counters, and does not say what they mean.
-    has_post_counters: bool,
+    pub has_post_counters: bool,
 }
 
 impl CounterLayout {
@@ -134,21 +134,12 @@ impl CounterLayout {
         }
         bound
     }
-
-    /// Whether the rows have post counters that can be replies of any size, which `read_counters` has left out.
-    #[inline(always)]
-    pub fn may_omit_replies(&self, chunk: &RowChunk, is_collected: bool) -> bool {
-        self.has_post_counters && !is_collected && has_unequal_post_bytes(chunk)
-    }
 }
 
 /// Returns whether a row has other bytes in element 23 than in element 1. They are its reply, or the same packets.
-#[inline(never)]
-fn has_unequal_post_bytes(chunk: &RowChunk) -> bool {
-    chunk.iter_rows().any(|values| {
-        let [bytes, post_bytes] = [Target::Bytes, Target::PostBytes].map(|target| values.get_or_zero(target));
-        bytes > 0 && post_bytes > 0 && bytes != post_bytes && !is_from_fortigate(values)
-    })
+pub(crate) fn has_unequal_post_bytes(values: Values) -> bool {
+    let [bytes, post_bytes] = [Target::Bytes, Target::PostBytes].map(|target| values.get_or_zero(target));
+    bytes > 0 && post_bytes > 0 && bytes != post_bytes && !is_from_fortigate(values)
 }
 
 /// Returns the bitwise OR of the counts.

@@ -47,7 +47,8 @@ impl Warning {
             Self::AmbiguousPostCounters => {
                 "elements 23/24 (nfdump's out_bytes) are either the reply, as for nProbe, or a copy of elements 1/2, as \
                  for FortiGate, so these records are estimates; give --field reverse_bytes=23 --field \
-                 reverse_packets=24 for a reply, or --field ignore=23 for a copy"
+                 reverse_packets=24 for a reply, or --field ignore=23 for a copy. Withdraw their partial intervals \
+                 before you send them again"
             }
             Self::LateSampling => {
                 "a sampling rate was announced after records had been counted as unsampled, so their intervals are \

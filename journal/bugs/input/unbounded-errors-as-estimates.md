@@ -15,6 +15,9 @@
 The acceptance is an option of the bill, not a key of the profile. A key would change the link settings, the spool's position and the decoder's state, which all
 hold profiles. Uptimes need such a key, or a flag in the version: a mark that nothing can accept would block a healthy exporter's bills for ever.
 
+The first version of the marks for 23/24 covered all links of the exporter (VD4, found by the model tester of the fixes). Each record now marks its own links,
+as faults/formats/test_post_counter_marks.py shows.
+
 **A failed attempt.** Each batch stated its delta records of over 7 minutes, and the proof marked them while a profile ruled them out. That worked for a declaration
 afterwards. With an earlier one, `limit_to_active_timeout` has already shortened the record, since it takes it for one with a repeated start. The statement belongs there, and
 needs evidence that the exporter begins new records. `test_silence_after_long_record.py[wrong-start]` also expects such a record to mark nothing.

@@ -10,13 +10,13 @@ use super::reverse_times::{has_reverse_times, read_reverse_times};
 use super::roles::read_flags_and_roles;
 use super::times::{are_times_valid, lacks_boot_time, lacks_times, mark_future_rows, read_times};
 use crate::continuation::InterimRules;
-use crate::counters::{CounterKind, CounterLayout};
+use crate::counters::{CounterKind, CounterLayout, has_unequal_post_bytes};
 use crate::element::Target;
 use crate::evidence::{ApplicationNames, read_evidence};
 use crate::interim::InterimTable;
 use crate::link::row_group::RowBits;
 use crate::message::ExportTime;
-use crate::observation::{apply_dropped_bytes, read_paths, read_reverse_paths};
+use crate::observation::{RouterPath, apply_dropped_bytes, read_paths, read_reverse_paths};
 use crate::profile::ExporterProfile;
 use crate::session_table::SessionIdentity;
 use crate::values::{CHUNK_ROW_COUNT, RowChunk, SetReader, collect_bits};
@@ -26,8 +26,8 @@ use anyhow::{Result, anyhow};
 use fearless_simd::{Level, Simd, dispatch};
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{
-    Address, Assumption, DatedQuality, Direction, ExportStream, RecordColumns, RecordRun, RowSelection, SelectedRow,
-    SourceQuality, StatedAssumption, is_below_ip_size,
+    Address, Assumption, DatedQuality, Direction, ExportStream, ROW_CAPACITY, RecordColumns, RecordRun, RowSelection,
+    SelectedRow, SourceQuality, StatedAssumption, cover_times, is_below_ip_size,
 };
 use std::cell::RefCell;
 use std::hint::select_unpredictable;
@@ -268,8 +268,8 @@ impl FlowConverter<'_, '_> {
             run.process_index = self.destination.identity.process_index;
             (run.stream, run.export_ms) = (self.destination.stream, time.unix_ms);
             self.emit_run(&run, &reader.get_chunk());
-            if layout.may_omit_replies(&reader.get_chunk(), is_collected) {
-                self.report_omitted_replies(&run);
+            if layout.has_post_counters && !is_collected {
+                self.mark_omitted_replies(&run, &reader.get_chunk(), has_paths.then_some(&columns.paths));
             }
             if declares_totals && !options.has_running_totals {
                 let value = Assumption::Counters(splitpath_record::CounterKind::Totals);
@@ -324,14 +324,42 @@ impl FlowConverter<'_, '_> {
         }
     }
 
-    #[cold]
-    fn report_omitted_replies(&mut self, run: &ExportedRun) {
+    /// Marks each record with unequal post counters on its links, or on all links if `paths` do not tell them.
+    #[inline(never)]
+    fn mark_omitted_replies(
+        &mut self,
+        run: &ExportedRun,
+        chunk: &RowChunk,
+        paths: Option<&[RouterPath; ROW_CAPACITY]>,
+    ) {
+        let columns = run.records.columns;
+        let mut unmapped_ms = None;
+        let indexes = run.records.rows.iter().map(|row| row.index());
+        for index in indexes.filter(|&index| has_unequal_post_bytes(chunk.get_row(index))) {
+            let time_ms = columns.start_ms[index]..columns.end_ms[index].max(columns.start_ms[index] + 1);
+            let stated_exporter = chunk.get_row(index).get_address(Target::ExporterAddress);
+            let exporter = self.destination.exporter.or(stated_exporter).or(run.exporter);
+            let mark = DatedQuality {
+                time_ms: time_ms.clone(),
+                quality: SourceQuality::new_mark(),
+            };
+            let is_mapped = paths.is_some_and(|paths| {
+                let halves = [paths[index].to_observation(exporter, self.destination.domain)];
+                (self.destination.output).reject_on_links(&halves, stated_exporter, &mark, true)
+            });
+            if !is_mapped {
+                unmapped_ms = cover_times(unmapped_ms, Some(time_ms));
+            }
+        }
+        if unmapped_ms.is_none() {
+            return;
+        }
         self.destination.output.report_defect(&Defect {
             kind: DefectKind::Loss(&SourceQuality::new_mark()),
             cause: "elements 23/24 differ from 1/2; give --field reverse_bytes=23 --field reverse_packets=24 if they are \
                     the reply, or else --field ignore=23",
             content: &[],
-            time_ms: Some(run.summary.min_start_ms..run.summary.max_end_ms.max(run.summary.min_start_ms + 1)),
+            time_ms: unmapped_ms,
         });
     }
 
