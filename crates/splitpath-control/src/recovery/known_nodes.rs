@@ -10,7 +10,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_record::NodeId;
 use splitpath_runtime::WorkClass;
-use splitpath_state::ClusterState;
+use splitpath_state::{ClusterState, Member};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -48,11 +48,16 @@ impl KnownNodes {
         let logged_state = service.environment.run_blocking(WorkClass::Io, replay_log).await;
         let copied_state = service.state.borrow().clone();
         let members = (logged_state.membership.members.iter()).chain(&copied_state.membership.members);
+        // The members of a backup can be those of a running original.
+        let get_address = |member: &Member| match service.seed_filter.allows_address(&member.address) {
+            true => member.address.clone(),
+            false => String::new(),
+        };
         let mut searching = service.searching_members.lock();
         searching.retain(|_, called_at| called_at.elapsed() < SEARCH_TIMEOUT);
         Self {
             members: members
-                .map(|(&id, member)| (id, (member.name.clone(), member.address.clone())))
+                .map(|(&id, member)| (id, (member.name.clone(), get_address(member))))
                 .collect(),
             configured_addresses: service.config.seeds.iter().chain(searching.keys()).cloned().collect(),
         }

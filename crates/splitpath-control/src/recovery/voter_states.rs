@@ -94,6 +94,10 @@ impl VoterStates {
                     states.0.insert(state.node.id, state);
                 }
             }
+            // The voters of a backup can be those of a running original.
+            if states.find_most_advanced().is_some_and(|state| state.is_restored) {
+                break;
+            }
             asked.append(&mut addresses);
             addresses.extend(
                 states

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use splitpath_archive::format_publication_name;
 use splitpath_objects::{
-    CONTROL_BLOBS_DIRECTORY, CONTROL_DIRECTORY, MARKER_NAME, Prefixes, REPORTS_DIRECTORY, is_damaged_or_missing,
-    is_missing,
+    CONTROL_BLOBS_DIRECTORY, CONTROL_DIRECTORY, DecryptionError, MARKER_NAME, Prefixes, REPORTS_DIRECTORY,
+    is_damaged_or_missing, is_missing,
 };
 use splitpath_record::{BlobRef, Digest};
 use splitpath_state::object_store::ObjectStoreCommand;
@@ -99,6 +99,14 @@ impl StoreServices {
     async fn start_generation(&self, id: u64) -> Result<Prefixes> {
         let state = self.control.fetch_state().await?;
         if !state.object_store.is_writable() {
+            // A new generation must be beside the earlier ones.
+            if let Ok(earlier) = Prefixes::from_state(&state) {
+                match self.store.read_object(&earlier.format_name(MARKER_NAME)).await {
+                    Err(error) if is_missing(&error) => self.check_location(&earlier).await?,
+                    Err(error) if !error.is::<DecryptionError>() => return Err(error),
+                    _ => {}
+                }
+            }
             let prefixes = Prefixes::from_ids(state.settings.cluster_id, [id].into_iter()).expect("there is an id");
             // The other nodes look for the marker once they see the generation.
             (self.store.write_object(&prefixes.format_name(MARKER_NAME), Vec::new())).await?;
