@@ -97,11 +97,17 @@ def test_new_host_keeps_log_retention_of_cluster(cluster, is_edited):
     cluster.run_command("nodes", "remove", founders[2])
     site.stop_nodes(founders[2:])
     has_alarm = any("retention" in alarm for alarm in cluster.query_json("status")["alarms"])
-    for _ in range(12):
+
+    def elect_new_host():
+        """SIGKILL causes an election with a random winner. After SIGTERM, the leader would choose its successor."""
         if (leader := site.get_leader()) != new_host:
-            site.stop_nodes([leader])
+            site.processes[leader].kill()
+            site.processes[leader].wait()
+            cluster.wait_until(site.are_nodes_up, "another leader")
             site.start_nodes([leader])
-    assert site.get_leader() == new_host
+        return leader == new_host
+
+    cluster.wait_until(elect_new_host, "the leadership of the new host", timeout=300)
 
     def get_retained_from():
         return cluster.query_json("status")["retained_from"] or ""
