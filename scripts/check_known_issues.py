@@ -10,7 +10,7 @@ ROOT = Path(__file__).parent.parent
 
 
 def list_violations() -> Iterator[str]:
-    rows = re.findall(r"(?m)^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \| (.*)", (ROOT / "docs/known-issues.md").read_text())
+    rows = re.findall(r"(?m)^\| ([A-Z]+\d+(?:, [A-Z]+\d+)*) \| (.*)", (ROOT / "docs/known-issues.md").read_text())
     failing_ids = {line.split("\t")[0] for line in (ROOT / "faults/bug-cases.tsv").read_text().splitlines()}
     for bug_id in sorted(failing_ids.difference(*(bug_ids.split(", ") for bug_ids, _ in rows))):
         yield f"{bug_id} is in faults/bug-cases.tsv, but not in docs/known-issues.md"
