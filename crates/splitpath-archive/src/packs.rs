@@ -81,7 +81,7 @@ impl Archive {
         let missing_ids = self.access_store(move |store| store.list_missing_files(&ids)).await?;
         for &id in missing_ids.iter().take(MAX_DOWNLOADED_PACK_COUNT) {
             let pack = packs.iter().find(|pack| pack.file == id);
-            self.check_free_space(id, pack.map_or(0, |pack| pack.length)).await?;
+            self.check_free_space(pack.map_or(0, |pack| pack.length)).await?;
             match address {
                 Some(address) if self.download_from(address, id).await.is_ok() => {}
                 _ => self.restore_file(id).await?,
@@ -92,18 +92,16 @@ impl Archive {
         Ok(())
     }
 
-    /// Fails if the prepared file of `id` would take space that the Raft log or the next hours need. That applies to the
-    /// packs of a correction, which can wait, and to all files on a vote-only node.
-    pub(crate) async fn check_free_space(&self, id: PublicationId, size_bytes: u64) -> Result<()> {
-        let (node, reserved_for) = match PackPurpose::from_sequence(id.sequence) {
-            _ if self.control.profile().is_vote_only => ("vote-only node", "its Raft log"),
-            Some(PackPurpose::Correction(_)) => ("node", "the reports of new hours"),
-            _ => return Ok(()),
-        };
+    /// Fails if a file of `size_bytes` would take the space that a vote-only node needs for its Raft log. Other nodes
+    /// refuse no file, because new hours can wait for the correction that it belongs to.
+    pub(crate) async fn check_free_space(&self, size_bytes: u64) -> Result<()> {
+        if !self.control.profile().is_vote_only {
+            return Ok(());
+        }
         let available_bytes = self.access_store(|store| store.get_available_bytes()).await?;
         ensure!(
             available_bytes >= size_bytes.saturating_add(RESERVE_BYTES),
-            "the {node} has {available_bytes} free bytes, and keeps {RESERVE_BYTES} for {reserved_for}"
+            "the vote-only node has {available_bytes} free bytes, and keeps {RESERVE_BYTES} for its Raft log"
         );
         Ok(())
     }

@@ -51,7 +51,7 @@ impl Archive {
             if id.is_pack() && self.has_intact_file(id, WorkClass::Io).await {
                 return Ok(());
             }
-            self.check_free_space(id, size_bytes as u64).await?;
+            self.check_free_space(size_bytes as u64).await?;
             self.copy_missing_packs(packs, None).await?;
             self.write_file(id, content.clone()).await
         };

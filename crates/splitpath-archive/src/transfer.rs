@@ -122,7 +122,7 @@ impl Archive {
             .get(&source)
             .with_context(|| format!("node {source} is not a member"))?;
         let manifest = request_manifest(&self.environment, &member.address, id).await?;
-        self.check_free_space(id, manifest.get_file_length()).await?;
+        self.check_free_space(manifest.get_file_length()).await?;
         self.copy_missing_packs(manifest.get_packs(), Some(&member.address))
             .await?;
         self.download_file(&member.address, id, &manifest).await?;

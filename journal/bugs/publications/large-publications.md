@@ -18,3 +18,9 @@
 
 **Cost.** A read of a corrected table copies and hashes it once more, and decodes the changed runs. All runs are decoded if the
 correction has added or removed a class. A correction reads the previous version twice. Exported files have several row groups.
+
+## VC1: refusing a correction's packs stopped new reports
+
+The model tester of these changes found it. A node refused a correction's pack that would leave less than 256 MiB free, to keep that space for new hours. But the last
+stage of a correction pauses the live track, so those hours waited for ever on disks that had room for both. The check is removed: as in 0.5.0, a correction's files are written while they fit.
+A reclassification of many dense hours can therefore still fill a disk (LM11). Test: `test_reports_continue_beside_correction_with_packs`.
