@@ -23,4 +23,4 @@ correction has added or removed a class. A correction reads the previous version
 
 The model tester of these changes found it. A node refused a correction's pack that would leave less than 256 MiB free, to keep that space for new hours. But the last
 stage of a correction pauses the live track, so those hours waited for ever on disks that had room for both. The check is removed: as in 0.5.0, a correction's files are written while they fit.
-A reclassification of many dense hours can therefore still fill a disk (LM11). Test: `test_reports_continue_beside_correction_with_packs`.
+A reclassification of many dense hours can therefore still fill a disk (LM12). Test: `test_reports_continue_beside_correction_with_packs`.
