@@ -13,6 +13,7 @@ time. [The manual](../docs/README.md) describes today's.
 ## Design decisions
 
 - [ambiguous-input](design/ambiguous-input.md): Ambiguous input: state the assumption, and let a profile settle it
+- [applied-settings](design/applied-settings.md): Saved input says how it was read
 - [assignment](design/assignment.md): Partition assignment
 - [bills](design/bills.md): Bills
 - [block-and-checkpoint-formats](design/block-and-checkpoint-formats.md): Block 5, frame 3 and checkpoint part 4
@@ -44,6 +45,8 @@ time. [The manual](../docs/README.md) describes today's.
 - [edge-cases-of-taps](design/edge-cases-of-taps.md): The exact rules of the spool, pipes, watched directories and takeovers
 - [edge-cases-of-the-cluster](design/edge-cases-of-the-cluster.md): The exact rules of corrections, retention, restores, failures and bills
 - [evidence-before-upgrade](design/evidence-before-upgrade.md): Evidence before `nodes finish-upgrade`
+- [exact-edits](design/exact-edits.md): Exact edits of profiles and links
+- [exporter-scope](design/exporter-scope.md): A link keeps the state of its own exporters
 - [exporter-semantics](design/exporter-semantics.md): Exporter semantics
 - [extra-delay](design/extra-delay.md): A live tap absorbs steady lateness
 - [failover](design/failover.md): Failover time, and faults that the simulator missed
@@ -77,16 +80,19 @@ time. [The manual](../docs/README.md) describes today's.
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path
 - [object-storage](design/object-storage.md): Object storage
 - [oldest-peer](design/oldest-peer.md): A rolling upgrade starts from 0.4.0
+- [one-coverage-function](design/one-coverage-function.md): One coverage function for all outputs
 - [one-promise-audit](design/one-promise-audit.md): One driver and checker for the promises
 - [operator-confirmed-recovery](design/operator-confirmed-recovery.md): Recovery asks the operator
 - [overload](design/overload.md): Overload slows a cluster, and never collapses it
 - [overloaded-and-distant-nodes](design/overloaded-and-distant-nodes.md): Overloaded nodes, failures at the close, and three sites
 - [prefetch](design/prefetch.md): Fetching a slice while it fills
 - [provisional-traffic](design/provisional-traffic.md): Provisional traffic and the alarms of a link
+- [publication-parts](design/publication-parts.md): Publications in packs and parts
 - [query-memory](design/query-memory.md): The memory and priority of queries
 - [rendezvous](design/rendezvous.md): Where the two halves of a flow meet
 - [repeated-input](design/repeated-input.md): Repeated input: the ledger
 - [report-archive](design/report-archive.md): Where published versions are stored, and in what layout
+- [restored-identity](design/restored-identity.md): A restored cluster has another identity
 - [retention](design/retention.md): Retention and full disks
 - [rule-matching](design/rule-matching.md): Rule matching
 - [running-totals-in-files](design/running-totals-in-files.md): Running totals in files that are sent again
@@ -105,6 +111,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [standby](design/standby.md): Standby taps
 - [state-crate](design/state-crate.md): The control state is a crate of its own
 - [stored-formats](design/stored-formats.md): Stored formats and upgrades
+- [stored-history](design/stored-history.md): Only age or a confirmed command deletes history
 - [stored-links](design/stored-links.md): Link configuration in the cluster
 - [tap-speed](design/tap-speed.md): Tap speed: vector parsers and a branch-free builder
 - [text-parsing](design/text-parsing.md): Text parsing on portable vector instructions
@@ -142,5 +149,6 @@ time. [The manual](../docs/README.md) describes today's.
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
 - [speed-of-0.5.0](measurements/speed-of-0.5.0.md): 0.5.0 against 0.4.0
+- [testers-after-0.5.0](measurements/testers-after-0.5.0.md): What the model testers checked after 0.5.0
 - [traffic-mixes](measurements/traffic-mixes.md): The cost of unusual traffic
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at 6M flows/s

@@ -1,0 +1,41 @@
+# What the model testers checked after 0.5.0
+
+Each was a model that wrote none of the product, and ran its programs as separate processes on three cores. The finds have files in [bugs](../bugs), or rows in the
+[known issues](../../docs/known-issues.md).
+
+## On 0.5.0
+
+| Part | Finds | What held | Not checked |
+|---|---|---|---|
+| The core, from a record of requests | CA1 to CA6 | 45 runs with eviction, store outages, counters, stored capacities, forced quorums and replaced nodes. The first 42 had 13,900 requests, 212 faults, 459 moves and 242 withdrawals, and lost or repeated no byte. [The loads](../experiments/loads) | Every time limit. The promises about taps, access, memory, bills, restore and upgrade. IPFIX, standbys, power loss, S3 and HTTP. Six runs with a gap in the log had wrong labels; they led to CA6, but were not traced one by one |
+| Taps and files | TF1 to TF12 | Watched directories under 76 tap kills, 24 node kills and 25 pauses. A repeat of 4.6 million shuffled records. Parquet after moves. 37 extreme HTTP requests | UDP, standbys, the limits on sessions and templates, a full ledger |
+| The operator's tools | OT1 to OT10 | 44 random runs through upgrades from 0.1.0 to 0.4.0, restores, eviction and forced quorums. Old bills and gap marks across upgrades | Zones, partitions, S3, systemd units |
+
+## On the fixes
+
+Five testers each read a group of changes, and compared it with 0.5.0. They made 36 finds, and about two thirds of those were regressions that the fixes' own tests had passed.
+
+| Changes | Finds |
+|---|---|
+| Exact edits, the coverage function, marks under moves | VA1 to VA10 |
+| Hung disks, the export, network tables, counters, repeated requests | VB1 to VB9 |
+| Packs, stored history, a restored cluster's identity | VC1 to VC4 |
+| Applied settings, marks of missing files and rejected rows | VD1 to VD9 |
+| A link's own exporters, staged corrections | VE1 to VE4 |
+
+The repairs of these finds have had no tester of their own, apart from those of VA1 to VA3.
+
+## Leads
+
+From reading, unless stated.
+
+- `rules reclassify --from` a time in a gap of the log does not say that it skips the gap. `rules export` prints scheduled rules, so editing and reclassifying that file applies them to the past.
+- `networks import` with an earlier `--from` replaces all later tables without naming them. A correction of an evicted hour may drop listed networks.
+- Two concurrent `nodes remove` could empty a zone. `taps retire --at` a future time raises the proof's closing time even if it is cancelled.
+- A backup skips a ledger blob that changes meanwhile. A backup that is unpacked by hand may still join its original.
+- Before `finish-upgrade`, a cluster with a store seems to have no bound on its sealed streams.
+- Seen once: the preview of `release-lost-data` named an earlier time than its confirmation released. After a file restore with an unreachable store, reports wait while it has "nothing to release".
+- Seen once: a merged nfdump file with 15 idle minutes got three partial intervals under `file_period = "5m"`, and none in 0.5.0.
+- After a move with `--reverse-direction`, sending the original file to the destination counted the moved pieces twice, as in 0.5.0.
+- One stuck read beside reads that complete never counts as a hung disk.
+- A CSV network table that is cut right after a prefix's delimiter gives that prefix no network. The digest of `bills void` omits the reason.
