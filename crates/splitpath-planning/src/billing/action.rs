@@ -179,8 +179,8 @@ impl BillingRequest {
             && (client.fetch_state().await).is_ok_and(|state| key.is_applied(&state, RequestTopic::Billing))
         {
             return Ok(BillingOutcome {
-                message: "This request has succeeded, and nothing more was stored.".to_owned(),
-                warnings: vec!["Its effects are no longer kept; read the current contracts and bills.".to_owned()],
+                message: "Saved.".to_owned(),
+                warnings: vec!["This repeats an earlier request, whose effects are no longer kept.".to_owned()],
                 ..BillingOutcome::default()
             });
         }

@@ -160,22 +160,24 @@ fn assert_previous_release_is_refused(cluster: &TestCluster, previous_version: &
     cluster.kill_node(2);
     let [config_path, log_path, data_directory, moved_directory] =
         ["node-2.toml", "refused.log", "node-2", "moved"].map(|name| cluster.directory.path().join(name));
-    let assert_node_logs = |expected: &str| {
+    let assert_node_logs = |messages: &[&str]| {
         let log = std::fs::File::create(&log_path).unwrap();
         let _refused_node =
             Process::spawn(use_previous_release(build_command("node --config").arg(&config_path)).stderr(log));
         wait_until(|| {
             let log = std::fs::read_to_string(&log_path).unwrap();
-            log.contains(expected).then_some(()).ok_or(log)
+            let has_message = messages.iter().any(|message| log.contains(message));
+            has_message.then_some(()).ok_or(log)
         });
     };
-    assert_node_logs(match previous_version.as_u64() {
-        Some(4) => "is not a segment of format v1 to v2",
-        _ => refusal,
-    });
+    match previous_version.as_u64() {
+        Some(4) => assert_node_logs(&["is not a segment of format v1 to v2"]),
+        // The node has a segment of the new format only if it has stored a batch since the upgrade.
+        _ => assert_node_logs(&["is not a segment of format v1 to v3", refusal]),
+    }
     // Without data of the new formats it starts, and the other nodes refuse it.
     std::fs::rename(&data_directory, &moved_directory).unwrap();
-    assert_node_logs(refusal);
+    assert_node_logs(&[refusal]);
     std::fs::remove_dir_all(&data_directory).unwrap();
     std::fs::rename(&moved_directory, &data_directory).unwrap();
     expect_success(&mut cluster.build_up_command(3));
