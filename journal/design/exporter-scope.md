@@ -9,12 +9,13 @@ A position has a *scope*, which gives each sender one role.
 | Role | Condition | The link saves |
 |---|---|---|
 | feeding | It has had a record of the link, or has relayed one of a mapped router. Permanent | everything |
-| listed | A mapping or a profile of the link matches it | everything |
+| listed | A mapping or a profile of the link matches it. A profile without addresses matches by its `domains` | everything |
 | omitted | Neither | nothing. The `--name` link keeps its sessions, because it counts the filtered bytes |
 
-- A sender that stops being omitted begins with its last omitted range, so a gap across a change of the mapping keeps its mark.
+- A sender that stops being omitted begins with its last omitted range, so a gap across a change of the mapping keeps its mark. With a new spool, that range comes from the inherited session.
 - A listed sender that becomes omitted, as at the upgrade, gets `Closure::Retired`. Otherwise a profile without addresses takes the end of its ranges for a silence.
-- A takeover borrows the omitted sessions from the other links' positions, and keeps them in a file of its spool.
+- A takeover borrows the omitted sessions from the other links' positions, and keeps them in a file of its spool. Those links can be ahead, so the link
+  also gets the records of the messages that they have saved. See [the bugs](../bugs/live-input/borrowed-sessions.md).
 - The link group passes a message only to the links that need its sender.
 - A link waits up to 10 s for more input while the positions of all links would exceed 32 KiB/s and an eighth of the tap's input, and its records take less than four positions. It never delays a slice.
 - The coordinator counts joined ranges, so it stores a checkpoint for each hour, or for 16,384 ranges that stay separate.
@@ -42,4 +43,5 @@ so they now wait for four times that, and for up to 10 s, which gives three batc
 ## Limits
 - Rejected or undecodable data of a foreign router still marks all links.
 - A relay that is mapped only by the addresses in its records is omitted until its first record of one of the link's routers. Only the gap just before that record is marked.
+- A profile without addresses lists every sender of one of its domains, whose gaps then mark the link, as in 0.5.0.
 - A profile that is declared afterwards, for an address without an interface on the link, marks the time before as `late_start`.

@@ -1,6 +1,7 @@
 //! Removes from a link's progress the sessions of the senders that its scope omits, and finds them in other links'.
 
 use super::progress::ExportProgress;
+use super::session_progress::{SenderKey, SessionProgress};
 use crate::ExporterScope;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -36,6 +37,16 @@ impl ExportProgress {
             }
         }
         progress
+    }
+
+    /// Records that the link gets the messages of the borrowed session `saved`, so that no later takeover repeats them.
+    pub(super) fn add_borrowed_session(&mut self, key: SenderKey, saved: &SessionProgress) {
+        self.sessions.entry(key).or_insert_with(|| {
+            let mut session = saved.clone();
+            (session.is_inherited, session.unproven_until_ms) = (true, None);
+            session.resumptions.clear();
+            session
+        });
     }
 
     /// Returns a copy with the sessions of `other` whose sender has none here.

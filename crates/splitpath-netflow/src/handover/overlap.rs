@@ -21,7 +21,9 @@ use crate::session_table::SessionKey;
 use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordOutput};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds, with_schema_version};
+use splitpath_record::{
+    ExportStream, MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds, with_schema_version,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
@@ -38,6 +40,9 @@ struct DiscardingOutput<'a> {
     /// `records` only follows the message. Otherwise that is not, or not wholly, saved.
     is_saved: bool,
     has_gap: bool,
+    /// See `InheritedSession::is_borrowed`.
+    is_borrowed: bool,
+    has_loss: bool,
 }
 
 impl RecordOutput for DiscardingOutput<'_> {
@@ -57,7 +62,12 @@ impl RecordOutput for DiscardingOutput<'_> {
 
     fn finish_message(&mut self, range: &MessageRange, is_complete: bool) {
         if let Some(output) = self.records.as_mut().filter(|_| !self.is_saved) {
-            output.finish_message(range, is_complete);
+            let mut range = range.clone();
+            // Its defects and uncounted totals are not reported. A gap in the numbers marks only a link that needs it.
+            if self.is_borrowed && (self.has_loss || range.record_time_ms.is_some()) {
+                (range.sequence.end, range.record_time_ms) = (range.sequence.start, None);
+            }
+            output.finish_message(&range, is_complete);
         }
     }
 
@@ -70,7 +80,11 @@ impl RecordOutput for DiscardingOutput<'_> {
 
 impl Output for DiscardingOutput<'_> {
     fn report_defect(&mut self, defect: &Defect) {
-        self.has_gap |= defect.to_quality().sequence_gaps > 0;
+        let quality = defect.to_quality();
+        self.has_gap |= quality.sequence_gaps > 0;
+        self.has_loss |= quality.rejected_records > 0
+            || quality.undecodable_sets > 0
+            || quality.sequence_gaps == 0 && quality.loss_marks > 0;
     }
 }
 
@@ -106,6 +120,10 @@ struct InheritedSession {
     /// An index of `Handover::name_tables`.
     #[serde(with = "splitpath_record::since_v4")]
     name_index: Option<usize>,
+    /// `saved` is from another link's position, which can be ahead. This link has saved no record of the sender, so it
+    /// gets the records of the saved messages too.
+    #[serde(with = "splitpath_record::since_v6")]
+    is_borrowed: bool,
 }
 
 impl InheritedSession {
@@ -187,6 +205,7 @@ fn list_inherited_sessions(saved: &ExportProgress) -> Vec<InheritedSession> {
         continued_ms: 0,
         deferred_messages: Vec::new(),
         name_index: None,
+        is_borrowed: false,
     };
     saved.sessions.iter().map(inherit_session).collect()
 }
@@ -435,7 +454,8 @@ impl Handover {
     /// Removes the sessions of the senders that `scope` omits, and returns their encoding. It is empty without any.
     pub fn take_omitted_sessions(&mut self, scope: &crate::ExporterScope) -> Vec<u8> {
         let is_omitted = |session: &mut InheritedSession| scope.is_omitted(session.key.exporter.get_address());
-        let sessions = Vec::from_iter(self.sessions.extract_if(.., is_omitted));
+        let mut sessions = Vec::from_iter(self.sessions.extract_if(.., is_omitted));
+        sessions.iter_mut().for_each(|session| session.is_borrowed = true);
         if sessions.is_empty() {
             return Vec::new();
         }
@@ -455,6 +475,32 @@ impl Handover {
             self.sessions.append(&mut sessions);
             self.sessions.sort_by_key(|session| session.key);
         }
+    }
+
+    /// Returns an empty range after the last message that the link has read of each session without a new message.
+    /// It omits the borrowed sessions with an anchor, whose ranges come from this spool's copy.
+    pub(crate) fn iter_last_ranges(&self) -> impl Iterator<Item = MessageRange> {
+        let is_awaited = |session: &&InheritedSession| {
+            session.successor.is_none() && !(session.is_borrowed && session.anchor.is_some()) && !self.is_for_standby()
+        };
+        self.sessions.iter().filter(is_awaited).filter_map(|session| {
+            let InheritedSession { key, saved, .. } = session;
+            let newest = saved.sequence.get_newest()?;
+            let stream = ExportStream {
+                exporter: key.exporter.get_address(),
+                version: key.version,
+                domain: key.domain,
+            };
+            // If only the other link has read the newest message, the range ends before it, at this link's time.
+            let lead_ms = saved
+                .received_ms
+                .checked_sub(self.drained_ms)
+                .filter(|_| session.is_borrowed);
+            let numbers = saved.sequence.compute_numbers(newest);
+            let end = lead_ms.map_or(numbers.end, |_| numbers.start);
+            let export_ms = newest.time.unix_ms.saturating_sub(lead_ms.unwrap_or(0));
+            Some(MessageRange::from_message(stream, end..end, export_ms, <_>::default()))
+        })
     }
 
     /// Must precede the first message.
@@ -794,11 +840,22 @@ impl Handover {
         if let Some(index) = index {
             self.complete_inherited_state(index, collector, (exporter, &message, received_ms));
         }
-        let records = (&mut *output as &mut dyn RecordOutput, !is_split && !is_missed);
+        let borrowed = index
+            .map(|index| &self.sessions[index])
+            .filter(|session| session.is_borrowed);
+        if let Some(session) = borrowed.filter(|session| session.successor.is_none()) {
+            progress.add_borrowed_session(session.key, &session.saved);
+        }
+        let is_borrowed = borrowed.is_some();
+        let records = (
+            &mut *output as &mut dyn RecordOutput,
+            !is_split && !is_missed && !is_borrowed,
+        );
         self.follow_message(collector, (exporter, bytes, received_ms), &message, index, records);
         let sessions = self.sessions.iter().map(|session| (&session.key, &session.saved));
         if (self.bounds.is_standby || has_two_copies && matches!(exporter, Exporter::Tcp(_)))
             && !is_for_standby
+            && !is_borrowed
             && !self.scope.is_omitted(exporter.get_address())
             && self.reported_export_ms != message.time.unix_ms
             && find_message_status(sessions, self.drained_ms, collector, (exporter, bytes, received_ms))
@@ -821,6 +878,7 @@ impl Handover {
     ) {
         let inherited = index.map(|index| &self.sessions[index]);
         let has_successor = inherited.is_some_and(|session| session.successor.is_some());
+        let is_borrowed = inherited.is_some_and(|session| session.is_borrowed);
         let pending_summary = inherited
             .and_then(|session| session.saved.pending_summary)
             .filter(|_| !has_successor && is_saved);
@@ -849,7 +907,7 @@ impl Handover {
         if let Some(sets) = sets.filter(|_| pending_summary.is_some()) {
             sets.attach_to_session(session);
         }
-        (discarded.records, discarded.is_saved) = (Some(records), is_saved);
+        (discarded.records, discarded.is_saved, discarded.is_borrowed) = (Some(records), is_saved, is_borrowed);
         let inherited_table = self.flow_addresses.is_some().then(|| {
             let table = std::mem::take(&mut collector.interim_table);
             collector.interim_table.counted_elsewhere_until_ms = u64::MAX;

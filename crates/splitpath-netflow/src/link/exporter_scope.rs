@@ -3,10 +3,10 @@
 //! Otherwise each batch, position and proof would grow with all exporters of the tap, and their gaps would mark the link.
 
 use super::LinkOptions;
-use crate::{Collector, CoverageMonitor, ExportProgress, ExportedRun};
+use crate::{Collector, CoverageMonitor, ExportProgress, ExportedRun, Handover};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{ALL_TIME_MS, Closure, CoverageEvidence, ExportStream, LinkExporters, MessageRange};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -112,17 +112,20 @@ pub struct ScopeFilter {
     last_ranges: LastRanges,
     /// For each sender, the result of `may_feed_link` under `cached_options`.
     cached_results: BTreeMap<IpAddr, bool>,
+    /// The domains that the profiles of `cached_options` expect from any address.
+    cached_domains: BTreeSet<u32>,
     cached_options: (u64, Arc<LinkExporters>),
 }
 
 impl ScopeFilter {
-    /// `collector` has decoded the messages up to the position with `scope`.
-    pub fn new(scope: ExporterScope, collector: &Collector, may_omit: bool) -> Self {
+    /// `collector` and `handover` have decoded the messages up to the position with `scope`.
+    pub fn new(scope: ExporterScope, collector: &Collector, handover: Option<&Handover>, may_omit: bool) -> Self {
         let mut filter = Self {
             scope,
             may_omit,
             last_ranges: LastRanges::default(),
             cached_results: BTreeMap::new(),
+            cached_domains: BTreeSet::new(),
             cached_options: <_>::default(),
         };
         for (key, entry) in &collector.sessions.entries {
@@ -138,7 +141,16 @@ impl ScopeFilter {
                 filter.last_ranges.add_range(&range);
             }
         }
+        if let Some(handover) = handover {
+            filter.add_inherited_ranges(handover);
+        }
         filter
+    }
+
+    /// Takes the last ranges of the omitted senders from the sessions that another spool has saved.
+    pub fn add_inherited_ranges(&mut self, handover: &Handover) {
+        let omitted = (handover.iter_last_ranges()).filter(|range| self.scope.is_omitted(range.stream.exporter));
+        omitted.for_each(|range| self.last_ranges.add_range(&range));
     }
 
     /// Returns whether the link needs nothing of the messages from `address` but their last ranges. The link with the
@@ -147,6 +159,7 @@ impl ScopeFilter {
         options.extra_link_name().is_some()
             && self.scope.is_omitted(Some(address))
             && !self.may_feed_link(options, address)
+            && self.cached_domains.is_empty()
     }
 
     /// Returns whether the link needs `run`. Notes a sender that relays the records of one of the link's routers, which
@@ -181,7 +194,12 @@ impl ScopeFilter {
         let has_records = range.is_some_and(|range| range.record_time_ms.is_some());
         let role = if has_records || previous_role == Some(SenderRole::Feeding) {
             SenderRole::Feeding
-        } else if !self.may_omit || self.may_feed_link(options, address) {
+        } else if !self.may_omit
+            || self.may_feed_link(options, address)
+            || self.cached_domains.contains(&stream.domain)
+            // Another of its domains can be a declared one.
+            || previous_role == Some(SenderRole::Listed) && !self.cached_domains.is_empty()
+        {
             SenderRole::Listed
         } else {
             SenderRole::Omitted
@@ -210,6 +228,7 @@ impl ScopeFilter {
         ignored.for_each(|range| self.last_ranges.add_range(range));
     }
 
+    /// Also updates `cached_domains`.
     fn may_feed_link(&mut self, options: &LinkOptions, address: IpAddr) -> bool {
         let (digest, exporters) = &self.cached_options;
         if *digest != options.get_digest()
@@ -218,6 +237,11 @@ impl ScopeFilter {
         {
             self.cached_options = (options.get_digest(), options.exporters.clone());
             self.cached_results.clear();
+            self.cached_domains = (options.exporters.profiles.iter_periods(ALL_TIME_MS))
+                .flat_map(|(_, profiles)| profiles.values())
+                .filter(|profile| profile.addresses.is_empty())
+                .flat_map(|profile| profile.domains.iter().copied())
+                .collect();
         }
         *(self.cached_results.entry(address)).or_insert_with(|| may_feed_link(options, address))
     }
