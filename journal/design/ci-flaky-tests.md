@@ -34,5 +34,6 @@ Two of four submissions were still refused, each for another rare failure. At th
 | The driver ignored a failed `release-lost-data`, and the case then failed later, elsewhere | It waits until the command succeeds |
 | `START` follows the clock, and differed between workers if a run began at the end of an hour. One load chose nodes without a seed | One `START` for a run, which is printed and can be set. The load uses its case's seed |
 | A failure kept 2,000 bytes of each node's log | All logs, the configuration and `status` are saved in `target/ci-logs/failures` |
+| Two cluster tests take leases on the files of a running node, which fails while it has one open | They wait for each lease |
 
 Not done: tmpfs for the cases, which would hide slow syncs that users have too; and replacing the 363 sleeps.

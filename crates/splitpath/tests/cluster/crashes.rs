@@ -51,8 +51,10 @@ fn all_nodes_killed_and_restarted() {
 
 /// Holds a write lease (`F_SETLEASE`, `F_WRLCK`) on each file of `directory`, so that opening it blocks for 45 s.
 fn block_file_opens(directory: &std::path::Path) -> Process {
-    let script = "$SIG{IO} = 'IGNORE'; for (@ARGV) { open $files{$_}, '<', $_; fcntl $files{$_}, 1024, 1 or die $! } \
-                  print 'leased'; close STDOUT; sleep";
+    // A lease is refused while the node has the file open.
+    let script = "$SIG{IO} = 'IGNORE'; alarm 60; for (@ARGV) { open $files{$_}, '<', $_; \
+                  until (fcntl $files{$_}, 1024, 1) { $!{EAGAIN} or die $!; select undef, undef, undef, 0.01 } } \
+                  alarm 0; print 'leased'; close STDOUT; sleep";
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let mut command = std::process::Command::new("perl");
     let mut process = Process::spawn(
