@@ -65,7 +65,8 @@ impl UnreadColumns {
             PrefixField::Address(_) => find_field(is_address_text).or_else(|| find_field(is_length)),
             PrefixField::Whole(_) => None,
         };
-        self.row_count += 1;
+        let is_only_name = matches!(prefix, PrefixField::Empty) && fields.iter().all(|(_, field)| field.is_empty());
+        self.row_count += usize::from(!is_only_name);
         if let Some((column_name, _)) = ambiguous {
             self.ambiguous_row_count += 1;
             self.first_ambiguous_column

@@ -26,3 +26,4 @@ The model tester of these changes found them; `test_network_table_layouts.py` ha
   address in a note, or for a column `membership_start` (VB2). Now only the values count, and the majority of the rows decides.
 - Skipping by subtype dropped unicast routes in RIB_GENERIC, and ignoring other attributes' warnings missed a wrong length that hides the path (VB3). Both are refused again.
 - `::ffff:0:0/96` passed the check of the length, and then became the IPv4 default route (VB4).
+- A further tester found that rows with only a name could outvote a minority of ranges (VF3). They no longer count: `test_network_table_with_minority_ranges.py`.

@@ -53,15 +53,23 @@ fn collect_intervals<'a>(files: impl IntoIterator<Item = &'a RowFile>) -> Sequen
 }
 
 /// Returns the intervals from each retirement of `exporter` in a withdrawn range to the end of that range, or to the first
-/// of its `counted` files after the retirement. That of one domain says nothing about rows, which name none.
-fn list_retired_intervals(exporter: Option<IpAddr>, counted: &[&RowFile], history: &LinkHistory) -> SequenceSet {
+/// of its `counted` files after the retirement, or to its return in `withdrawn_intervals`. That of one domain says nothing
+/// about rows, which name none.
+fn list_retired_intervals(
+    exporter: Option<IpAddr>,
+    counted: &[&RowFile],
+    withdrawn_intervals: &SequenceSet,
+    history: &LinkHistory,
+) -> SequenceSet {
     (history.exporters.retirements.iter())
         .filter(|retirement| retirement.address == exporter && retirement.domain.is_none())
         .filter_map(|retirement| {
             let first_interval = retirement.time_ms.div_ceil(INTERVAL_MS);
+            let returns = (withdrawn_intervals.ranges().iter()).filter(|intervals| intervals.start > first_interval);
             let end_ms = (counted.iter().flat_map(|file| file.times))
                 .filter(|times| times.last_end_ms > first_interval * INTERVAL_MS)
                 .map(|times| times.first_start_ms)
+                .chain(returns.map(|intervals| intervals.start * INTERVAL_MS))
                 .fold(history.withdrawn_ms.find_first_missing(retirement.time_ms), u64::min);
             Some(first_interval..end_ms / INTERVAL_MS).filter(|intervals| !intervals.is_empty())
         })
@@ -210,9 +218,11 @@ impl RowFiles {
                     || explained_ms.contains(middle_ms))
                     && counted.iter().all(|other| other.name != file.name)
             };
-            let unsent = collect_intervals(withdrawn.iter().copied().filter(is_outside))
-                .union(&missing.intersection(&collect_intervals(withdrawn)));
-            intervals = intervals.union(&unsent.difference(&list_retired_intervals(exporter, &counted, history)));
+            let outside_intervals = collect_intervals(withdrawn.iter().copied().filter(is_outside));
+            let withdrawn_intervals = collect_intervals(withdrawn);
+            let unsent = outside_intervals.union(&missing.intersection(&withdrawn_intervals));
+            let retired_intervals = list_retired_intervals(exporter, &counted, &withdrawn_intervals, history);
+            intervals = intervals.union(&unsent.difference(&retired_intervals));
         }
         intervals.intersection(&candidates)
     }
