@@ -133,6 +133,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [cluster-delays](measurements/cluster-delays.md): Where the time goes on separate machines
 - [completeness-proof-cost](measurements/completeness-proof-cost.md): The cost of the completeness proof
 - [correction-runs](measurements/correction-runs.md): Runs with late taps, late records, overload and retention
+- [cost-of-fixes-after-0.5.0](measurements/cost-of-fixes-after-0.5.0.md): The data path after the fixes of the worst bugs of 0.5.0
 - [fault-runs](measurements/fault-runs.md): Faults on separate machines
 - [figures-of-0.3.0](measurements/figures-of-0.3.0.md): The manual's figures of 0.3.0 and earlier
 - [fix-cost](measurements/fix-cost.md): The cost of the bug fixes

@@ -13,7 +13,7 @@ Each was a model that wrote none of the product, and ran its programs as separat
 
 ## On the fixes
 
-Five testers each read a group of changes, and compared it with 0.5.0. They made 36 finds, and about two thirds of those were regressions that the fixes' own tests had passed.
+Six testers each read a group of changes, and compared it with 0.5.0. They made 39 finds, of which over half were regressions that the fixes' own tests had passed.
 
 | Changes | Finds |
 |---|---|
@@ -22,8 +22,10 @@ Five testers each read a group of changes, and compared it with 0.5.0. They made
 | Packs, stored history, a restored cluster's identity | VC1 to VC4 |
 | Applied settings, marks of missing files and rejected rows | VD1 to VD9 |
 | A link's own exporters, staged corrections | VE1 to VE4 |
+| A few runs on the repairs of the finds above | VF1 to VF3. VF2 is TF16 |
 
-The repairs of these finds have had no tester of their own, apart from those of VA1 to VA3.
+The repairs of VC1 to VC3, VE1, VE2, VE4, VF1 and VF3 have had no tester. The reviews of changed checks found two that are weaker: while a correction is pending, the audit and
+`test_correction_load.py` do not compare the `gaps` of a reproduced result; and `test_large_publications.py` does not compare the export's `coverage/` after a restore.
 
 ## Leads
 
