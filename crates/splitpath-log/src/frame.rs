@@ -2,7 +2,6 @@
 //!
 //! The entry of a batch lists the length and CRC-32 of each block, which cover the payload.
 
-use crate::segment::{EVIDENCE_FORMAT_VERSION, FORMAT_VERSION, PREVIOUS_FORMAT_VERSION};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Batch, BatchHeader, SavedPrefix, StreamId, framing};
@@ -21,26 +20,6 @@ pub(crate) enum LogEntry {
         stream: StreamId,
         prefix: SavedPrefix,
     },
-}
-
-impl LogEntry {
-    /// Returns the oldest writable format of a segment that holds all of it.
-    pub fn find_min_format_version(&self) -> u8 {
-        match self {
-            Self::Batch { header, .. } if header.needs_version_6() => FORMAT_VERSION,
-            Self::Batch { header, .. }
-                if !header.evidence.is_empty()
-                    || !header.totals.gaps_ms.is_empty()
-                    || header
-                        .blocks
-                        .iter()
-                        .any(|block| block.counters.bytes_without_packets > 0 || !block.minute_bytes.is_default()) =>
-            {
-                EVIDENCE_FORMAT_VERSION
-            }
-            _ => PREVIOUS_FORMAT_VERSION,
-        }
-    }
 }
 
 /// Like [`decode_checked`], for the entries of one format version.

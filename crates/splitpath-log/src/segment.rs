@@ -1,6 +1,7 @@
 //! The names and files of segments.
 
 use crate::LogOptions;
+use crate::frame::LogEntry;
 use anyhow::{Context, Result};
 use splitpath_record::with_schema_version;
 use splitpath_runtime::{Disk, File, OpenMode};
@@ -27,6 +28,26 @@ pub(crate) struct SegmentId {
     /// earlier content of a reused disk block can pass for a frame.
     pub marker: u64,
     pub format_version: u8,
+}
+
+impl LogEntry {
+    /// Returns the oldest writable format of a segment that holds all of it.
+    pub fn find_min_format_version(&self) -> u8 {
+        match self {
+            Self::Batch { header, .. } if header.needs_version_6() => FORMAT_VERSION,
+            Self::Batch { header, .. }
+                if !header.evidence.is_empty()
+                    || !header.totals.gaps_ms.is_empty()
+                    || header
+                        .blocks
+                        .iter()
+                        .any(|block| block.counters.bytes_without_packets > 0 || !block.minute_bytes.is_default()) =>
+            {
+                EVIDENCE_FORMAT_VERSION
+            }
+            _ => PREVIOUS_FORMAT_VERSION,
+        }
+    }
 }
 
 impl SegmentId {
