@@ -135,33 +135,8 @@ impl Services {
         self.report_version.send_modify(|version| *version += 1);
     }
 
-    /// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for
-    /// it, or it would queue behind the long computations of a preemptible correction.
     pub fn get_work_class(&self, revision: Revision) -> WorkClass {
-        let state = self.control.get_state();
-        let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
-        let processing = &state.processing;
-        let is_urgent =
-            processing
-                .find_correction(revision)
-                .map_or(state.processing.live.revision == revision, |correction| {
-                    let is_awaited_withdrawal = matches!(*correction.kind, CorrectionKind::Withdrawals)
-                        && find_hour_awaiting_withdrawal(&state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
-                    let preempts_other = !processing.is_preemptible(correction)
-                        && processing
-                            .corrections
-                            .iter()
-                            .any(|other| processing.is_preemptible(other));
-                    correction.pauses_live_track()
-                        || correction.delays_publication(closed_until_ms)
-                        || is_awaited_withdrawal
-                        || preempts_other
-                });
-        if is_urgent {
-            WorkClass::Compute
-        } else {
-            WorkClass::Background
-        }
+        choose_work_class(&self.control.get_state(), revision)
     }
 
     /// Keeps one task from `create_task` running for the live track, and replaces it when that track is restarted.
@@ -301,5 +276,54 @@ impl<'a> Retry<'a> {
 impl Drop for Retry<'_> {
     fn drop(&mut self) {
         self.clear_alarm();
+    }
+}
+
+/// Returns the scheduling class of `revision`. A correction yields to live work, unless that or a report waits for
+/// it, or it would queue behind the long computations of a preemptible correction.
+fn choose_work_class(state: &ClusterState, revision: Revision) -> WorkClass {
+    let closed_until_ms = get_closed_until_ms(state.processing.live.ready_until_ms, &state.settings.join);
+    let processing = &state.processing;
+    let has_preemptible = (processing.corrections.iter()).any(|other| processing.is_preemptible(other));
+    let is_urgent = match processing.find_correction(revision) {
+        // A holder can get a correction's request before its own state has that correction.
+        None => processing.live.revision == revision || has_preemptible,
+        Some(correction) => {
+            let is_awaited_withdrawal = matches!(*correction.kind, CorrectionKind::Withdrawals)
+                && find_hour_awaiting_withdrawal(state).is_some_and(|hour_ms| hour_ms < closed_until_ms);
+            correction.pauses_live_track()
+                || correction.delays_publication(closed_until_ms)
+                || is_awaited_withdrawal
+                || has_preemptible && !processing.is_preemptible(correction)
+        }
+    };
+    if is_urgent {
+        WorkClass::Compute
+    } else {
+        WorkClass::Background
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitpath_state::processing::testing::StateFixture;
+    use splitpath_state::processing::{ProcessingCommand, RuleChange, RuleChangeMode};
+
+    #[test]
+    fn unknown_correction_does_not_queue_behind_a_preemptible_one() {
+        let mut cluster = StateFixture::with_hours(3);
+        assert_eq!(choose_work_class(&cluster.state, Revision::MAX), WorkClass::Background);
+        let change = RuleChange {
+            change_index: cluster.state.processing.rules.change_count,
+            mode: RuleChangeMode::DryRun { id: 7 },
+            text: "# new".into(),
+            from_ms: 0,
+            until_ms: None,
+        };
+        (cluster.apply_processing(ProcessingCommand::ChangeRules(change))).unwrap();
+        let revision = cluster.state.processing.corrections[0].revision;
+        assert_eq!(choose_work_class(&cluster.state, revision), WorkClass::Background);
+        assert_eq!(choose_work_class(&cluster.state, revision + 1), WorkClass::Compute);
     }
 }
