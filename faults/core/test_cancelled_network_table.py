@@ -9,7 +9,8 @@ from store_driver import DirectoryStore, prepare_store
 
 pytestmark = pytest.mark.slow
 
-ENGINE_TABLE = "[engine]\nretention_ms = 3000\ncheckpoint_interval_ms = 1000\n"
+# Each hour needs a checkpoint, however fast it is published.
+ENGINE_TABLE = "[engine]\nretention_ms = 3000\ncheckpoint_bytes = 1\n"
 
 
 def evict_first_hour(cluster):
@@ -39,6 +40,7 @@ def test_cancellation_keeps_or_names_network_table(cluster, is_retroactive):
     cluster.run_command("rules", "reclassify", "web.toml")
     options = ["--from", format_time(START)] if is_retroactive else []
     cluster.run_command("networks", "import", "networks.csv", *options)
+    cluster.wait_until(lambda: cluster.query_json("status")["correction"], "the correction")
 
     result = cluster.run_command("corrections", "cancel")
 

@@ -6,3 +6,6 @@
 - **Fix.** A gap [starts after that time](../../design/stored-history.md#gaps-beside-waiting-work), and batches with late records lose their other blocks. The floor never replaces a gap.
 - **Cost.** The command's time, the late records and their batches' headers stay on the disks. If those alone fill them, the taps wait.
 - **Test.** `test_outage_with_full_disks_keeps_uploaded_time_correctable`, `test_correction_that_waits_for_store_delays_no_save`.
+
+**Still open.** With a clock that stays behind, `test_outage_with_full_disks_keeps_uploaded_time_correctable[lasting-slow-clock]` failed in one of two full runs: two nodes stayed
+at 85% of their budget after the gap was added, and the tap waited. It is an expected failure that depends on timing (J1).
