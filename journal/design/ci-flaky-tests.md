@@ -35,5 +35,6 @@ Two of four submissions were still refused, each for another rare failure. At th
 | `START` follows the clock, and differed between workers if a run began at the end of an hour. One load chose nodes without a seed | One `START` for a run, which is printed and can be set. The load uses its case's seed |
 | A failure kept 2,000 bytes of each node's log | All logs, the configuration and `status` are saved in `target/ci-logs/failures` |
 | Two cluster tests take leases on the files of a running node, which fails while it has one open | They wait for each lease |
+| Three tests of the archive waited for an exact number of files, but the leader adds one of documents after a second | They count the files of reports |
 
 Not done: tmpfs for the cases, which would hide slow syncs that users have too; and replacing the 363 sleeps.

@@ -19,7 +19,7 @@ async fn hour_is_published_without_the_third_copy_which_follows_later() {
             .is_up(nodes[2].control.node_id())
     );
     drop(pause);
-    wait_until(async || nodes[2].list_files().len() == 1).await;
+    wait_until(async || nodes[2].list_report_files().len() == 1).await;
 }
 
 #[tokio::test]

@@ -67,7 +67,7 @@ async fn stale_publication_is_rejected_and_removed() {
     nodes[1].publish_hours(vec![create_hour(START_MS, 2)]).await;
     assert!(nodes[0].control.propose(Command::Archive(stale)).await.is_err());
     assert_eq!(nodes[0].query_reports(HourQuery::default()).await[0].total_bytes, 2);
-    wait_until(async || nodes.iter().all(|node| node.list_files().len() == 1)).await;
+    wait_until(async || nodes.iter().all(|node| node.list_report_files().len() == 1)).await;
 }
 
 #[tokio::test]

@@ -66,7 +66,7 @@ async fn node_with_an_empty_disk_copies_the_whole_chain() {
             .await;
     }
     let new_node = nodes[0].add_peer().await;
-    wait_until(async || new_node.list_files().len() == 3).await;
+    wait_until(async || new_node.list_report_files().len() == 3).await;
     assert_eq!(
         new_node.query_reports(HourQuery::default()).await,
         nodes[0].query_reports(HourQuery::default()).await
