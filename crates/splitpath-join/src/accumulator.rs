@@ -12,6 +12,7 @@ use splitpath_record::lanes::{LANE_COUNT, store_transposed};
 use splitpath_record::time::{INTERVAL_MS, align_down};
 use splitpath_report::{ClassId, Counters, SparseDimension, Totals};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// The cells are emptied after at most this many additions. With the limits on a record, no sum of cells overflows.
 const MAX_ADDITION_COUNT: usize = 1 << 23;
@@ -23,6 +24,9 @@ const ADDITION_BURST_LENGTH: usize = 64;
 
 /// With very many links and labels, this memory for further matrices limits the number of threads.
 const MAX_PARALLEL_BYTES: usize = 256 << 20;
+/// The buckets of all threads take at most this memory, and the free memory divided by `BUCKET_MEMORY_DIVISOR`.
+const MAX_BUCKET_BYTES: usize = 128 << 20;
+const BUCKET_MEMORY_DIVISOR: usize = 4;
 
 /// Narrow sums, so that the matrix stays in cache: the bytes, and the packets above `FLOW_COUNT_BITS` bits of flows.
 type NarrowSums = [u64; 2];
@@ -294,6 +298,28 @@ impl Accumulator {
         &mut self.matrices[..count]
     }
 
+    fn drain_sparse_counters(&mut self) {
+        let counters = self.matrices.iter_mut().map(|matrix| &mut matrix.sparse);
+        SparseCounter::drain_counters(counters, &self.sparse_context, &mut self.totals.totals);
+    }
+
+    /// Lets the buckets of the sparse counters take a share of `free_bytes`, and frees them if they have far more.
+    /// Returns the memory by which they may grow.
+    pub fn limit_buckets(&mut self, free_bytes: usize) -> usize {
+        let mut borrowed_bytes: usize = (self.matrices.iter())
+            .map(|matrix| matrix.sparse.count_borrowed_bytes())
+            .sum();
+        let max_bytes = (free_bytes.saturating_add(borrowed_bytes) / BUCKET_MEMORY_DIVISOR).min(MAX_BUCKET_BYTES);
+        if borrowed_bytes > 2 * max_bytes {
+            self.drain_sparse_counters();
+            (self.matrices.iter_mut()).for_each(|matrix| matrix.sparse.release_buckets());
+            borrowed_bytes = 0;
+        }
+        let spare_bytes = max_bytes.saturating_sub(borrowed_bytes);
+        self.sparse_context.spare_bytes.store(spare_bytes, Ordering::Relaxed);
+        spare_bytes
+    }
+
     fn flush_cells(&mut self, classes: &ClassTable) {
         for matrix in &mut self.matrices {
             matrix.apply_additions();
@@ -310,8 +336,8 @@ impl Accumulator {
                 );
             }
             add_deltas(&mut self.totals, classes, &self.sparse_context, matrix.deltas.drain(..));
-            self.totals.totals.merge(&matrix.sparse.take_totals());
         }
+        self.drain_sparse_counters();
         let mut used_matrices = self
             .matrices
             .iter_mut()

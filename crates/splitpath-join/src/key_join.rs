@@ -10,7 +10,7 @@ use crate::key::{Fingerprint, FlowKey};
 use crate::label::{Label, Labeller};
 use crate::live_flows::SHORT_LIFETIME_MS;
 use crate::run_builder::RunBuilder;
-use crate::sparse_counter::Addend;
+use crate::sparse_counter::get_counters;
 use crate::summary::RecordSummary;
 use splitpath_record::{JoinSettings, TapId};
 use splitpath_report::SparseDimension;
@@ -60,18 +60,12 @@ impl KeyJoin<'_> {
         is_first: bool,
     ) {
         self.cells.add_record(record, label, is_first);
-        let (sparse, link) = (&mut self.cells.sparse, record.origin.get_link());
+        let sparse = &mut self.cells.sparse;
         if let Some(taps) = split_taps {
-            sparse.add_to_reverse_link(link, taps[1 - record.side()], Addend::from_record(record, is_first));
+            sparse.add_to_reverse_link(record, taps[1 - record.side()], label, is_first);
         }
         if sparse.has_networks() {
-            sparse.add_to_network(
-                key,
-                record.side(),
-                record.origin,
-                label,
-                Addend::from_record(record, is_first),
-            );
+            sparse.add_to_network(key, record, label, is_first);
         }
     }
 
@@ -339,13 +333,8 @@ impl KeyJoin<'_> {
             self.count_record(key, record, flow.label, flow.split_taps, is_first);
             if let Some(pending_join) = &mut flow.pending_join {
                 let link = record.origin.get_link();
-                let network = self.cells.sparse.find_network(key, record.side(), record.origin);
-                pending_join.add_counters(
-                    record.start_ms,
-                    link,
-                    network,
-                    Addend::from_record(record, is_first).into(),
-                );
+                let network = self.cells.sparse.find_network(key, record);
+                pending_join.add_counters(record.start_ms, link, network, get_counters(record, is_first));
                 pending_join.head.add_record(record);
             }
         }

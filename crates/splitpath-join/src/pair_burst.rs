@@ -12,7 +12,6 @@ use crate::key::{Fingerprint, FlowKey};
 use crate::key_join::KeyJoin;
 use crate::label::{Label, Labeller};
 use crate::record_lanes::RecordLanes;
-use crate::sparse_counter::Addend;
 use crate::summary::NarrowRecord;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
@@ -263,16 +262,12 @@ impl BurstColumns {
     ) -> u64 {
         let sparse = &mut key_join.cells.sparse;
         let regular_mask = !masks.irregular & u64::MAX >> (BURST_LENGTH - pairs.len());
-        let get_addend = |index: usize, side: usize| {
-            let is_first = masks.reversed >> index & 1 == side as u64;
-            Addend::from_record(&pairs[index].halves[side].decode_record(), is_first)
-        };
+        let get_first_side = |index: usize| (masks.reversed >> index & 1) as usize;
         if sparse.has_networks() {
             for index in iter_bits(regular_mask) {
-                let (key, label) = (pairs[index].get_key::<IS_IPV6>(), Label(self.labels[index]));
-                for (side, half) in pairs[index].halves.iter().enumerate() {
-                    sparse.add_to_network(key, side, half.origin, label, get_addend(index, side));
-                }
+                let (pair, label) = (&pairs[index], Label(self.labels[index]));
+                let halves = [pair.halves[0].decode_record(), pair.halves[1].decode_record()];
+                sparse.add_pair_to_network(pair.get_key::<IS_IPV6>(), &halves, label, get_first_side(index));
             }
         }
         if !sparse.has_flow_dimensions() {
@@ -283,9 +278,10 @@ impl BurstColumns {
             .map(|(index, label)| u64::from(Label(label).is_split()) << index);
         let split_mask = regular_mask & split_bits.fold(0, |mask, bit| mask | bit);
         for index in iter_bits(split_mask) {
-            let origins = pairs[index].halves.map(|half| half.origin);
+            let (halves, label) = (&pairs[index].halves, Label(self.labels[index]));
             for side in 0..2 {
-                sparse.add_to_reverse_link(origins[side].get_link(), origins[1 - side].tap, get_addend(index, side));
+                let (record, is_first) = (halves[side].decode_record(), side == get_first_side(index));
+                sparse.add_to_reverse_link(&record, halves[1 - side].origin.tap, label, is_first);
             }
         }
         split_mask

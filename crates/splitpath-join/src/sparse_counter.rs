@@ -1,19 +1,22 @@
-//! One thread's sums by remote AS and by reverse link. Most pairs of link and value never occur, so they are hashed.
+//! One thread's sums by remote AS and by reverse link.
 
 use crate::key::FlowKey;
 use crate::label::{ClassTable, Label};
-use crate::sum_table::SumTable;
-use crate::summary::{DIRECTION_BITS, Link, Origin, RecordSummary};
-use splitpath_classify::RuleSet;
+use crate::summary::{Link, RecordSummary};
+use crate::value_buckets::{Addition, BURST_LENGTH, BucketKey, BucketSums, ValueBuckets, drain_buckets, pack_counters};
+use splitpath_classify::{NetworkIndex, RuleSet};
 use splitpath_record::{Address, Direction, TapId};
 use splitpath_report::{Counters, SparseDimension, Totals, UNKNOWN_VALUE};
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
-/// Additions are applied in bursts of this length, in which their cache misses overlap.
-const BURST_LENGTH: usize = 128;
-/// In place of the index of a label.
-const REVERSE_LINK_GROUP: u32 = u32::MAX;
+/// The groups of the buckets of a tap. The two words of an addition are `in` and `out`, except in the second group.
+const REVERSE_LINK_GROUP: u32 = 0;
+const UNDIRECTED_REVERSE_LINK_GROUP: u32 = 1;
+/// From this one on, each label has a group for its networks.
+const FIRST_LABEL_GROUP: u32 = 2;
 
 /// The report rows of a `ClassTable`.
 #[derive(Default)]
@@ -47,98 +50,124 @@ pub(crate) struct SparseContext {
     pub rules: Option<Arc<RuleSet>>,
     /// Whether flows remember their evidence and, if they are split, their taps.
     pub has_flow_dimensions: bool,
+    /// The memory by which the buckets of all threads may grow.
+    pub spare_bytes: Arc<AtomicUsize>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct SumKey {
-    /// The tap, above `DIRECTION_BITS` bits of the direction.
-    link: u32,
-    /// The index of the label, or `REVERSE_LINK_GROUP`.
-    group: u32,
-    pub value: u32,
-}
-
-impl std::hash::Hash for SumKey {
-    #[inline(always)]
-    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(u128::from(self.link) << 64 | u128::from(self.group) << 32 | u128::from(self.value));
-    }
-}
-
-/// What a record adds, or the sum of some.
-#[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
-pub(crate) struct Addend {
-    byte_count: u64,
-    packet_count: u64,
-    flow_count: u32,
-}
-
-impl Addend {
-    #[inline(always)]
-    pub fn from_record(record: &RecordSummary, is_first: bool) -> Self {
-        Self {
-            byte_count: record.byte_count,
-            packet_count: record.packet_count,
-            flow_count: is_first.into(),
-        }
+impl SparseContext {
+    fn get_networks(&self) -> Option<&NetworkIndex> {
+        self.rules.as_ref()?.get_networks()
     }
 
-    #[inline(always)]
-    fn checked_add(self, other: Self) -> Option<Self> {
-        Some(Self {
-            byte_count: self.byte_count.checked_add(other.byte_count)?,
-            packet_count: self.packet_count.checked_add(other.packet_count)?,
-            flow_count: self.flow_count.checked_add(other.flow_count)?,
-        })
-    }
-}
-
-impl From<Addend> for Counters {
-    fn from(addend: Addend) -> Self {
-        Self {
-            bytes: addend.byte_count.into(),
-            packets: addend.packet_count.into(),
-            flows: addend.flow_count.into(),
+    fn add_bucket(&self, BucketKey { tap, group }: BucketKey, sums: &BucketSums, totals: &mut Totals) {
+        let (dimension, label) = match group.checked_sub(FIRST_LABEL_GROUP) {
+            Some(index) => (SparseDimension::RemoteAs, &self.groups.names[index as usize]),
+            None => (SparseDimension::ReverseLink, &Arc::default()),
+        };
+        let directions: &[_] = match group {
+            UNDIRECTED_REVERSE_LINK_GROUP => &[Direction::Unknown],
+            _ => &[Direction::In, Direction::Out],
+        };
+        for (word_index, &direction) in directions.iter().enumerate() {
+            let key = (self.interval_start_ms, tap, direction);
+            let cells = sums.iter_cells(word_index).filter(|&(value, _)| value != UNKNOWN_VALUE);
+            totals.add_sparse_cells(dimension, key, label, cells);
         }
     }
 }
 
-#[derive(Default)]
+/// Additions that wait for a full burst.
+struct Burst {
+    additions: [Addition; BURST_LENGTH],
+    length: usize,
+}
+
+impl Default for Burst {
+    fn default() -> Self {
+        Self {
+            additions: [Addition::default(); _],
+            length: 0,
+        }
+    }
+}
+
+impl Burst {
+    #[inline(always)]
+    fn push_if(&mut self, addition: Addition, is_selected: bool) {
+        self.additions[self.length % BURST_LENGTH] = addition;
+        self.length += usize::from(is_selected);
+    }
+
+    /// Returns whether it has no room for the two additions of a pair.
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.length + 2 > BURST_LENGTH
+    }
+}
+
 pub(crate) struct SparseCounter {
     context: SparseContext,
     /// Whether records count under the AS that their exporter states, which applies only without a table.
     has_stated_networks: bool,
-    /// The additions whose value a table replaces by the network of the address with the same index.
-    unresolved: Vec<(SumKey, Addend)>,
-    addresses: Vec<Address>,
-    sums: SumTable,
+    /// With a table, the value of each is yet to be replaced by the network of its element of `addresses`.
+    networks: Burst,
+    addresses: [Address; BURST_LENGTH],
+    reverse_links: Burst,
+    buckets: ValueBuckets,
     totals: Totals,
+}
+
+impl Default for SparseCounter {
+    fn default() -> Self {
+        Self {
+            context: SparseContext::default(),
+            has_stated_networks: false,
+            networks: Burst::default(),
+            addresses: [Address([0; _]); _],
+            reverse_links: Burst::default(),
+            buckets: ValueBuckets::default(),
+            totals: Totals::default(),
+        }
+    }
 }
 
 /// Returns the address beyond the link: the source of `in` bytes, and the destination of `out` bytes.
 #[inline(always)]
-fn get_remote_address(key: FlowKey, side: usize, direction: Direction) -> Address {
-    key.get_endpoint(side ^ usize::from(direction == Direction::Out))
+fn get_remote_address(key: FlowKey, record: &RecordSummary) -> Address {
+    let (_, direction) = record.origin.get_link();
+    key.get_endpoint(record.side() ^ usize::from(direction == Direction::Out))
         .address
 }
 
+/// Returns the remote AS that the exporter of `record` states, or `UNKNOWN_VALUE`.
 #[inline(always)]
-fn create_key((tap, direction): Link, group: u32, value: u32) -> SumKey {
-    SumKey {
-        link: u32::from(tap) << DIRECTION_BITS | direction as u32,
-        group,
-        value,
+fn get_stated_network(record: &RecordSummary) -> u32 {
+    record.origin.remote_as
+}
+
+/// Returns the words of the addition of `record`, unless its counters are too large.
+#[inline(always)]
+fn pack_record(record: &RecordSummary, is_first: bool) -> Option<[u64; 2]> {
+    let word = pack_counters(record.byte_count, record.packet_count, is_first)?;
+    let out_word = select_unpredictable(record.origin.get_link().1 == Direction::Out, word, 0);
+    Some([word ^ out_word, out_word])
+}
+
+/// Returns what `record` adds. `is_first` says whether it is the first of its flow.
+pub(crate) fn get_counters(record: &RecordSummary, is_first: bool) -> Counters {
+    Counters {
+        bytes: record.byte_count.into(),
+        packets: record.packet_count.into(),
+        flows: is_first.into(),
     }
 }
 
 impl SparseCounter {
+    /// The counter must have been drained if `context` has another interval or other groups than the last one.
     pub fn start_slice(&mut self, context: &SparseContext) {
-        self.resolve_addresses();
-        if context.interval_start_ms != self.context.interval_start_ms
-            || !Arc::ptr_eq(&context.groups, &self.context.groups)
-        {
-            self.empty_sums();
+        self.apply_bursts();
+        if !Arc::ptr_eq(&context.groups, &self.context.groups) {
+            self.buckets = ValueBuckets::new(FIRST_LABEL_GROUP as usize + context.groups.names.len());
         }
         self.context = context.clone();
     }
@@ -158,37 +187,92 @@ impl SparseCounter {
         self.context.has_flow_dimensions
     }
 
-    /// Returns the remote AS of a record from `side` of `key`, or `UNKNOWN_VALUE`.
-    pub fn find_network(&self, key: FlowKey, side: usize, origin: &Origin) -> u32 {
+    /// Returns the remote AS of a `record` of `key`, or `UNKNOWN_VALUE`.
+    pub fn find_network(&self, key: FlowKey, record: &RecordSummary) -> u32 {
+        match self.context.get_networks() {
+            _ if record.origin.get_link().1 == Direction::Unknown => UNKNOWN_VALUE,
+            Some(networks) => networks.find_network(get_remote_address(key, record)),
+            None if self.has_stated_networks => get_stated_network(record),
+            None => UNKNOWN_VALUE,
+        }
+    }
+
+    /// Counts a `record` of `key` under its remote AS. Requires `has_networks`.
+    #[inline(always)]
+    pub fn add_to_network(&mut self, key: FlowKey, record: &RecordSummary, label: Label, is_first: bool) {
+        let Some(words) = pack_record(record, is_first) else {
+            let value = (SparseDimension::RemoteAs, self.find_network(key, record));
+            return self.add_large_record(value, record.origin.get_link(), label, get_counters(record, is_first));
+        };
+        self.push_network(key, record, label, words, true);
+        if self.networks.is_full() {
+            self.apply_networks();
+        }
+    }
+
+    /// A faster `add_to_network` for the narrow records of both sides of a flow. Usually they are one addition.
+    #[inline(always)]
+    pub fn add_pair_to_network(&mut self, key: FlowKey, halves: &[RecordSummary; 2], label: Label, first_side: usize) {
+        let [left, right] = halves;
+        let left_words = pack_record(left, first_side == 0).expect("the record is narrow");
+        let right_words = pack_record(right, first_side == 1).expect("the record is narrow");
+        let [(left_tap, left_direction), (right_tap, right_direction)] =
+            [left.origin.get_link(), right.origin.get_link()];
+        // Opposite directions on one link have the same remote address.
+        let is_one_addition = (left_tap == right_tap)
+            & (left_direction as u8 + right_direction as u8 == Direction::In as u8 + Direction::Out as u8)
+            & (!self.has_stated_networks | (get_stated_network(left) == get_stated_network(right)));
+        let mask = u64::from(is_one_addition).wrapping_neg();
+        let words = [0, 1].map(|index| left_words[index] | right_words[index] & mask);
+        self.push_network(key, left, label, words, true);
+        self.push_network(key, right, label, right_words, !is_one_addition);
+        if self.networks.is_full() {
+            self.apply_networks();
+        }
+    }
+
+    #[inline(always)]
+    fn push_network(&mut self, key: FlowKey, record: &RecordSummary, label: Label, words: [u64; 2], is_selected: bool) {
+        let (tap, direction) = record.origin.get_link();
+        let group = FIRST_LABEL_GROUP + self.context.groups.indexes[label.class_index()];
+        let mut value = UNKNOWN_VALUE;
         if self.has_stated_networks {
-            return origin.remote_as;
+            value = get_stated_network(record);
+        } else {
+            self.addresses[self.networks.length % BURST_LENGTH] = get_remote_address(key, record);
         }
-        let (_, direction) = origin.get_link();
-        let networks = self.context.rules.as_ref().and_then(|rules| rules.get_networks());
-        (networks.filter(|_| direction != Direction::Unknown)).map_or(UNKNOWN_VALUE, |networks| {
-            networks.find_network(get_remote_address(key, side, direction))
-        })
+        let key = BucketKey { tap, group };
+        (self.networks).push_if(
+            Addition { key, value, words },
+            is_selected & (direction != Direction::Unknown),
+        );
     }
 
-    /// Counts a record from `side` of `key` under its remote AS. Requires `has_networks`.
+    /// Counts a `record` of a split flow, whose other half is on `reverse_tap`.
     #[inline(always)]
-    pub fn add_to_network(&mut self, key: FlowKey, side: usize, origin: &Origin, label: Label, addend: Addend) {
-        let link = origin.get_link();
-        if link.1 != Direction::Unknown {
-            let group = self.context.groups.indexes[label.class_index()];
-            self.unresolved
-                .push((create_key(link, group, origin.remote_as), addend));
-            self.addresses.push(get_remote_address(key, side, link.1));
-            if self.addresses.len() == BURST_LENGTH {
-                self.resolve_addresses();
-            }
+    pub fn add_to_reverse_link(&mut self, record: &RecordSummary, reverse_tap: TapId, label: Label, is_first: bool) {
+        let link @ (tap, direction) = record.origin.get_link();
+        let value = u32::from(reverse_tap) + 1;
+        let Some(words) = pack_record(record, is_first) else {
+            let value = (SparseDimension::ReverseLink, value);
+            return self.add_large_record(value, link, label, get_counters(record, is_first));
+        };
+        let group = match direction {
+            Direction::Unknown => UNDIRECTED_REVERSE_LINK_GROUP,
+            _ => REVERSE_LINK_GROUP,
+        };
+        let key = BucketKey { tap, group };
+        self.reverse_links.push_if(Addition { key, value, words }, true);
+        if self.reverse_links.is_full() {
+            self.apply_reverse_links();
         }
     }
 
-    #[inline(always)]
-    pub fn add_to_reverse_link(&mut self, link: Link, reverse_tap: TapId, addend: Addend) {
-        let key = create_key(link, REVERSE_LINK_GROUP, u32::from(reverse_tap) + 1);
-        self.add_to_sum(key, self.sums.prefetch_key(key), addend);
+    #[cold]
+    fn add_large_record(&mut self, value: (SparseDimension, u32), link: Link, label: Label, counters: Counters) {
+        if value.1 != UNKNOWN_VALUE {
+            self.add_delta(value, (self.context.interval_start_ms, link), label, counters);
+        }
     }
 
     /// Adds signed `counters` to the interval that contains `time_ms`.
@@ -205,76 +289,65 @@ impl SparseCounter {
     }
 
     #[inline(never)]
-    fn resolve_addresses(&mut self) {
-        let mut unresolved = std::mem::take(&mut self.unresolved);
-        if let Some(networks) = self.context.rules.as_ref().and_then(|rules| rules.get_networks()) {
-            let numbers = networks.find_networks::<BURST_LENGTH>(&self.addresses);
-            for ((key, _), number) in unresolved.iter_mut().zip(numbers) {
-                key.value = number;
-            }
+    fn apply_networks(&mut self) {
+        self.reserve_burst();
+        let additions = &mut self.networks.additions[..std::mem::take(&mut self.networks.length)];
+        if let Some(networks) = self.context.get_networks() {
+            let numbers = networks.find_networks::<BURST_LENGTH>(&self.addresses[..additions.len()]);
+            (additions.iter_mut().zip(numbers)).for_each(|(addition, number)| addition.value = number);
         }
-        let mut hashes = [0; BURST_LENGTH];
-        for ((key, _), hash) in unresolved.iter().zip(&mut hashes) {
-            *hash = self.sums.prefetch_key(*key);
-        }
-        for ((key, addend), hash) in unresolved.drain(..).zip(hashes) {
-            if key.value != UNKNOWN_VALUE {
-                self.add_to_sum(key, hash, addend);
-            }
-        }
-        self.unresolved = unresolved;
-        self.addresses.clear();
+        self.buckets.add_burst(additions);
     }
 
-    #[inline(always)]
-    fn add_to_sum(&mut self, key: SumKey, hash: usize, addend: Addend) {
-        if self.sums.is_full() && !self.sums.grow_slots() {
-            self.empty_sums();
+    #[inline(never)]
+    fn apply_reverse_links(&mut self) {
+        self.reserve_burst();
+        (self.buckets).add_burst(&self.reverse_links.additions[..std::mem::take(&mut self.reverse_links.length)]);
+    }
+
+    fn apply_bursts(&mut self) {
+        if self.networks.length > 0 {
+            self.apply_networks();
         }
-        let sum = self.sums.get_sum(key, hash);
-        match sum.checked_add(addend) {
-            Some(next) => *sum = next,
-            None => self.add_to_totals(&[(key, addend)]),
+        if self.reverse_links.length > 0 {
+            self.apply_reverse_links();
         }
     }
 
-    #[cold]
-    fn empty_sums(&mut self) {
-        let mut sums = self.sums.take_sums();
-        sums.sort_unstable_by_key(|(key, _)| {
-            u128::from(key.link) << 64 | u128::from(key.group) << 32 | u128::from(key.value)
-        });
-        self.add_to_totals(&sums);
-    }
-
-    /// `sums` are in strictly ascending order.
-    #[cold]
-    fn add_to_totals(&mut self, sums: &[(SumKey, Addend)]) {
-        for run in sums.chunk_by(|(left, _), (right, _)| (left.link, left.group) == (right.link, right.group)) {
-            let SumKey { link, group, .. } = run[0].0;
-            let (dimension, label) = match group {
-                REVERSE_LINK_GROUP => (SparseDimension::ReverseLink, &Arc::default()),
-                _ => (SparseDimension::RemoteAs, &self.context.groups.names[group as usize]),
-            };
-            let direction = [Direction::Unknown, Direction::In, Direction::Out][link as usize % (1 << DIRECTION_BITS)];
-            let key = (
-                self.context.interval_start_ms,
-                (link >> DIRECTION_BITS) as TapId,
-                direction,
-            );
-            let cells = run.iter().map(|&(key, addend)| (key.value, addend.into()));
-            self.totals.add_sparse_cells(dimension, key, label, cells);
+    fn reserve_burst(&mut self) {
+        if !self.buckets.reserve_burst(&self.context.spare_bytes) {
+            drain_buckets(&mut [&mut self.buckets], |key, sums| {
+                self.context.add_bucket(key, sums, &mut self.totals);
+            });
         }
     }
 
-    /// Returns the totals of everything added since the last call.
-    pub fn take_totals(&mut self) -> Totals {
-        self.resolve_addresses();
-        self.empty_sums();
-        std::mem::take(&mut self.totals)
+    /// Moves everything that was added to `counters` into `totals`. All of it was added under the interval and the
+    /// groups of `context`.
+    pub fn drain_counters<'a>(
+        counters: impl Iterator<Item = &'a mut Self>,
+        context: &SparseContext,
+        totals: &mut Totals,
+    ) {
+        let mut buckets = Vec::from_iter(counters.map(|counter| {
+            counter.apply_bursts();
+            totals.merge(&std::mem::take(&mut counter.totals));
+            &mut counter.buckets
+        }));
+        drain_buckets(&mut buckets, |key, sums| context.add_bucket(key, sums, totals));
+    }
+
+    /// Returns the memory that the buckets have taken from `SparseContext::spare_bytes`.
+    pub fn count_borrowed_bytes(&self) -> usize {
+        self.buckets.count_borrowed_bytes()
+    }
+
+    /// Frees the buckets, which must have been drained.
+    pub fn release_buckets(&mut self) {
+        self.buckets.release_entries();
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.sums.memory_bytes() + self.totals.count_sparse_bytes()
+        self.buckets.memory_bytes() + self.totals.count_sparse_bytes()
     }
 }

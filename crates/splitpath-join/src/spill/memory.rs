@@ -35,6 +35,10 @@ impl MemoryPool {
         self.reserved_bytes.load(Ordering::Relaxed)
     }
 
+    pub(crate) fn get_free_bytes(&self) -> usize {
+        self.capacity_bytes.saturating_sub(self.get_reserved_bytes())
+    }
+
     /// Returns how much must be freed before a further `size_bytes` fit.
     pub(crate) fn get_excess_bytes(&self, size_bytes: usize) -> usize {
         (self.get_reserved_bytes() + size_bytes).saturating_sub(self.capacity_bytes)

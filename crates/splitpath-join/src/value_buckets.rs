@@ -1,0 +1,328 @@
+//! Sums by tap, group and value, without a search or a sort for each addend (journal/design/network-sums.md).
+//!
+//! An addition is appended to the *bucket* of its tap and group. A drain sums one bucket at a time, in an array that is
+//! indexed by the rank of the value and stays in the cache.
+
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
+use hashbrown::HashMap;
+use splitpath_record::TapId;
+use splitpath_record::lanes::iter_bits;
+use splitpath_report::Counters;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// The most additions of one call. Their cache misses overlap.
+pub(crate) const BURST_LENGTH: usize = 128;
+/// Each thread may use this much for its entries, whatever the budget.
+const MIN_ENTRY_BYTES: usize = 4 << 20;
+const CHUNK_LENGTH: usize = 16;
+/// The number of chunks by which a drain prefetches.
+const PREFETCH_DISTANCE: usize = 6;
+
+/// The fields of a word of an [`Entry`], from the lowest bit on: bytes, packets, a flow, and half of the value's id.
+const PACKET_SHIFT: u32 = 32;
+const FLOW_SHIFT: u32 = 54;
+const ID_SHIFT: u32 = 55;
+const HALF_ID_BITS: u32 = u64::BITS - ID_SHIFT;
+const MAX_VALUE_COUNT: usize = 1 << 17;
+
+/// A word for each of two directions. An entry of zeros adds nothing.
+type Entry = [u64; 2];
+type Chunk = [Entry; CHUNK_LENGTH];
+/// Bytes, packets and flows. Fewer than 2^32 entries fit into memory, so none overflows.
+type Sums = [u64; 3];
+
+/// Returns the word of an [`Addition`] for these counters, unless they are too large for it.
+#[inline(always)]
+pub(crate) fn pack_counters(byte_count: u64, packet_count: u64, is_first: bool) -> Option<u64> {
+    (byte_count >> PACKET_SHIFT | packet_count >> (FLOW_SHIFT - PACKET_SHIFT) == 0)
+        .then_some(byte_count | packet_count << PACKET_SHIFT | u64::from(is_first) << FLOW_SHIFT)
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BucketKey {
+    pub tap: TapId,
+    pub group: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Addition {
+    pub key: BucketKey,
+    pub value: u32,
+    /// For each of two directions, 0 or a result of [`pack_counters`].
+    pub words: [u64; 2],
+}
+
+/// One thread's additions since the last drain.
+#[derive(Default)]
+pub(crate) struct ValueBuckets {
+    group_count: usize,
+    /// For each tap, the end of its groups in `positions`, or 0 if it has none yet.
+    tap_ends: Vec<usize>,
+    /// For each bucket, the index of its next entry in `chunks`. At the start of a chunk, it needs a new one.
+    positions: Vec<u32>,
+    chunks: Vec<Chunk>,
+    chunk_keys: Vec<BucketKey>,
+    /// Ids count from 0.
+    value_ids: HashMap<u32, u32>,
+}
+
+impl ValueBuckets {
+    /// Returns buckets for additions whose group is below `group_count`.
+    pub fn new(group_count: usize) -> Self {
+        Self {
+            group_count,
+            ..Self::default()
+        }
+    }
+
+    /// Returns false if a drain must precede `add_burst`. What it allocates above its minimum, it takes from `spare_bytes`.
+    pub fn reserve_burst(&mut self, spare_bytes: &AtomicUsize) -> bool {
+        if self.chunks.len() + BURST_LENGTH > self.chunks.capacity() {
+            let added_count = self.chunks.capacity().max(BURST_LENGTH);
+            let take_bytes = |bytes: usize| bytes.checked_sub(added_count * size_of::<Chunk>());
+            if self.count_entry_bytes() >= MIN_ENTRY_BYTES
+                && (spare_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_bytes)).is_err()
+            {
+                return false;
+            }
+            (self.chunks).reserve_exact(self.chunks.capacity() + added_count - self.chunks.len());
+        }
+        self.value_ids.len() + BURST_LENGTH <= MAX_VALUE_COUNT
+    }
+
+    /// Adds at most `BURST_LENGTH` additions.
+    #[inline(never)]
+    pub fn add_burst(&mut self, additions: &[Addition]) {
+        let mut positions = [0; BURST_LENGTH];
+        for (addition, position) in additions.iter().zip(&mut positions) {
+            *position = self.take_position(addition.key);
+            prefetch_element(self.chunks.as_flattened(), *position as usize);
+        }
+        let entries = self.chunks.as_flattened_mut();
+        for (&Addition { value, words, .. }, position) in additions.iter().zip(positions) {
+            let id = u64::from(match self.value_ids.get(&value) {
+                Some(&id) => id,
+                None => insert_value(&mut self.value_ids, value),
+            });
+            entries[position as usize] = [words[0] | id << ID_SHIFT, words[1] | id >> HALF_ID_BITS << ID_SHIFT];
+        }
+    }
+
+    #[inline(always)]
+    fn take_position(&mut self, key: BucketKey) -> u32 {
+        let tap_end = match self.tap_ends.get(usize::from(key.tap)) {
+            Some(&end) if end > 0 => end,
+            _ => self.add_tap(key.tap),
+        };
+        let next_position = &mut self.positions[tap_end - 1 - key.group as usize];
+        let mut position = *next_position;
+        if (position as usize).is_multiple_of(CHUNK_LENGTH) {
+            position = (self.chunks.len() * CHUNK_LENGTH) as u32;
+            self.chunks.push(Chunk::default());
+            self.chunk_keys.push(key);
+        }
+        *next_position = position + 1;
+        position
+    }
+
+    #[cold]
+    fn add_tap(&mut self, tap: TapId) -> usize {
+        self.positions.resize(self.positions.len() + self.group_count, 0);
+        self.tap_ends.resize(self.tap_ends.len().max(usize::from(tap) + 1), 0);
+        self.tap_ends[usize::from(tap)] = self.positions.len();
+        self.positions.len()
+    }
+
+    /// Returns the memory that is allocated for entries.
+    fn count_entry_bytes(&self) -> usize {
+        self.chunks.capacity() * size_of::<Chunk>()
+    }
+
+    /// Returns the memory that `reserve_burst` has taken from its `spare_bytes`.
+    pub fn count_borrowed_bytes(&self) -> usize {
+        self.count_entry_bytes().saturating_sub(MIN_ENTRY_BYTES)
+    }
+
+    /// Frees the memory of drained buckets.
+    pub fn release_entries(&mut self) {
+        assert!(self.chunks.is_empty(), "the buckets must be drained");
+        *self = Self::new(self.group_count);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.count_entry_bytes()
+            + self.chunk_keys.capacity() * size_of::<BucketKey>()
+            + size_of_val(&self.positions[..])
+            + self.value_ids.allocation_size()
+    }
+
+    fn clear_entries(&mut self) {
+        for key in self.chunk_keys.drain(..) {
+            self.positions[self.tap_ends[usize::from(key.tap)] - 1 - key.group as usize] = 0;
+        }
+        self.chunks.clear();
+        self.value_ids.clear();
+    }
+}
+
+#[cold]
+fn insert_value(value_ids: &mut HashMap<u32, u32>, value: u32) -> u32 {
+    let id = value_ids.len() as u32;
+    value_ids.insert(value, id);
+    id
+}
+
+/// The sums of one bucket.
+pub(crate) struct BucketSums {
+    /// The values of all buckets, in ascending order. The index of a value is its rank.
+    values: Vec<u32>,
+    /// By rank and direction.
+    sums: Vec<[Sums; 2]>,
+    /// One bit for each element of `sums` that has been added to.
+    used_bits: Vec<u64>,
+    used_ranks: Vec<u32>,
+}
+
+impl BucketSums {
+    /// Returns the counters of the direction with the index `word_index`, in ascending order of value. Some may be zero.
+    #[inline(always)]
+    pub fn iter_cells(&self, word_index: usize) -> impl Iterator<Item = (u32, Counters)> {
+        self.used_ranks.iter().map(move |&rank| {
+            let [bytes, packets, flows] = self.sums[rank as usize][word_index].map(i128::from);
+            (self.values[rank as usize], Counters { bytes, packets, flows })
+        })
+    }
+
+    /// `ranks` has the rank of each value id.
+    #[inline(always)]
+    fn add_chunk(&mut self, chunk: &Chunk, ranks: &[u32]) {
+        for words in chunk {
+            let rank = ranks[(words[0] >> ID_SHIFT | words[1] >> ID_SHIFT << HALF_ID_BITS) as usize] as usize;
+            self.used_bits[rank / 64] |= 1 << (rank % 64);
+            for (sums, word) in self.sums[rank].iter_mut().zip(words) {
+                sums[0] += word % (1 << PACKET_SHIFT);
+                sums[1] += (word % (1 << FLOW_SHIFT)) >> PACKET_SHIFT;
+                sums[2] += word >> FLOW_SHIFT & 1;
+            }
+        }
+    }
+
+    /// Passes the sums to `visit_sums`, and resets them.
+    fn drain_sums(&mut self, visit_sums: impl FnOnce(&Self)) {
+        for (word_index, bits) in self.used_bits.iter_mut().enumerate().filter(|(_, bits)| **bits != 0) {
+            let ranks = iter_bits(std::mem::take(bits)).map(|index| (64 * word_index + index) as u32);
+            self.used_ranks.extend(ranks);
+        }
+        visit_sums(self);
+        for rank in self.used_ranks.drain(..) {
+            self.sums[rank as usize] = Default::default();
+        }
+    }
+}
+
+/// Empties `sources`, and visits the sums of each of their buckets once.
+#[inline(never)]
+pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket: impl FnMut(BucketKey, &BucketSums)) {
+    let mut values = Vec::from_iter(sources.iter().flat_map(|source| source.value_ids.keys().copied()));
+    values.sort_unstable();
+    values.dedup();
+    let ranks = Vec::from_iter(sources.iter().map(|source| {
+        let mut ranks = vec![0; source.value_ids.len()];
+        for (&value, &id) in &source.value_ids {
+            ranks[id as usize] = values.partition_point(|&other| other < value) as u32;
+        }
+        ranks
+    }));
+    let mut chunks = Vec::new();
+    for (source, ranks) in sources.iter().zip(&ranks) {
+        chunks.extend((source.chunk_keys.iter().zip(&source.chunks)).map(|(&key, chunk)| (key, chunk, ranks)));
+    }
+    chunks.sort_unstable_by_key(|&(key, ..)| u64::from(key.tap) << u32::BITS | u64::from(key.group));
+    let mut sums = BucketSums {
+        sums: vec![Default::default(); values.len()],
+        used_bits: vec![0; values.len().div_ceil(64)],
+        used_ranks: Vec::new(),
+        values,
+    };
+    let mut later_chunks = chunks.iter().skip(PREFETCH_DISTANCE);
+    for bucket in chunks.chunk_by(|left, right| left.0 == right.0) {
+        for &(_, chunk, ranks) in bucket {
+            if let Some(&(_, later, _)) = later_chunks.next() {
+                for index in (0..=CHUNK_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Entry>()) {
+                    prefetch_element(later, index);
+                }
+            }
+            sums.add_chunk(chunk, ranks);
+        }
+        sums.drain_sums(|sums| visit_bucket(bucket[0].0, sums));
+    }
+    sources.iter_mut().for_each(|source| source.clear_entries());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    type Cells = BTreeMap<(TapId, u32, usize, u32), Counters>;
+
+    fn drain_into(sources: &mut [&mut ValueBuckets], cells: &mut Cells) {
+        drain_buckets(sources, |key, sums| {
+            for word_index in 0..2 {
+                assert!(sums.iter_cells(word_index).is_sorted_by(|left, right| left.0 < right.0));
+                for (value, counters) in sums.iter_cells(word_index).filter(|cell| !cell.1.is_zero()) {
+                    *cells.entry((key.tap, key.group, word_index, value)).or_default() += counters;
+                }
+            }
+        });
+    }
+
+    /// The cases fill the entries without and with spare memory, and the ids.
+    #[test]
+    fn buckets_of_several_threads_equal_a_map_and_stay_within_their_memory() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (value_count, initial_spare_bytes) in [(50, 0), (50, MIN_ENTRY_BYTES), (u32::MAX, 1 << 30)] {
+            let spare_bytes = AtomicUsize::new(initial_spare_bytes);
+            let mut sources = [3; 2].map(ValueBuckets::new);
+            let (mut expected, mut actual, mut drain_count) = (Cells::new(), Cells::new(), 0);
+            for _ in 0..10_000 {
+                let additions = Vec::from_iter((0..random.usize(100..=BURST_LENGTH)).map(|_| {
+                    let (tap, group) = ([0, 7, TapId::MAX][random.usize(..3)], random.u32(..3));
+                    let value = u32::MAX - random.u32(..value_count) % 200_000;
+                    let (byte_count, packet_count) = (u64::from(u32::MAX - random.u32(..9)), random.u64(..1 << 22));
+                    let (word_index, is_first) = (random.usize(..2), random.bool());
+                    *expected.entry((tap, group, word_index, value)).or_default() += Counters {
+                        bytes: byte_count.into(),
+                        packets: packet_count.into(),
+                        flows: is_first.into(),
+                    };
+                    let mut words = [0; 2];
+                    words[word_index] = pack_counters(byte_count, packet_count, is_first).unwrap();
+                    let key = BucketKey { tap, group };
+                    Addition { key, value, words }
+                }));
+                let source = &mut sources[random.usize(..2)];
+                if !source.reserve_burst(&spare_bytes) {
+                    drain_into(&mut [source], &mut actual);
+                    drain_count += 1;
+                }
+                source.add_burst(&additions);
+            }
+            drain_into(&mut sources.each_mut(), &mut actual);
+            assert!(drain_count > 0);
+            assert!(actual == expected);
+            let entry_bytes: usize = sources.iter().map(ValueBuckets::count_entry_bytes).sum();
+            assert!(entry_bytes <= 2 * MIN_ENTRY_BYTES + initial_spare_bytes);
+        }
+    }
+
+    #[test]
+    fn counters_that_exceed_a_word_are_refused() {
+        assert_eq!(pack_counters(1 << 32, 0, false), None);
+        assert_eq!(pack_counters(0, 1 << 22, false), None);
+        assert_eq!(
+            pack_counters(u32::MAX.into(), (1 << 22) - 1, true),
+            Some((1 << ID_SHIFT) - 1)
+        );
+    }
+}
