@@ -10,6 +10,7 @@ use anyhow::Result;
 use parking_lot::RwLock;
 use splitpath_control::Control;
 use splitpath_objects::EncryptedStore;
+use splitpath_record::NodeId;
 use splitpath_report::range::QueryError;
 use splitpath_runtime::{Environment, MemoryBudget, WorkClass};
 use splitpath_state::PublicationId;
@@ -52,6 +53,8 @@ pub struct Archive {
     /// Like `write_lock`, for the reads of [`Self::read_hedged`].
     read_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) copy_check: Arc<tokio::sync::Mutex<CopyCheck>>,
+    /// The nodes that synced the last file that this node prepared. They have the packs before it too.
+    pub(crate) last_holders: Arc<RwLock<Vec<NodeId>>>,
     /// Held while the catalog is being extended.
     pub(crate) catch_up_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -89,6 +92,7 @@ impl Archive {
             partial_file_lock: Arc::default(),
             read_lock: Arc::default(),
             copy_check: Arc::default(),
+            last_holders: Arc::default(),
             catch_up_lock: Arc::default(),
         })
     }

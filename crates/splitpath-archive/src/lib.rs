@@ -15,6 +15,7 @@ mod body_writer;
 mod catalog;
 mod client;
 mod copies;
+mod distribution;
 mod document_catalog;
 mod document_manifest;
 mod document_writer;

@@ -12,7 +12,7 @@ use crate::body::Extent;
 use crate::publication::encode_pack;
 
 const FIRST_CORRECTION_SEQUENCE: u64 = PublicationId::FIRST_PACK_SEQUENCE + (1 << 62);
-const CONCURRENT_PACK_COUNT: usize = 4;
+pub(crate) const CONCURRENT_PACK_COUNT: usize = 4;
 /// The most packs that one request for a publication downloads, so that a spare node does not start to copy all of them.
 const MAX_DOWNLOADED_PACK_COUNT: usize = 32;
 /// The free space that optional files leave. It equals the default `reserve_bytes`.

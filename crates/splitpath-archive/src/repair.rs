@@ -11,10 +11,13 @@ use splitpath_state::{ClusterState, PublicationId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Archive;
+use crate::distribution::TreeDownloader;
 
 const SCRUB_PERIOD: Duration = Duration::from_hours(24);
 /// Fewer consecutive failures are normal while peers restart.
 const ALARM_FAILURE_COUNT: u64 = 3;
+/// Many nodes may lack the files of this many newest publications, so their copies are paced.
+const PACED_PUBLICATION_COUNT: u64 = 16;
 
 /// The progress of one pass over the chain.
 #[derive(Default)]
@@ -79,13 +82,12 @@ impl Archive {
     /// Verifies or restores the unverified publications, newest first, until a chain has grown beyond `state`.
     async fn repair_chains(&self, state: Arc<ClusterState>, pass: &mut ScrubPass) -> Result<()> {
         let latest_ids @ [latest_id, _] = get_latest_ids(&state);
+        let mut downloader = TreeDownloader::new(self);
+        // The catalog would otherwise read this manifest from the first holders.
         if let Some(id) = latest_id
-            && let Err(error) = self.download_from_parent(id).await
+            && self.access_store(move |store| store.get_file_length(id)).await.is_err()
         {
-            tracing::info!(
-                sequence = id.sequence,
-                "cannot copy a publication from the parent node: {error:#}"
-            );
+            downloader.download_from_parent(id).await;
         }
         self.extend_catalog(latest_id).await?;
         {
@@ -119,10 +121,19 @@ impl Archive {
                 WorkClass::Background
             };
             let mut ids = pass.unverified.remove(&publication).unwrap_or_default();
+            let is_paced = latest_id.is_some_and(|id| id.sequence < publication.sequence + PACED_PUBLICATION_COUNT);
             let mut has_grown = false;
             for index in (0..ids.len()).rev() {
-                match self.restore_if_damaged(ids[index], class).await {
-                    Ok(_) => _ = ids.swap_remove(index),
+                let id = ids[index];
+                let repair_result = if self.has_intact_file(id, class).await {
+                    Ok(())
+                } else if publication.has_documents() {
+                    self.restore_file(id).await
+                } else {
+                    downloader.download_file(id, is_paced).await
+                };
+                match repair_result {
+                    Ok(()) => _ = ids.swap_remove(index),
                     Err(error) => result = Err(error),
                 }
                 has_grown = get_latest_ids(&self.control.get_state()) != latest_ids;

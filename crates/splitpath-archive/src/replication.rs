@@ -1,6 +1,7 @@
 //! Syncs a prepared file to enough nodes for its publication to be committed.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Archive;
 use crate::body::Extent;
-use crate::packs::describe_file;
+use crate::body_writer::get_max_pack_bytes;
+use crate::packs::{CONCURRENT_PACK_COUNT, describe_file};
 use crate::protocol::CopyPublication;
 
 pub(crate) const MIN_COPY_COUNT: usize = 2;
@@ -42,8 +44,13 @@ impl Archive {
         packs: &[Extent],
     ) -> Result<Vec<NodeId>> {
         let copy_timeout = BASE_COPY_TIMEOUT + Duration::from_millis(content.len() as u64 / MIN_COPY_BYTES_PER_MS);
-        let hedge_delay = Duration::from_millis(content.len() as u64 / HEDGED_COPY_BYTES_PER_MS);
         let size_bytes = content.len();
+        // Packs share the link with each other, and a spare peer lacks them all.
+        let hedged_bytes = match id.is_pack() || !packs.is_empty() {
+            true => CONCURRENT_PACK_COUNT * get_max_pack_bytes(),
+            false => size_bytes,
+        };
+        let hedge_delay = Duration::from_millis(hedged_bytes as u64 / HEDGED_COPY_BYTES_PER_MS);
         // Peers copy it from memory, so a full or hung local disk costs only this node's copy.
         let content = self.pin_content(id, content).await?;
         let holders = watch::Sender::new(BTreeSet::new());
@@ -70,6 +77,7 @@ impl Archive {
             let nodes = self
                 .replicate_publication(id, &holders, copy_timeout, hedge_delay)
                 .await?;
+            self.last_holders.write().clone_from(&nodes);
             self.request_temporary_copies(id, &nodes, copy_timeout).await;
             Ok(nodes)
         };
@@ -80,16 +88,26 @@ impl Archive {
         }
     }
 
-    /// Like `list_peer_addresses`, with the standby leaders first: no join competes for their cores.
+    /// Like `list_peer_addresses`, with the standby leaders first, since no join competes for their cores, and then the
+    /// last holders. The first two are the same for all files of a publication, and one of them is in another zone.
     fn list_copy_destinations(&self) -> Vec<String> {
         let membership = &self.control.get_state().membership;
-        let standbys = membership
-            .dedicated_voters
-            .iter()
-            .filter(|&&node| membership.is_up(node));
-        let standby_addresses = Vec::from_iter(standbys.filter_map(|&node| membership.get_address(node)));
+        let up_members = BTreeMap::from_iter(membership.list_up_members().map(|entry| (&entry.1.address, entry)));
+        let last_holders = self.last_holders.read().clone();
         let mut addresses = self.list_peer_addresses();
-        addresses.sort_by_key(|address| !standby_addresses.contains(&address.as_str()));
+        addresses.sort_by_cached_key(|address| {
+            Reverse(
+                (up_members.get(address))
+                    .map(|(node, _)| (membership.dedicated_voters.contains(node), last_holders.contains(node))),
+            )
+        });
+        let is_remote = |address: &String| {
+            (up_members.get(address))
+                .is_some_and(|(_, member)| member.is_active() && member.profile.zone != self.control.profile().zone)
+        };
+        if let Some(index @ 2..) = addresses.iter().position(is_remote) {
+            addresses[1..=index].rotate_right(1);
+        }
         addresses
     }
 

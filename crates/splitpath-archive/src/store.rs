@@ -207,6 +207,13 @@ impl PublicationStore {
         Ok((names.iter()).try_for_each(|name| self.disk.remove_file(&self.directory.join(name)))?)
     }
 
+    pub fn get_file_length(&self, id: PublicationId) -> Result<u64> {
+        Ok(self
+            .disk
+            .open_file(&self.get_path(id), OpenMode::Existing)?
+            .get_length()?)
+    }
+
     pub fn get_available_bytes(&self) -> Result<u64> {
         Ok(self.disk.get_available_bytes(&self.directory)?)
     }

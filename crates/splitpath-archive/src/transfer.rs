@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{Stream, StreamExt, stream};
 use splitpath_control::ControlClient;
 use splitpath_record::NodeId;
-use splitpath_runtime::{Environment, RetryPolicy, WorkClass, get_limits};
+use splitpath_runtime::{Environment, WorkClass, get_limits};
 use splitpath_state::PublicationId;
 
 use crate::Archive;
@@ -24,8 +24,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PAGE_COUNT: usize = 2;
 /// Peers are asked concurrently, so that one paused peer delays nothing.
 const CONCURRENT_PEER_COUNT: usize = 3;
-/// How long a node waits for its parent in the broadcast tree to get a new publication.
-const PARENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A longer file is transferred in pieces of this size. Only earlier cluster versions have such publications of reports.
 pub fn get_max_buffered_bytes() -> u64 {
@@ -78,37 +76,6 @@ impl Archive {
         }
     }
 
-    /// Downloads `id` from this node's parent in the broadcast tree, if it is the newest publication and not stored yet.
-    /// Does nothing if that parent is one of the first holders, which [`Self::fetch_publication`] asks anyway.
-    pub(crate) async fn download_from_parent(&self, id: PublicationId) -> Result<()> {
-        let mut backoff = RetryPolicy::URGENT.create_backoff();
-        while let Some(address) = self.find_parent_address(id)
-            && !self.access_store(move |store| store.has_files(&[id])).await?
-        {
-            match request_manifest(&self.environment, &address, id).await {
-                Ok(manifest) => {
-                    self.copy_missing_packs(manifest.get_packs(), Some(&address)).await?;
-                    return self.download_file(&address, id, &manifest).await;
-                }
-                Err(error) if backoff.get_failure_duration() >= PARENT_TIMEOUT => return Err(error),
-                Err(_) => backoff.wait_after_failure().await,
-            }
-        }
-        Ok(())
-    }
-
-    fn find_parent_address(&self, id: PublicationId) -> Option<String> {
-        let state = self.control.get_state();
-        let holders = &state.archive.holders;
-        let parent = state.membership.find_tree_parent(holders, self.control.node_id())?;
-        let is_indirect = state.archive.latest_id == Some(id) && !holders.contains(&parent);
-        state
-            .membership
-            .get_address(parent)
-            .filter(|_| is_indirect)
-            .map(str::to_owned)
-    }
-
     /// Stores a prepared publication with its packs, or one pack, and returns this node's identifier.
     pub(crate) async fn accept_copy(&self, CopyPublication { id, source }: CopyPublication) -> Result<NodeId> {
         // An earlier attempt may have copied it.
@@ -130,7 +97,7 @@ impl Archive {
     }
 
     /// The addresses of all other members that store data: those that are up first, and among them the holders of the
-    /// newest publication first. The order is otherwise random, which spreads the load.
+    /// newest publication first, and then those of this node's zone. The order is otherwise random, which spreads the load.
     pub(crate) fn list_peer_addresses(&self) -> Vec<String> {
         let state = self.control.get_state();
         let mut peers: Vec<_> = state
@@ -143,6 +110,7 @@ impl Archive {
             (
                 !member.is_up(),
                 !state.archive.holders.contains(id),
+                member.profile.zone != self.control.profile().zone,
                 self.environment.host.generate_random(),
             )
         });
@@ -217,7 +185,7 @@ impl Archive {
             .await
     }
 
-    async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
+    pub(crate) async fn download_file(&self, address: &str, id: PublicationId, manifest: &Manifest) -> Result<()> {
         let file_length = manifest.get_file_length();
         // A file that is not committed yet must not wait for the repair of another.
         if !self.is_large_file(id) {
@@ -267,7 +235,7 @@ impl Archive {
     }
 }
 
-async fn request_manifest(environment: &Environment, address: &str, id: PublicationId) -> Result<Manifest> {
+pub(crate) async fn request_manifest(environment: &Environment, address: &str, id: PublicationId) -> Result<Manifest> {
     let response = environment
         .call_with_body(address, &ReadManifest(id), Vec::new(), READ_TIMEOUT)
         .await;

@@ -1,5 +1,6 @@
 //! An in-process cluster of nodes that run only control and the archive.
 
+use crate::counting_network::CountingNetwork;
 use crate::pausable_disk::PausableDisk;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use splitpath_record::LinkSettings;
 use splitpath_record::time::HOUR_MS;
 use splitpath_report::{HourContent, HourReport};
 use splitpath_runtime::{Environment, Router};
+use splitpath_state::membership::NodeProfile;
 use splitpath_state::{ArchiveCommand, BootstrapConfig, Command, PublicationId, Rejection};
 use splitpath_transport::testing::start_endpoint;
 use tempfile::TempDir;
@@ -24,24 +26,33 @@ pub struct ArchiveNode {
     pub address: String,
     /// Holds the archive, but not the Raft log.
     pub disk: Arc<PausableDisk>,
+    pub network: Arc<CountingNetwork>,
     directory: TempDir,
 }
 
 /// Starts a cluster with the taps `link0` to `link23`.
 pub async fn start_cluster(node_count: usize) -> Vec<ArchiveNode> {
-    let endpoints = futures::future::join_all((0..node_count).map(|_| start_endpoint())).await;
+    start_zoned_cluster(&vec![""; node_count]).await
+}
+
+/// Like `start_cluster`, with one node for each element of `zones`.
+pub async fn start_zoned_cluster(zones: &[&str]) -> Vec<ArchiveNode> {
+    let endpoints = futures::future::join_all(zones.iter().map(|_| start_endpoint())).await;
     let seeds: Vec<_> = endpoints.iter().map(|(.., address)| address.clone()).collect();
     let bootstrap = BootstrapConfig {
         taps: splitpath_report::testing::list_tap_names().collect(),
         ..Default::default()
     };
-    let start_node = |endpoint| ArchiveNode::start(endpoint, seeds.clone(), Some(bootstrap.clone()));
-    futures::future::join_all(endpoints.into_iter().map(start_node)).await
+    let start_node = |(endpoint, zone): (_, &&str)| {
+        ArchiveNode::start(endpoint, zone.to_string(), seeds.clone(), Some(bootstrap.clone()))
+    };
+    futures::future::join_all(endpoints.into_iter().zip(zones).map(start_node)).await
 }
 
 impl ArchiveNode {
     async fn start(
         endpoint: (Environment, Router, String),
+        zone: String,
         seeds: Vec<String>,
         bootstrap: Option<BootstrapConfig>,
     ) -> Self {
@@ -56,12 +67,17 @@ impl ArchiveNode {
             directory: directory.path().join("control"),
             seeds,
             bootstrap,
-            profile: Default::default(),
+            profile: NodeProfile {
+                zone,
+                ..Default::default()
+            },
         };
         let control = Control::start(environment.clone(), config, &router).await.unwrap();
         let client = ControlClient::new(environment.clone(), vec![address.clone()]);
         let disk = Arc::new(PausableDisk::default());
+        let network = Arc::new(CountingNetwork::new(environment.network.clone()));
         let environment = Environment {
+            network: network.clone(),
             disk: disk.clone(),
             ..environment
         };
@@ -83,13 +99,14 @@ impl ArchiveNode {
             client,
             address,
             disk,
+            network,
             directory,
         }
     }
 
     /// Adds a node with an empty disk to this node's cluster.
     pub async fn add_peer(&self) -> Self {
-        Self::start(start_endpoint().await, vec![self.address.clone()], None).await
+        Self::start(start_endpoint().await, String::new(), vec![self.address.clone()], None).await
     }
 
     /// Prepares `hours`, and closes every hour up to the last of them.

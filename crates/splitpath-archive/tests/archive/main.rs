@@ -1,6 +1,8 @@
 //! Tests of archives that run on real disks, sockets and Raft.
 
 mod cluster;
+mod counting_network;
+mod distribution;
 mod documents;
 mod history;
 mod hung_disk;
