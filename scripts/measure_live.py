@@ -16,13 +16,16 @@ import tempfile
 import time
 import tomllib
 from collections import Counter
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 START_DELAY_MS = 3000
+START_DELAY_PER_TAP_MS = 30
 TRANSMISSION_MARGIN_MS = 5000
 HOUR_MS = 3_600_000
 JOIN_WINDOW_MS = 30_000
@@ -38,11 +41,15 @@ def run_command(*arguments: object) -> str:
 
 
 def find_free_ports(count: int) -> list[int]:
-    with ExitStack() as sockets:
-        probes = [sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
-        for probe in probes:
-            probe.bind(("127.0.0.1", 0))
-        return [probe.getsockname()[1] for probe in probes]
+    """The ports are below the ephemeral range, from which the exporters' sockets take theirs."""
+
+    def is_free(port: int) -> bool:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return True
+        return False
+
+    return list(islice(filter(is_free, range(12_000, 20_000)), count))
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -98,6 +105,24 @@ class Splitpath:
         options = [f"--nodes={node_count}", f"--taps={','.join(export.taps)}", f"--rules={export.directory}/rules.toml"]
         run_command(binary, "cluster", "up", f"--data-dir={directory}", *options)
         cleanup.callback(run_command, binary, "cluster", "down", f"--data-dir={directory}")
+        if (table := export.directory / "networks.csv").exists():
+            run_command(binary, "networks", "import", self.client, table)
+        self.setup_seconds = self.read_node_seconds()
+
+    def read_node_seconds(self) -> float:
+        return sum(read_cpu_seconds(int(path.read_text())) for path in self.directory.glob("node-*.pid"))
+
+    def are_networks_exact(self) -> bool:
+        """A network that some hour does not list has only a lower bound."""
+        expected = sum((Counter(truth["network_bytes"]) for truth in self.export.truths), Counter[str]())
+        if not expected:
+            return True
+        options = ["--group-by=remote-as", "--top=1000", "--format=json"]
+        return all(
+            row["bytes"] == expected[name] if row["is_exact"] else row["bytes"] <= expected[name]
+            for row in json.loads(run_command(self.binary, "traffic", self.client, *options))["rows"]
+            if (name := str(row["remote_as"])) != "other"
+        )
 
     def build_command(self, tap: str, port: int, start_ms: int) -> Command:
         trace = self.export.workload["trace"]
@@ -127,12 +152,14 @@ class Splitpath:
     def finish_run(self, timeout_s: float = REPORT_TIMEOUT_S) -> tuple[bool, float]:
         """Returns whether the result is exact, and the CPU seconds of the nodes."""
         watermark_ms = max(self.export.sum_counters())[0] + HOUR_MS + JOIN_WINDOW_MS
-        for tap in self.export.taps:
-            run_command(self.binary, "tap", self.client, f"--name={tap}", f"--until={watermark_ms}", "--allow-future")
+        command = [self.binary, "tap", self.client, f"--until={watermark_ms}", "--allow-future"]
+        with ThreadPoolExecutor(len(self.export.taps)) as pool:
+            list(pool.map(lambda tap: run_command(*command, f"--name={tap}"), self.export.taps))
         deadline = time.monotonic() + timeout_s
         while not (is_exact := self.is_report_exact()) and time.monotonic() < deadline:
             time.sleep(0.5)
-        return is_exact, sum(read_cpu_seconds(int(path.read_text())) for path in self.directory.glob("node-*.pid"))
+        node_seconds = self.read_node_seconds() - self.setup_seconds
+        return is_exact and self.are_networks_exact(), node_seconds
 
 
 def measure_round(arguments: argparse.Namespace, cleanup: ExitStack) -> list[Json]:
@@ -150,7 +177,7 @@ def measure_round(arguments: argparse.Namespace, cleanup: ExitStack) -> list[Jso
         else Splitpath(export, directory / str(index), name, arguments.nodes, cleanup)
         for index, name in enumerate(arguments.collector)
     ]
-    start_ms = int(time.time() * 1000) + START_DELAY_MS
+    start_ms = int(time.time() * 1000) + START_DELAY_MS + START_DELAY_PER_TAP_MS * len(collectors) * len(export.taps)
     free_ports = find_free_ports(len(collectors) * len(export.taps))
     ports = [{tap: free_ports.pop() for tap in export.taps} for _ in collectors]
     receivers = [

@@ -4,14 +4,15 @@ mod export;
 mod generated;
 mod live;
 mod load;
+mod network_check;
 mod sent_load;
 mod summary;
 mod workload;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use splitpath_deployment::arguments::{ClusterArguments, SummaryFormat};
 use splitpath_deployment::config::{create_directory, read_config, write_config, write_text};
-use splitpath_deployment::local::{ClusterPlan, run_with_cluster};
+use splitpath_deployment::local::{ClusterPlan, Layout, Lifetime, build_command, run_with_cluster};
 use splitpath_runtime::Host;
 use splitpath_runtime::os::OsHost;
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use workload::{BenchInput, BenchWorkload};
 
 /// The time that local tap processes get to start before their first batch is due.
 const LOCAL_START_DELAY_MS: u64 = 3000;
+const NETWORK_TABLE_NAME: &str = "networks.csv";
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -45,9 +47,9 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum BenchStep {
-    /// Write workload.toml and rules.toml, and print the tap names
+    /// Write workload.toml, rules.toml and any networks.csv, and print the tap names
     Prepare {
-        /// Receives the two files
+        /// Receives the files
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
         #[command(flatten)]
@@ -90,6 +92,9 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
             let trace = workload.create_trace()?;
             create_directory(&output_dir)?;
             write_text(&output_dir.join("rules.toml"), &trace.format_rules())?;
+            if let Some(text) = trace.format_network_table() {
+                write_text(&output_dir.join(NETWORK_TABLE_NAME), &text)?;
+            }
             write_config(&output_dir.join("workload.toml"), &workload)?;
             println!("{}", trace.tap_names().join(","));
             Ok(())
@@ -114,6 +119,16 @@ pub async fn run_command(arguments: Arguments) -> Result<()> {
     }
 }
 
+async fn import_network_table(layout: &Layout, text: &str) -> Result<()> {
+    let path = layout.directory.join(NETWORK_TABLE_NAME);
+    write_text(&path, text)?;
+    let mut command = build_command(Lifetime::Attached)?;
+    command.args(["networks", "import", "--cluster"]);
+    let status = command.args([layout.get_client_path(), path]).status().await?;
+    ensure!(status.success(), "the import of {NETWORK_TABLE_NAME} failed ({status})");
+    Ok(())
+}
+
 async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
     let trace = arguments.workload.create_trace()?;
     let is_real_time = arguments.real_time || arguments.workload.input != BenchInput::Generator;
@@ -128,6 +143,9 @@ async fn run_local_benchmark(arguments: Arguments) -> Result<()> {
     run_with_cluster(arguments.data_dir.as_deref(), &plan, async |cluster| {
         let workload_path = cluster.layout.directory.join("workload.toml");
         write_config(&workload_path, &arguments.workload)?;
+        if let Some(text) = trace.format_network_table() {
+            import_network_table(cluster.layout, &text).await?;
+        }
         let results: Vec<_> = plan
             .taps
             .iter()

@@ -1,6 +1,7 @@
 //! The result of a benchmark, from the measurements of all taps and nodes.
 
 use crate::load::TapResult;
+use crate::network_check::fetch_network_differences;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -93,6 +94,9 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
     .await?;
     let truth: GroundTruth = taps.iter().map(|tap| tap.load.truth.clone()).sum();
     let flows = truth.compute_total().flows;
+    let mut differences =
+        truth.find_differences(str::from_utf8(&render_report(&reports[..], output::Format::Json)?)?)?;
+    differences.extend(fetch_network_differences(client, &truth).await?);
 
     let sort_latencies = |get_latency_us: fn(&SaveReport) -> u64| {
         let mut latencies_us = Vec::from_iter(taps.iter().flat_map(|tap| &tap.saves).map(get_latency_us));
@@ -161,7 +165,7 @@ async fn compute_summary(client: &ControlClient, taps: Vec<TapResult>) -> Result
             .map(|tap| tap.load.usage.peak_resident_bytes >> 20)
             .max()
             .unwrap_or(0),
-        differences: truth.find_differences(str::from_utf8(&render_report(&reports[..], output::Format::Json)?)?)?,
+        differences,
     })
 }
 

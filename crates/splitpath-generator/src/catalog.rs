@@ -3,7 +3,7 @@
 use crate::TraceSettings;
 use crate::profiles::{MIX_COUNT, Mix, PROFILES, Profile, ServiceIdentity};
 use crate::random::Random;
-use std::net::{Ipv4Addr, Ipv6Addr};
+use crate::servers::{PREFIX_COUNT, SERVERS_PER_SERVICE, ServerAddresses};
 use std::sync::Arc;
 
 /// An index into [`ServiceCatalog::labels`].
@@ -12,8 +12,6 @@ pub(crate) const ONE_SIDED_LABEL: LabelIndex = 0;
 pub(crate) const OVERLOAD_LABEL: LabelIndex = 1;
 pub(crate) const OTHER_LABEL: LabelIndex = 2;
 
-/// A service's servers fill one IPv4 /28.
-pub(crate) const SERVERS_PER_SERVICE: u32 = 16;
 const HOST_NAMES: [&str; 8] = [
     "www",
     "api",
@@ -24,8 +22,6 @@ const HOST_NAMES: [&str; 8] = [
     "edge-3.asia",
     "telemetry",
 ];
-/// The first half of 198.18.0.0/15 has this many networks, for prefix rules. Other services share the second half.
-const NETWORK_COUNT: u32 = 4096;
 
 pub(crate) struct SyntheticService {
     pub profile: Arc<Profile>,
@@ -44,7 +40,7 @@ impl SyntheticService {
         self.names[random.draw_zipf(HOST_NAMES.len() as u32) as usize].as_bytes()
     }
 
-    fn format_rule(&self) -> Option<String> {
+    fn format_rule(&self, addresses: ServerAddresses) -> Option<String> {
         let Self {
             profile,
             application,
@@ -58,9 +54,8 @@ impl SyntheticService {
             ServiceIdentity::Name => format!("server_name = [\"{application}.example\"]\n"),
             ServiceIdentity::Prefix => {
                 format!(
-                    "server_prefix = [\"{}/28\", \"{}/48\"]\n",
-                    get_server_ipv4(*first_server),
-                    get_server_ipv6(*first_server)
+                    "server_prefix = {:?}\n",
+                    addresses.format_service_prefixes(*first_server)
                 )
             }
             ServiceIdentity::Conditions => String::new(),
@@ -72,31 +67,6 @@ impl SyntheticService {
     }
 }
 
-#[inline]
-pub(crate) fn get_server_ipv4(server: u32) -> Ipv4Addr {
-    Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + server)
-}
-
-#[inline]
-pub(crate) fn get_server_ipv6(server: u32) -> Ipv6Addr {
-    Ipv6Addr::new(
-        0x2001,
-        0xdb8,
-        (server / SERVERS_PER_SERVICE) as u16,
-        0,
-        0,
-        0,
-        0,
-        (server % SERVERS_PER_SERVICE) as u16,
-    )
-}
-
-/// Returns a server that no prefix rule covers, such as a shared cache or the target of a scan.
-#[inline]
-pub(crate) fn draw_shared_server(random: &mut Random) -> u32 {
-    NETWORK_COUNT * SERVERS_PER_SERVICE + random.draw_zipf(NETWORK_COUNT * SERVERS_PER_SERVICE)
-}
-
 /// The services of one profile, as indexes into the catalog.
 #[derive(Clone, Copy)]
 struct ServiceRange {
@@ -106,6 +76,7 @@ struct ServiceRange {
 
 pub(crate) struct ServiceCatalog {
     pub labels: Vec<&'static str>,
+    pub addresses: ServerAddresses,
     services: Vec<SyntheticService>,
     /// For each mix, each profile's services, repeated as often as its weight.
     weighted_profiles: [Vec<ServiceRange>; MIX_COUNT],
@@ -153,7 +124,7 @@ impl ServiceCatalog {
                     prefix_count += 1;
                     prefix_count
                 } else {
-                    NETWORK_COUNT + random.draw_below(NETWORK_COUNT.into()) as u32
+                    PREFIX_COUNT + random.draw_below(PREFIX_COUNT.into()) as u32
                 };
                 let names = HOST_NAMES.map(|host| match profile.identity {
                     ServiceIdentity::Name => format!("{host}.{application}.example").into(),
@@ -173,6 +144,7 @@ impl ServiceCatalog {
         }
         Self {
             labels,
+            addresses: ServerAddresses::new(settings),
             services,
             weighted_profiles,
         }
@@ -188,7 +160,7 @@ impl ServiceCatalog {
     pub fn format_rules(&self) -> String {
         self.services
             .iter()
-            .filter_map(SyntheticService::format_rule)
+            .filter_map(|service| service.format_rule(self.addresses))
             .collect::<Vec<_>>()
             .join("\n")
     }

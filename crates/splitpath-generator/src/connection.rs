@@ -1,9 +1,10 @@
 //! One simulated connection, its true label, and the records that taps export for it.
 
-use crate::catalog::{self, LabelIndex, ONE_SIDED_LABEL, OTHER_LABEL, OVERLOAD_LABEL, SERVERS_PER_SERVICE};
+use crate::catalog::{LabelIndex, ONE_SIDED_LABEL, OTHER_LABEL, OVERLOAD_LABEL};
 use crate::population::{KEY_BITS, Population, Routing};
 use crate::profiles::{Mix, Profile, ServiceIdentity};
 use crate::random::Random;
+use crate::servers::SERVERS_PER_SERVICE;
 use crate::settings::MAX_REPLY_DELAY_MS;
 use crate::{ExporterStyle, Trace, TraceSettings};
 use splitpath_record::tcp_flags::{FIN, PSH, RST, SYN};
@@ -53,6 +54,8 @@ pub(crate) struct SyntheticConnection<'a> {
     pub has_half: [bool; 2],
     /// False for a burst in a hot key.
     pub is_new_flow: bool,
+    /// That of the server, or 0.
+    pub as_number: u32,
     profile: &'a Profile,
     endpoints: [Endpoint; 2],
     server_name: &'a [u8],
@@ -98,15 +101,16 @@ impl<'a> SyntheticConnection<'a> {
 
         let service = trace.catalog.draw_service(population.mix, &mut random);
         let profile = &*service.profile;
+        let addresses = trace.catalog.addresses;
         let server = match population.mix {
-            Mix::ReusedKey | Mix::Unanswered => catalog::draw_shared_server(&mut arrival.key_random),
+            Mix::ReusedKey | Mix::Unanswered => addresses.draw_shared_server(&mut arrival.key_random),
             _ => service.first_server + random.draw_zipf(SERVERS_PER_SERVICE),
         };
         let is_ipv6 = arrival.key_random.draw_bool(settings.ipv6_share);
         let server_address = select_address(
             is_ipv6,
-            catalog::get_server_ipv6(server).to_bits(),
-            catalog::get_server_ipv4(server),
+            addresses.get_ipv6(server).to_bits(),
+            addresses.get_ipv4(server),
         );
         let mut server_name = service.draw_name(&mut random);
         if random.draw_bool(settings.unique_name_share) && !server_name.is_empty() {
@@ -145,6 +149,7 @@ impl<'a> SyntheticConnection<'a> {
             links: arrival.links,
             has_half,
             is_new_flow: true,
+            as_number: addresses.get_as_number(server),
             profile,
             endpoints: [
                 create_client(settings.seed, population, arrival.index, is_ipv6),
@@ -172,7 +177,7 @@ impl<'a> SyntheticConnection<'a> {
         let service = trace.catalog.draw_service(Mix::HotKey, &mut Random::new(0, 0));
         let addresses = [
             Ipv4Addr::new(192, 0, 2, key_index as u8 + 1),
-            catalog::get_server_ipv4(service.first_server),
+            trace.catalog.addresses.get_ipv4(service.first_server),
         ];
         let (byte_counts, packet_counts) = compute_counters(data_bytes, duration_ms, 1, false);
         Self {
@@ -183,6 +188,7 @@ impl<'a> SyntheticConnection<'a> {
             links: [0; 2],
             has_half: [true; 2],
             is_new_flow: true,
+            as_number: trace.catalog.addresses.get_as_number(service.first_server),
             profile: &service.profile,
             endpoints: addresses.map(|address| Endpoint {
                 address: IpAddr::V4(address).into(),
@@ -231,6 +237,7 @@ impl<'a> SyntheticConnection<'a> {
         let half_start_ms = origin_ms + self.start_ms + self.delays_ms[half];
         // Where an exporter repeats the start, a tap takes the previous record's end instead.
         let starts_at_previous_end = !is_first && settings.exporter_style == Some(ExporterStyle::RepeatingRouter);
+        let stated_as_number = if settings.has_network_table { 0 } else { self.as_number };
         Record {
             start_ms: half_start_ms + elapsed_ms - u64::from(starts_at_previous_end),
             end_ms: half_start_ms + next_elapsed_ms - 1,
@@ -244,7 +251,7 @@ impl<'a> SyntheticConnection<'a> {
             role: select_unpredictable(is_tcp & has_role, [Role::Client, Role::Server][half], Role::Unknown),
             is_bypassed: self.is_bypassed[half],
             is_estimate: false,
-            as_numbers: [0; 2],
+            as_numbers: [[0, stated_as_number], [stated_as_number, 0]][half],
             app_protocol: select_evidence(true, wire.app_protocols[half].as_bytes()),
             server_name: select_evidence(half == CLIENT || self.profile.has_certificate_name, self.server_name),
             content_type: select_evidence(half == SERVER, wire.content_type.as_bytes()),

@@ -35,7 +35,7 @@ pub(crate) fn list_fields(style: Option<ExporterStyle>, version: u16, is_ipv6: b
     standard.extend([(152, 8), (153, 8), (1, 8), (2, 8), (7, 2), (11, 2), (4, 1), (6, 1)]);
     let is_router = style.is_some_and(ExporterStyle::is_router);
     if is_router {
-        // Interfaces and metering direction. A tap skips the rest: class of service, AS numbers, masks and next hop.
+        // Interfaces, metering direction, class of service, AS numbers, masks and next hop.
         standard.extend([(10, 4), (14, 4), (61, 1), (5, 1), (16, 4), (17, 4)]);
         standard.extend(if is_ipv6 {
             [(29, 1), (30, 1), (62, 16)]
@@ -96,6 +96,7 @@ impl ExportedFlow<'_> {
             11 => record.destination.port.into(),
             10 | 14 if (id == 10) == (record.direction == Direction::In) => LINK_INTERFACE,
             10 | 14 => FIRST_CORE_INTERFACE + self.line_card,
+            16 | 17 => record.as_numbers[usize::from(id - 16)].into(),
             // The idle timeout, or the active one.
             136 => 1 + u64::from(self.is_cut),
             152 => record.start_ms,

@@ -14,6 +14,7 @@ mod load_curve;
 mod population;
 mod profiles;
 mod random;
+mod servers;
 mod settings;
 mod source;
 mod topology;

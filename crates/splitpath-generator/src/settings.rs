@@ -90,6 +90,12 @@ pub struct TraceSettings {
     /// Share of named services whose rule is a regular expression
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub regex_share: f64,
+    /// Spread the servers over a million prefixes of N remote networks, whose AS numbers routers state
+    #[arg(long = "networks", value_name = "N", default_value_t = 0)]
+    pub network_count: u32,
+    /// With --networks, state no AS numbers, and use the table networks.csv instead
+    #[arg(long = "network-table")]
+    pub has_network_table: bool,
     /// The device that meters each link [default: a probe that sends one-way records]
     #[arg(long, value_enum, value_name = "STYLE")]
     pub exporter_style: Option<ExporterStyle>,
@@ -132,6 +138,11 @@ impl TraceSettings {
         // Without evidence, each service needs a prefix of its own.
         let max_service_count = if self.has_evidence() { 16_000 } else { 4000 };
         check_range("--services", self.service_count, 1..=max_service_count)?;
+        check_range(
+            "--networks",
+            self.network_count,
+            self.has_network_table.into()..=100_000,
+        )?;
         check_range("--hot-keys", self.hot_key_count, 1..=250)?;
         check_range("--hot-key-share", self.hot_key_share, 0.0..=0.9)?;
         check_range("--site-taps", self.site_tap_count, 1..=self.tap_count)?;

@@ -46,6 +46,11 @@ impl Trace {
         self.catalog.format_rules()
     }
 
+    /// Returns the text of the CSV file that gives each server its AS number, if the settings ask for it.
+    pub fn format_network_table(&self) -> Option<String> {
+        (self.settings.has_network_table).then(|| self.catalog.addresses.format_network_table())
+    }
+
     /// Returns the watermark that closes the last hour.
     pub fn get_final_watermark_ms(&self) -> u64 {
         (self.settings.start_ms + self.settings.duration_ms).next_multiple_of(HOUR_MS)

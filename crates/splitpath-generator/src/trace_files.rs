@@ -86,10 +86,12 @@ pub fn write_trace_files(
         .sum::<Result<_>>()?;
     let rules_path = directory.join("rules.toml");
     let expected_report_path = directory.join("expected.json");
-    for (path, text) in [
+    let table_path = directory.join("networks.csv");
+    let table = trace.format_network_table().map(|text| (&table_path, text));
+    for (path, text) in table.into_iter().chain([
         (&rules_path, trace.format_rules()),
         (&expected_report_path, truth.format_report()),
-    ] {
+    ]) {
         fs::write(path, text).with_context(|| describe_failure(path))?;
     }
     Ok(TraceFiles {

@@ -238,6 +238,7 @@ impl<F: FnMut(&Record, Option<&Record>)> RecordEmitter<'_, F> {
         let record = connection.export_record(HALF, elapsed_ms, settings, origin_ms);
         let Some(truth) = &mut self.truth else { return record };
         truth.add_record(connection.label, &record);
+        truth.add_network_bytes(connection.as_number, record.byte_count);
         let other_tap = topology.find_tap(connection.links[1 - HALF], connection.start_ms + elapsed_ms);
         if other_tap != self.tap_index {
             let is_mislabelled = connection.label != OVERLOAD_LABEL && !connection.is_half_sufficient(HALF);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::Record;
 use splitpath_record::time::{HOUR_MS, format_time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::Sum;
 use std::ops::AddAssign;
 
@@ -53,6 +53,9 @@ pub struct GroundTruth {
     pub split_bytes: u128,
     /// The part of `split_bytes` that the same rules would label wrongly at each tap, which sees one half only.
     pub one_half_mislabelled_bytes: u128,
+    /// The bytes of all hours by remote AS. Empty without `--networks`.
+    #[serde(default)]
+    pub network_bytes: BTreeMap<u32, u128>,
 }
 
 impl AddAssign for GroundTruth {
@@ -64,6 +67,9 @@ impl AddAssign for GroundTruth {
                     .into_iter()
                     .for_each(|(name, counters)| *totals.entry(name).or_default() += counters);
             }
+        }
+        for (as_number, byte_count) in other.network_bytes {
+            *self.network_bytes.entry(as_number).or_default() += byte_count;
         }
         self.record_count += other.record_count;
         self.split_bytes += other.split_bytes;
@@ -200,7 +206,8 @@ pub(crate) struct TruthAccumulator {
     label_count: usize,
     /// By hour, then label.
     cells: Vec<TruthCounters>,
-    /// Everything but `hours`.
+    network_bytes: HashMap<u32, u128>,
+    /// Everything but `hours` and `network_bytes`.
     totals: GroundTruth,
 }
 
@@ -213,6 +220,7 @@ impl TruthAccumulator {
             first_hour,
             label_count,
             cells: vec![Default::default(); hour_count * label_count],
+            network_bytes: HashMap::new(),
             totals: Default::default(),
         }
     }
@@ -253,6 +261,13 @@ impl TruthAccumulator {
     }
 
     #[inline]
+    pub fn add_network_bytes(&mut self, as_number: u32, byte_count: u64) {
+        if as_number != 0 {
+            *self.network_bytes.entry(as_number).or_default() += u128::from(byte_count);
+        }
+    }
+
+    #[inline]
     pub fn add_split_bytes(&mut self, byte_count: u64, is_mislabelled: bool) {
         self.totals.split_bytes += u128::from(byte_count);
         self.totals.one_half_mislabelled_bytes += u128::from(byte_count * u64::from(is_mislabelled));
@@ -260,6 +275,7 @@ impl TruthAccumulator {
 
     pub fn to_ground_truth(&self, labels: &[&str], tap_name: &str) -> GroundTruth {
         let mut truth = self.totals.clone();
+        truth.network_bytes.extend(&self.network_bytes);
         for (cells, hour) in self.cells.chunks(self.label_count).zip(self.first_hour..) {
             for (&counters, &label) in cells
                 .iter()
