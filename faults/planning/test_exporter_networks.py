@@ -154,6 +154,36 @@ def test_as_numbers_count_only_after_the_upgrade(cluster):
 
 
 @pytest.mark.slow
+def test_as_numbers_count_throughout_a_rolling_upgrade_from_0_5_0(cluster):
+    """The new tap sends to old nodes, to both releases, and at the new version. Link b's late replies then join
+    the requests of all three phases."""
+    current_binary = cluster.binary
+    start_release(cluster, "SPLITPATH_0_5_BINARY", "a", "b")
+    cluster.binary = current_binary
+    exporter, options = Exporter(), ["--interface", LINK_INTERFACE]
+    starts = list(enumerate(range(START + 150, START + 3 * HOUR, 300)))
+    requests = [encode_half(exporter, index, "out", 64500 + index % 2, start) for index, start in starts]
+    for hour, upgraded_indexes in enumerate([[], [1], [2, 3]]):
+        for index in upgraded_indexes:
+            cluster.stop_node(index)
+            cluster.start_node(index)
+        if 3 in upgraded_indexes:
+            cluster.wait_until(
+                lambda: not cluster.run_command("nodes", "finish-upgrade", check=False).returncode, "version 6"
+            )
+        cluster.send_file(f"{hour}.ipfix", b"".join(requests[12 * hour : 12 * (hour + 1)]), *options)
+        cluster.publish_hours(START + (hour + 1) * HOUR)
+        expected = {("a", "out", number): 6000 * (hour + 1) for number in (64500, 64501)}
+        assert get_network_bytes(cluster, hour + 1) == expected
+    exporter = Exporter()
+    replies = [encode_half(exporter, index, "in", 64502, start) for index, start in starts]
+    cluster.send_file("replies.ipfix", b"".join(replies), *options, name="b")
+    cluster.wait_until_published()
+    assert get_network_bytes(cluster, 3) == {**expected, ("b", "in", 64502): 36_000}
+    assert "unclassified-one-sided" not in {label for label, count in cluster.get_label_bytes().items() if count}
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(("version", "route"), [(5, "udp"), (9, "udp"), (10, "file")])
 def test_previous_release_reads_the_stored_template_of_the_new_tap(cluster, version, route):
     """Only the first message has a template. The second tap, of 0.4.0, takes it from the cluster."""

@@ -54,6 +54,7 @@ fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
             byte_count: 1 << (index * 8),
             packet_count: index.into(),
             direction: Direction::Out,
+            as_numbers: [0, 64_500 * u32::from(index % 2)],
             app_protocol: b"tls",
             server_name: b"video.example",
             ..Record::default()

@@ -163,10 +163,7 @@ impl<'a> GroupedColumn<'a> {
                 key: entry.key(),
                 fingerprint: fingerprints[index],
                 tile_index: self.tile_index,
-                halves: [
-                    decoder.resolve_fields(entry.get_narrow_fields(0)),
-                    decoder.resolve_fields(entry.get_narrow_fields(1)),
-                ],
+                halves: [decoder.resolve_record(entry, 0), decoder.resolve_record(entry, 1)],
             }
         }));
         pairs.join_full_bursts(key_join);

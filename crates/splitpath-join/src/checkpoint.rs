@@ -19,8 +19,11 @@ use splitpath_record::PartitionSet;
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
-/// Versions 2 and 4 add kinds of sections, so an older part is also valid as version 4.
-const FORMAT_VERSION: u8 = 4;
+/// Versions 2 and 4 add kinds of sections, and version 5 adds frames whose entries have remote AS numbers. So an older
+/// part is also valid as version 5, which only a part with such a frame gets.
+const FORMAT_VERSION: u8 = 5;
+/// The newest version that 0.5.0 reads.
+const DIGEST_VERSION: u8 = 4;
 /// What a joiner without a digest secret writes, and 0.4.0 reads.
 const KEYED_VERSION: u8 = 2;
 const COMPRESSED_VERSION: u8 = 3;
@@ -228,7 +231,13 @@ impl CheckpointParts {
                 sections.push((partitions, content));
             }
         }
-        let mut output = vec![self.secret_check.map_or(KEYED_VERSION, |_| FORMAT_VERSION)];
+        let has_remote_as = (sections.iter())
+            .any(|(_, content)| matches!(content, SectionContent::Frame(frame) if frame.has_remote_as));
+        let mut output = vec![match (has_remote_as, self.secret_check) {
+            (true, _) => FORMAT_VERSION,
+            (false, Some(_)) => DIGEST_VERSION,
+            (false, None) => KEYED_VERSION,
+        }];
         append_value(&mut output, &(self.time_ms, self.classes.names()));
         output.reserve_exact(part_bytes);
         sections

@@ -143,6 +143,7 @@ mod tests {
             packet_count: u64::MAX,
             attributes_index: 2,
             server_name_index: 39_999,
+            remote_as: u32::MAX,
         };
         assert!(is_valid(largest));
         let increments: [fn(&mut BlockRecord); _] = [

@@ -48,7 +48,7 @@ impl EntryPieces {
     /// Sets the shapes and the keys.
     #[inline(never)]
     pub fn encode_keys(&mut self, rows: &RowColumns) {
-        let shape = Shape::from_layout(rows.shape.is_ipv6, rows.shape.is_pair);
+        let shape = Shape::from_rows(rows.shape);
         let [first, second] = &rows.addresses;
         dispatch!(Level::new(), simd => for index in 0..count_units(rows) {
             let (protocols, ports) = (rows.protocols.load_unit(simd, index), rows.ports.load_unit(simd, index));
@@ -107,7 +107,7 @@ impl EntryPieces {
         }
     }
 
-    /// `layout` is that of the rows, and `entry` has its length.
+    /// `layout` is that of the rows, and `entry` has its length without remote AS numbers.
     #[inline(always)]
     pub fn write_entry(&self, layout: Shape, row_index: usize, entry: &mut [u8]) {
         // Each piece replaces the unused start of the one after it.

@@ -3,7 +3,7 @@
 //! The first hashes the keys and counts the entries of each *slot*: a partition and a shape. The second writes each entry
 //! once, at its final offset.
 
-use crate::entry::{EntryLocation, FrameEntry, MAX_ENTRY_BYTES, Shape, encode_entry};
+use crate::entry::{EntryLocation, FrameEntry, MAX_ENTRY_BYTES, REMOTE_AS_BYTES, Shape, encode_entry};
 use crate::entry_lanes::EntryPieces;
 use crate::frame::{FrameHeader, IndexedFrame};
 use crate::key::{Fingerprint, KeyHash};
@@ -18,7 +18,7 @@ use splitpath_record::{
 const SLOTS_PER_PARTITION: u16 = 5;
 const ENCODED_SLOT: u16 = 4;
 
-/// A frame of version 2, and its index.
+/// A plain frame, and its index.
 pub(crate) struct SortedEntries {
     pub encoded: Bytes,
     pub entry_counts: Vec<(u16, u32)>,
@@ -45,11 +45,6 @@ impl Cursor {
     }
 }
 
-#[inline(always)]
-fn get_slot_layout(slot_offset: u16) -> Shape {
-    Shape::from_layout(slot_offset >= 2, slot_offset % 2 == 1)
-}
-
 /// The result of the first pass.
 pub(crate) struct EntryCounter<'a> {
     pages: &'a [(Page<'a>, PageContext<'a>)],
@@ -59,7 +54,7 @@ pub(crate) struct EntryCounter<'a> {
     /// By partition. Those outside `partitions` share the slots from 0 on, whose entries are dropped.
     first_slots: Box<[u16; PARTITION_COUNT as usize]>,
     /// By slot, without the entries of `ENCODED_SLOT`.
-    row_counts: Vec<u32>,
+    slot_sizes: Vec<Cursor>,
     /// For each row, in the order of `pages`. A row with wide counters is dropped, and is in `wide_entries`.
     fingerprints: Vec<Fingerprint>,
     slots: Vec<u16>,
@@ -86,7 +81,7 @@ impl<'a> EntryCounter<'a> {
             partitions,
             hash_seed,
             first_slots,
-            row_counts: vec![0; (1 + partitions.len()) * usize::from(SLOTS_PER_PARTITION)],
+            slot_sizes: vec![Cursor::default(); (1 + partitions.len()) * usize::from(SLOTS_PER_PARTITION)],
             fingerprints: Vec::with_capacity(row_count),
             slots: Vec::with_capacity(row_count),
             wide_entries: Vec::new(),
@@ -121,13 +116,15 @@ impl<'a> EntryCounter<'a> {
             (usize::from(distances.fold(0, u16::max)) < unit.partitions.len()).then_some(())?;
         }
         let slot_offset = 2 * u16::from(rows.shape.is_ipv6) + u16::from(rows.shape.is_pair);
-        let (row_counts, first_slots) = (&mut self.row_counts[..], &*self.first_slots);
+        let (slot_sizes, first_slots) = (&mut self.slot_sizes[..], &*self.first_slots);
+        let mut entry_size = Cursor::default();
+        entry_size.advance(Shape::from_rows(rows.shape).entry_length());
         for slot in &mut *slots {
             *slot = first_slots[usize::from(*slot % PARTITION_COUNT)] + slot_offset;
-            row_counts[usize::from(*slot)] += 1;
+            slot_sizes[usize::from(*slot)].0 += entry_size.0;
         }
         for row_index in rows.iter_wide_rows() {
-            row_counts[usize::from(std::mem::take(&mut slots[row_index]))] -= 1;
+            slot_sizes[usize::from(std::mem::take(&mut slots[row_index]))].0 -= entry_size.0;
             let mut entries = Vec::new();
             rows.append_entries(row_index..row_index + 1, &mut entries);
             let hash = KeyHash::from_entry(&entries[0], self.hash_seed);
@@ -159,18 +156,8 @@ impl<'a> EntryCounter<'a> {
     }
 
     /// Returns the number and the size of each slot's entries.
-    fn measure_slots(&self) -> Vec<Cursor> {
-        let slot_offsets = (0..SLOTS_PER_PARTITION).cycle();
-        let mut cursors = Vec::from_iter(
-            self.row_counts
-                .iter()
-                .zip(slot_offsets)
-                .map(|(&row_count, slot_offset)| {
-                    let mut cursor = Cursor::default();
-                    cursor.advance(get_slot_layout(slot_offset).entry_length());
-                    Cursor(cursor.0 * u64::from(row_count))
-                }),
-        );
+    fn measure_slots(&mut self) -> Vec<Cursor> {
+        let mut cursors = std::mem::take(&mut self.slot_sizes);
         self.for_each_encoded_entry(|slot, _, entry| _ = cursors[slot].advance(entry.as_bytes().len()));
         cursors
     }
@@ -186,7 +173,7 @@ impl<'a> EntryCounter<'a> {
                 .filter(|&(_, count)| count > 0)
                 .collect(),
         };
-        let mut encoded = header.encode(0);
+        let mut encoded = header.encode(self.plain.has_remote_as);
         let mut end = Cursor((encoded.len() as u64) << u32::BITS);
         for cursor in partition_cursors.as_flattened_mut() {
             end.0 += std::mem::replace(cursor, end).0;
@@ -246,7 +233,7 @@ impl<'a> EntryCounter<'a> {
                         row_index = indexes.end;
                         place_rows(
                             &mut output,
-                            &self.pieces,
+                            (rows, &self.pieces),
                             &self.slots[indexes.clone()],
                             &self.fingerprints[indexes],
                         );
@@ -309,20 +296,22 @@ impl SortedOutput {
     #[inline(never)]
     fn place_rows<const IS_IPV6: bool, const IS_PAIR: bool>(
         &mut self,
-        pieces: &EntryPieces,
+        (rows, pieces): (&RowColumns, &EntryPieces),
         slots: &[u16],
         fingerprints: &[Fingerprint],
     ) {
         let layout = Shape::from_layout(IS_IPV6, IS_PAIR);
-        let entry_bytes = layout.get_record_offset(layout.record_count());
+        let remote_as_offset = layout.get_record_offset(layout.record_count());
+        let entry_bytes = remote_as_offset + REMOTE_AS_BYTES * usize::from(rows.shape.remote_as_count);
         let mut columns = self.get_columns();
         for (index, (&slot, &fingerprint)) in (0..MAX_STRIPE_ROW_COUNT).zip(slots.iter().zip(fingerprints)) {
             if slot >= SLOTS_PER_PARTITION {
-                pieces.write_entry(
-                    layout,
-                    index,
-                    columns.add_entry(slot.into(), fingerprint, layout, entry_bytes),
-                );
+                let entry = columns.add_entry(slot.into(), fingerprint, layout, entry_bytes);
+                let (entry, numbers) = entry.split_at_mut(remote_as_offset);
+                pieces.write_entry(layout, index, entry);
+                for (number, records) in numbers.as_chunks_mut().0.iter_mut().zip(&rows.records) {
+                    *number = records.remote_as_numbers.get_value(index).to_le_bytes();
+                }
             }
         }
     }

@@ -20,7 +20,7 @@ struct PageSummary {
     bytes: Range<u32>,
     first_entry_index: u32,
     names: Range<u32>,
-    /// The size of the forwarded units' entries in a frame of version 2.
+    /// The size of the forwarded units' entries in a plain frame.
     entry_bytes: u32,
 }
 
@@ -39,8 +39,7 @@ pub(crate) struct ForwardedBlock {
 
 /// Returns the size of the entries of `row_count` rows of `page`, if they have narrow counters.
 fn estimate_entry_bytes(page: &Page, row_count: usize) -> u32 {
-    let shape = page.get_shape();
-    (row_count * Shape::from_layout(shape.is_ipv6, shape.is_pair).entry_length()) as u32
+    (row_count * Shape::from_rows(page.get_shape()).entry_length()) as u32
 }
 
 impl ForwardedBlock {

@@ -119,7 +119,7 @@ impl KeyJoin<'_> {
                 .then_with(|| left.compare_order(right))
                 // The first record decides under which remote AS the flow is counted.
                 .then_with(|| left.side().cmp(&right.side()))
-                .then_with(|| (left.origin.attributes.remote_as).cmp(&right.origin.attributes.remote_as))
+                .then_with(|| left.remote_as.cmp(&right.remote_as))
         });
         let slice_count = records
             .iter()

@@ -1,6 +1,6 @@
-//! The frame of version 3, which has pages of blocks as their taps have packed them. An owner unpacks it into version 2.
+//! The frame of version 3, which has pages of blocks as their taps have packed them. An owner unpacks it into a plain frame.
 //!
-//! It is the version byte, a postcard `PackedHeader`, a *segment* for each block, and a frame of version 2 with the
+//! It is the version byte, a postcard `PackedHeader`, a *segment* for each block, and a plain frame with the
 //! dictionaries and any further entries. A segment is a postcard `SegmentHeader`, the dictionary's index for each attributes
 //! index of the block, the server name indexes, and the pages.
 
@@ -37,7 +37,7 @@ struct SegmentPage<'a> {
     name_indexes: &'a [u8],
 }
 
-/// The part of a frame before its frame of version 2.
+/// The part of a frame before its plain frame.
 pub(crate) struct PackedRows<'a> {
     partitions: PartitionSet,
     /// By segment.

@@ -37,7 +37,7 @@ pub(crate) struct SliceJoin<'a> {
 impl SliceJoin<'_> {
     /// Counts the slice in `accumulator`, with a thread for each of `labellers`. Returns each tile's group and output.
     pub fn join_tiles(&self, labellers: &mut [Labeller], accumulator: &mut Accumulator) -> Vec<(u16, TileOutput)> {
-        let mut has_stated_networks = false;
+        let mut has_stated_networks = self.frames.iter().any(|frame| frame.has_remote_as);
         let origins = OriginTable::new(self.frames, |tap, attributes| {
             has_stated_networks |= attributes.remote_as != 0;
             let half_match =

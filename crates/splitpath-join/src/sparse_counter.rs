@@ -142,7 +142,7 @@ fn get_remote_address(key: FlowKey, record: &RecordSummary) -> Address {
 /// Returns the remote AS that the exporter of `record` states, or `UNKNOWN_VALUE`.
 #[inline(always)]
 fn get_stated_network(record: &RecordSummary) -> u32 {
-    record.origin.remote_as
+    record.remote_as
 }
 
 /// Returns the words of the addition of `record`, unless its counters are too large.

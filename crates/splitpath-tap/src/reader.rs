@@ -206,6 +206,8 @@ impl SourceState {
             (batch.header.blocks.iter_mut()).for_each(|block| block.counters.bytes_without_packets = 0);
             batch.header.totals.gaps_ms = SequenceSet::default();
             batch.convert_to_block_version_4();
+        } else if self.cluster_version < 6 {
+            self.builder.convert_to_block_version_5(&mut batch);
         }
         if let Some(silence) = &mut self.silence {
             silence.add_batch(

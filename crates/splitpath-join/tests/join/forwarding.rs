@@ -1,14 +1,16 @@
 //! Blocks that a holder forwards give the same totals as blocks that it decodes.
 
 use crate::harness::{
-    END_MS, HASH_SEED, PLAIN_POLICY, POLICY, START_MS, TapBlock, TestRecord, build_blocks, fetch_input,
+    END_MS, HASH_SEED, PLAIN_POLICY, POLICY, START_MS, TapBlock, TestRecord, build_blocks, create_joiner, fetch_input,
 };
 use crate::memory_store::MemorySettings;
 use fastrand::Rng;
-use splitpath_join::reference_model::compute_totals;
+use splitpath_join::reference_model::{compute_dimension_totals, compute_totals};
 use splitpath_join::{JoinError, JoinInput, Joiner, KeyFilter, Scatter, SlicePolicy, list_block_keys};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, SourceProgress};
+use splitpath_record::{
+    Attribution, BatchBuilder, Direction, Endpoint, JoinSettings, PartitionSet, Record, SourceProgress,
+};
 use splitpath_report::Totals;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -50,7 +52,25 @@ fn generate_flows(random: &mut Rng, flow_count: usize, hot_percent: u32) -> Vec<
     records
 }
 
-fn join_blocks(blocks: Vec<TapBlock>, owner_count: usize) -> Totals {
+/// Only IPv4 servers have a number, which is shared by the halves of a flow, except in one record in `deviation_period`.
+fn set_as_numbers(records: &mut [TestRecord], deviation_period: usize) {
+    for (index, (_, record)) in records.iter_mut().enumerate() {
+        let deviation = u32::from(index % deviation_period == deviation_period - 1);
+        record.as_numbers = [record.source, record.destination].map(|Endpoint { address, .. }| {
+            u32::from(address.is_ipv4()) * u32::from(address.0[15] % 7) * 700_000_000 + deviation
+        });
+    }
+}
+
+/// Returns a policy that counts by the AS numbers of the records.
+fn create_stated_policy() -> SlicePolicy {
+    SlicePolicy {
+        dimensions_from_ms: 0,
+        ..PLAIN_POLICY.clone()
+    }
+}
+
+fn join_blocks(blocks: Vec<TapBlock>, owner_count: usize, policy: &SlicePolicy) -> Totals {
     let slices = [(START_MS, blocks)];
     let mut totals = Totals::default();
     for owner_index in 0..owner_count {
@@ -59,19 +79,21 @@ fn join_blocks(blocks: Vec<TapBlock>, owner_count: usize) -> Totals {
         let partitions = PartitionSet::all().iter().filter(is_owned).collect();
         let mut owner = Joiner::new(JoinSettings::default(), HASH_SEED, partitions, START_MS);
         let input = fetch_input(&owner, &slices, 5, 100, None);
-        owner.process_input(input, END_MS, &POLICY).unwrap();
+        owner.process_input(input, END_MS, policy).unwrap();
         totals.merge(&owner.take_totals());
     }
     totals
 }
 
-fn build_block(hash_seed: u64, records: &[TestRecord], is_version_4: bool) -> TapBlock {
+fn build_block(hash_seed: u64, records: &[TestRecord], max_version: u8) -> TapBlock {
     let mut builder = BatchBuilder::new(0);
     builder.set_hash_seed(hash_seed);
     records.iter().for_each(|(_, record)| builder.push(record));
     let mut batch = builder.finish(&SourceProgress::default());
-    if is_version_4 {
-        batch.convert_to_block_version_4();
+    match max_version {
+        4 => batch.convert_to_block_version_4(),
+        5 => builder.convert_to_block_version_5(&mut batch),
+        _ => {}
     }
     (records[0].0, batch.payload)
 }
@@ -88,11 +110,15 @@ fn any_mix_of_blocks_and_owners_equals_the_model() {
                 let record_count = random.choice([30, 500, 5000]).unwrap().min(rest.len());
                 let hash_seed = HASH_SEED + u64::from(random.u8(..6) == 0);
                 let block_records = rest.split_off(..record_count).unwrap();
-                blocks.push(build_block(hash_seed, block_records, random.u8(..6) == 0));
+                blocks.push(build_block(
+                    hash_seed,
+                    block_records,
+                    if random.u8(..6) == 0 { 4 } else { 6 },
+                ));
             }
         }
         let expected = compute_totals(&records, &JoinSettings::default(), &POLICY.rules);
-        assert!(join_blocks(blocks, owner_count) == expected, "seed {seed}");
+        assert!(join_blocks(blocks, owner_count, &POLICY) == expected, "seed {seed}");
     }
 }
 
@@ -120,7 +146,7 @@ fn forwarded_frames_are_small_and_hot_keys_are_still_combined() {
 #[test]
 fn an_owner_refuses_rows_that_are_not_in_the_unit_of_their_key() {
     let records = generate_flows(&mut Rng::with_seed(0), 2000, 0);
-    let (tap, block) = build_block(HASH_SEED, &records, false);
+    let (tap, block) = build_block(HASH_SEED, &records, 6);
     let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
     scatter.add_block(tap, &block).unwrap();
     let frames = scatter.finish().unwrap().extract(&PartitionSet::all()).concat();
@@ -130,7 +156,7 @@ fn an_owner_refuses_rows_that_are_not_in_the_unit_of_their_key() {
 
 #[test]
 fn the_estimate_of_a_frame_falls_with_its_partitions_within_one_group() {
-    let (tap, block) = build_block(HASH_SEED, &generate_flows(&mut Rng::with_seed(0), 50, 0), false);
+    let (tap, block) = build_block(HASH_SEED, &generate_flows(&mut Rng::with_seed(0), 50, 0), 6);
     let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
     scatter.add_block(tap, &block).unwrap();
     let chunk = scatter.finish().unwrap();
@@ -140,7 +166,7 @@ fn the_estimate_of_a_frame_falls_with_its_partitions_within_one_group() {
 #[test]
 fn a_filter_selects_the_same_entries_from_pages_as_from_version_4() {
     let records = generate_flows(&mut Rng::with_seed(0), 20_000, 10);
-    let blocks = [false, true].map(|is_version_4| build_block(HASH_SEED, &records, is_version_4));
+    let blocks = [6, 4].map(|version| build_block(HASH_SEED, &records, version));
     let keys = list_block_keys(HASH_SEED, [&blocks[0].1[..]]).unwrap();
     for key_period in [2, 30, 1000] {
         let filter = Arc::new(KeyFilter::from_iter(keys.iter().copied().step_by(key_period)));
@@ -191,7 +217,9 @@ fn partitions_larger_than_a_tile_equal_the_model_with_and_without_spilled_flows(
 #[test]
 fn a_damaged_frame_of_many_pages_gives_an_error_or_totals() {
     let mut random = Rng::with_seed(0);
-    let (tap, block) = build_block(HASH_SEED, &generate_flows(&mut random, 1000, 30), false);
+    let mut records = generate_flows(&mut random, 1000, 30);
+    set_as_numbers(&mut records, 1000);
+    let (tap, block) = build_block(HASH_SEED, &records, 6);
     let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
     scatter.add_block(tap, &block).unwrap();
     let frame = scatter.finish().unwrap().extract(&(100..3000).into()).concat();
@@ -209,17 +237,14 @@ fn a_damaged_frame_of_many_pages_gives_an_error_or_totals() {
 }
 
 #[test]
-fn a_block_with_many_networks_is_forwarded_only_to_few_owners() {
+fn a_block_of_version_5_with_many_networks_is_forwarded_only_to_few_owners() {
     let mut random = Rng::with_seed(0);
     let mut records = generate_flows(&mut random, 5000, 0);
     for (tap, record) in &mut records {
         (*tap, record.as_numbers) = (0, [random.u32(1..300); 2]);
     }
-    let (tap, block) = build_block(HASH_SEED, &records, false);
-    let policy = SlicePolicy {
-        dimensions_from_ms: 0,
-        ..PLAIN_POLICY.clone()
-    };
+    let (tap, block) = build_block(HASH_SEED, &records, 5);
+    let policy = create_stated_policy();
     let [(forwarded_version, actual), (decoded_version, expected)] = [2, 32].map(|owner_count| {
         let scatter = Scatter::new(HASH_SEED).forward_blocks(3072);
         let mut scatter = scatter.with_owner_count(owner_count);
@@ -235,4 +260,65 @@ fn a_block_with_many_networks_is_forwarded_only_to_few_owners() {
     assert_eq!((forwarded_version, decoded_version), (3, 2));
     assert!(actual.count_sparse_bytes() > 1000);
     assert!(actual == expected);
+}
+
+#[test]
+fn any_mix_of_block_versions_counts_each_record_under_its_own_as() {
+    let policy = create_stated_policy();
+    for (seed, (hot_percent, owner_count, deviation_period)) in
+        (0..).zip([(0, 1, usize::MAX), (10, 3, 700), (90, 5, 3)])
+    {
+        let mut random = Rng::with_seed(seed);
+        let mut records = generate_flows(&mut random, 20_000, hot_percent);
+        set_as_numbers(&mut records[..25_000], deviation_period);
+        records.sort_by_key(|&(tap, _)| tap);
+        let mut blocks = Vec::new();
+        for mut rest in records.chunk_by(|left, right| left.0 == right.0) {
+            while !rest.is_empty() {
+                let record_count = random.choice([30, 500, 5000]).unwrap().min(rest.len());
+                let version = random.choice([5, 6, 6]).unwrap();
+                blocks.push(build_block(HASH_SEED, rest.split_off(..record_count).unwrap(), version));
+            }
+        }
+        let expected = compute_dimension_totals(&records, &JoinSettings::default(), &policy.rules);
+        assert!(join_blocks(blocks, owner_count, &policy) == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn only_the_remote_as_column_causes_formats_that_0_5_0_cannot_read() {
+    let mut records = generate_flows(&mut Rng::with_seed(0), 100, 0);
+    set_as_numbers(&mut records, 3);
+    for (block_version, expected_versions) in [(5, [5, 2, 4]), (6, [6, 4, 5])] {
+        let (tap, block) = build_block(HASH_SEED, &records, block_version);
+        let mut scatter = Scatter::new(HASH_SEED);
+        scatter.add_block(tap, &block).unwrap();
+        let frames = scatter.finish().unwrap().extract(&PartitionSet::all());
+        let frame_version = frames[0][0];
+        let mut owner = create_joiner(START_MS);
+        owner.process_slices([(START_MS, frames)].into(), &POLICY).unwrap();
+        let (_, part) = owner.start_checkpoint().next().unwrap().unwrap();
+        assert_eq!([block[0], frame_version, part[0]], expected_versions);
+    }
+}
+
+#[test]
+fn a_reversed_block_has_no_remote_as() {
+    let policy = create_stated_policy();
+    let plain_records = generate_flows(&mut Rng::with_seed(0), 2000, 10);
+    let mut records = plain_records.clone();
+    set_as_numbers(&mut records, 3);
+    let [expected, actual @ ..] = [(&plain_records, 6), (&records, 5), (&records, 6)].map(|(records, version)| {
+        let (tap, block) = build_block(HASH_SEED, records, version);
+        let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
+        scatter
+            .add_block(Attribution { tap, is_reversed: true }, &block)
+            .unwrap();
+        let frames = scatter.finish().unwrap().extract(&PartitionSet::all());
+        let mut owner = create_joiner(START_MS);
+        owner.process_slices([(START_MS, frames)].into(), &policy).unwrap();
+        owner.advance_to(END_MS, &policy).unwrap();
+        owner.take_totals()
+    });
+    assert!(actual.iter().all(|totals| *totals == expected));
 }

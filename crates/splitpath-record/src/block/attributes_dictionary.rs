@@ -2,7 +2,7 @@
 
 use super::Attributes;
 use super::dictionary::Dictionary;
-use super::header::FORMAT_VERSION;
+use super::header::PAGED_VERSION;
 
 #[derive(Default)]
 pub(super) struct AttributesDictionary {
@@ -35,14 +35,14 @@ impl AttributesDictionary {
 }
 
 /// Decodes a value of `combinations`: a word of scalars, the indexes of two `terms`, and the remote AS unless that is 0.
-/// With a remote AS, two empty terms are omitted. Before version 5, a block has no remote AS.
+/// With a remote AS, two empty terms are omitted. Only in version 5 is the remote AS an attribute.
 pub(super) fn decode_attributes<'a>(value: &[u8], terms: &[&'a [u8]], version: u8) -> Option<Attributes<'a>> {
     let (&[scalars @ .., _], words) = value.as_chunks::<4>().0.split_first()?;
     let get_terms = |indexes: [[u8; 4]; 2]| indexes.map(|index| terms.get(u32::from_le_bytes(index) as usize).copied());
     let ([app_protocol, content_type], remote_as) = match (words, version) {
         (&[app_protocol, content_type], _) => (get_terms([app_protocol, content_type]), [0; 4]),
-        (&[remote_as], FORMAT_VERSION) => ([Some(&[][..]); 2], remote_as),
-        (&[app_protocol, content_type, remote_as], FORMAT_VERSION) => {
+        (&[remote_as], PAGED_VERSION) => ([Some(&[][..]); 2], remote_as),
+        (&[app_protocol, content_type, remote_as], PAGED_VERSION) => {
             (get_terms([app_protocol, content_type]), remote_as)
         }
         _ => return None,

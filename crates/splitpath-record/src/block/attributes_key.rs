@@ -12,8 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub struct AttributesKey(pub(super) u64);
 
 const MAX_PACKED_LENGTH: usize = 4;
-/// In the length byte, these separate the four kinds of key.
-const IS_NETWORK: u64 = 0x20 << 24;
+/// In the length byte, these separate the three kinds of key.
 const IS_PREFIX: u32 = 0x40 << 24;
 const IS_UNIQUE: u64 = 0x80 << 24;
 /// Spare bits of the scalars. With them, the records of one key also agree on `BlockWriter::count_inexact_bytes`.
@@ -35,12 +34,6 @@ impl AttributesKey {
         Self(u64::from(scalars[0]) | u64::from(scalars[1]) << 8 | u64::from(scalars[2]) << 16)
     }
 
-    /// Returns the key of attributes that have only `remote_as`.
-    #[inline(always)]
-    pub(crate) fn from_remote_as(remote_as: u32) -> Self {
-        Self(u64::from(remote_as) << 32 | select_unpredictable(remote_as == 0, 0, IS_NETWORK))
-    }
-
     /// Returns the key of attributes that have the values of both. Each value must be the default in one of them.
     #[inline(always)]
     pub(crate) fn combine_with(self, other: Self) -> Self {
@@ -51,7 +44,7 @@ impl AttributesKey {
     #[inline(always)]
     pub fn pack_record(record: &Record) -> Option<Self> {
         let length = record.app_protocol.len();
-        if length > MAX_PACKED_LENGTH || !record.content_type.is_empty() || record.as_numbers != [0; 2] {
+        if length > MAX_PACKED_LENGTH || !record.content_type.is_empty() {
             return None;
         }
         // These four indexes cover every byte of a value of 1 to 4 bytes, without a branch on its length.

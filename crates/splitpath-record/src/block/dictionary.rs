@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 pub(super) struct Dictionary {
     hasher: DefaultHashBuilder,
     slots: HashTable<Slot>,
-    /// The indexes of the values of 8 bytes, such as attributes with a remote AS. A look-up does not read `encoded`.
+    /// The indexes of the values of 8 bytes, such as attributes with a remote AS in version 5. A look-up does not read `encoded`.
     word_indexes: HashMap<u64, u32>,
     encoded: Vec<u8>,
 }

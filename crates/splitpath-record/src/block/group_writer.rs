@@ -55,6 +55,7 @@ impl GroupWriter {
         let source = &StagedSource {
             staged: block.records.get_view(),
             name_index_bytes: header.name_index_bytes.into(),
+            has_remote_as: block.records.has_remote_as,
             tagged_slice_offset_ms: block.has_tags.then_some((block.slice_start_ms % INTERVAL_MS) as u32),
         };
         packed.clear();
@@ -81,6 +82,7 @@ impl GroupWriter {
         let get_shape = |index: usize| EntryShape {
             is_ipv6: N != IPV4_WORD_COUNT,
             is_pair: index == 1,
+            remote_as_count: u8::from(source.has_remote_as) * (1 + index as u8),
         };
         let group_count = usize::from(PARTITION_COUNT) >> group_shift;
         let heavy_record_count = items.len() / group_count + get_hot_record_count();

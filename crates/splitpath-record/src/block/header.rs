@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-pub(super) const FORMAT_VERSION: u8 = 5;
+/// Only a block whose pages have remote AS numbers gets this version.
+pub(super) const FORMAT_VERSION: u8 = 6;
+/// The newest version that cluster version 5 can read. Its remote AS numbers are attributes.
+pub(super) const PAGED_VERSION: u8 = 5;
 /// The newest version that cluster version 4 can read.
 pub(super) const TAGGED_VERSION: u8 = 4;
 /// Has no record tags.

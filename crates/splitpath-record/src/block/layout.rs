@@ -74,11 +74,13 @@ pub(super) mod column {
     pub const PACKET_LENGTHS: [usize; 2] = [16, 22];
     /// Relative to the bit length of the record's packets.
     pub const BYTE_LENGTHS: [usize; 2] = [17, 23];
-    pub const COUNT: usize = 24;
+    /// See `EntryShape::remote_as_count`.
+    pub const REMOTE_AS_NUMBERS: [usize; 2] = [24, 25];
+    pub const COUNT: usize = 26;
 }
 
 /// The most word planes of a unit.
-pub(super) const MAX_PLANE_COUNT: usize = 14;
+pub(super) const MAX_PLANE_COUNT: usize = 16;
 
 /// The row and the record, as twice the former plus the latter, and the excess of its packets and of its bytes.
 pub(super) type CounterExcess = (u8, [u64; 2]);
@@ -88,6 +90,8 @@ pub(super) type CounterExcess = (u8, [u64; 2]);
 pub struct EntryShape {
     pub is_ipv6: bool,
     pub is_pair: bool,
+    /// The remote AS numbers of an entry: 0 if all are 0, 1 if its records share one, and otherwise 2.
+    pub remote_as_count: u8,
 }
 
 impl EntryShape {
@@ -107,10 +111,14 @@ impl EntryShape {
         let ipv4_bits = 1 << column::ADDRESSES[0][3] | 1 << column::ADDRESSES[1][3];
         let address_bits: u32 = if self.is_ipv6 { 0xff } else { ipv4_bits };
         let record_bits = match self.is_pair {
-            true => (1 << column::COUNT) - 1 - (1 << column::SIDE),
+            true => (1 << column::REMOTE_AS_NUMBERS[0]) - 1 - (1 << column::SIDE),
             false => (1 << column::TIME_LENGTHS[1]) - 1,
         };
-        iter_bits(u64::from(address_bits | record_bits & !0xff) & ((1 << indexes.end) - (1 << indexes.start)))
+        let remote_as_bits = ((1 << self.remote_as_count) - 1) << column::REMOTE_AS_NUMBERS[0];
+        iter_bits(
+            u64::from(address_bits | record_bits & !0xff | remote_as_bits)
+                & ((1 << indexes.end) - (1 << indexes.start)),
+        )
     }
 }
 

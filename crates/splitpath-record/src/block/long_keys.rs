@@ -14,7 +14,6 @@ struct LongKey {
     hash: u64,
     /// `app_protocol` and `content_type`.
     texts: [Box<[u8]>; 2],
-    remote_as: u32,
 }
 
 /// One look-up here replaces three in the dictionaries of a block.
@@ -31,28 +30,24 @@ impl LongKeyTable {
         // A cold closure is not inlined, and would force the caller's record from registers into memory.
         match key {
             Some(key) => key,
-            None => (self.intern_texts(record.app_protocol, record.content_type, record.get_remote_as()))
+            None => (self.intern_texts(record.app_protocol, record.content_type))
                 .combine_with(AttributesKey::from_scalars(Attributes::pack_scalars(record))),
         }
     }
 
-    /// Returns the key of attributes that have only these texts and `remote_as`.
+    /// Returns the key of attributes that have only these texts.
     #[cold]
     #[inline(never)]
-    pub fn intern_texts(&mut self, app_protocol: &[u8], content_type: &[u8], remote_as: u32) -> AttributesKey {
+    pub fn intern_texts(&mut self, app_protocol: &[u8], content_type: &[u8]) -> AttributesKey {
         if app_protocol.is_empty() && content_type.is_empty() {
-            return AttributesKey::from_remote_as(remote_as);
+            return AttributesKey::default();
         }
         let texts = [app_protocol, content_type].map(|text| &text[..text.len().min(u8::MAX.into())]);
         let mut hasher = self.hasher.build_hasher();
         texts.into_iter().for_each(|text| hasher.write(text));
-        hasher.write_u32(remote_as);
         let hash = hasher.finish();
-        let is_match = |known: &LongKey| {
-            known.remote_as == remote_as
-                && is_same_text(&known.texts[0], texts[0])
-                && is_same_text(&known.texts[1], texts[1])
-        };
+        let is_match =
+            |known: &LongKey| is_same_text(&known.texts[0], texts[0]) && is_same_text(&known.texts[1], texts[1]);
         if let Some(known) = self.keys.find(hash, is_match) {
             return known.key;
         }
@@ -61,16 +56,8 @@ impl LongKeyTable {
         }
         let key = AttributesKey::create_unique();
         let texts = texts.map(Box::from);
-        self.keys.insert_unique(
-            hash,
-            LongKey {
-                key,
-                hash,
-                texts,
-                remote_as,
-            },
-            |known| known.hash,
-        );
+        self.keys
+            .insert_unique(hash, LongKey { key, hash, texts }, |known| known.hash);
         key
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | kind | 1 | the flags below, and the group shift in the high half |
 //! | counts | 2 | the rows minus 1; the length of the spans |
-//! | last group | 2 | the first partition of the last row's group |
+//! | last group | 2 | the first partition of the last row's group, below 2 bits of `EntryShape::remote_as_count` |
 //! | spans | | the `ColumnSpan` of each column |
 //! | directory | 3 for each unit | the first partition of its first row's group, its length, and whether it has wide counters |
 //! | name counts | 1 for each unit, with `HAS_NAMES` | its values in the block's column of names |
@@ -22,6 +22,7 @@ const IS_PAIR: u8 = 2;
 const IS_TIME_END: u8 = 4;
 const HAS_NAMES: u8 = 8;
 const GROUP_SHIFT_SHIFT: u32 = 4;
+const REMOTE_AS_COUNT_SHIFT: u32 = 14;
 const UNIT_LENGTH_BITS: u32 = 11;
 pub(super) const UNIT_LENGTH_LIMIT: usize = 1 << UNIT_LENGTH_BITS;
 
@@ -48,7 +49,8 @@ impl PageHeader {
             | (u8::from(self.is_time_end) * IS_TIME_END)
             | (u8::from(self.has_names) * HAS_NAMES)
             | self.group_shift << GROUP_SHIFT_SHIFT;
-        let [low, high] = self.last_group_start.to_le_bytes();
+        let [low, high] =
+            (self.last_group_start | u16::from(self.shape.remote_as_count) << REMOTE_AS_COUNT_SHIFT).to_le_bytes();
         [kind, (self.row_count - 1) as u8, span_bytes as u8, low, high]
     }
 }
@@ -108,16 +110,18 @@ impl<'a> Page<'a> {
     #[inline]
     pub fn take_from(input: &mut &'a [u8]) -> Option<Self> {
         let (&[kind, last_row_index, span_bytes, low, high], spans) = input.split_first_chunk()?;
+        let last_group = u16::from_le_bytes([low, high]);
         let header = PageHeader {
             shape: EntryShape {
                 is_ipv6: kind & IS_IPV6 != 0,
                 is_pair: kind & IS_PAIR != 0,
+                remote_as_count: (last_group >> REMOTE_AS_COUNT_SHIFT) as u8,
             },
             is_time_end: kind & IS_TIME_END != 0,
             has_names: kind & HAS_NAMES != 0,
             group_shift: kind >> GROUP_SHIFT_SHIFT,
             row_count: u16::from(last_row_index) + 1,
-            last_group_start: u16::from_le_bytes([low, high]),
+            last_group_start: last_group % (1 << REMOTE_AS_COUNT_SHIFT),
         };
         let unit_count = usize::from(header.row_count).div_ceil(UNIT_ROW_COUNT);
         let mut units = spans.get(span_bytes.into()..)?;
@@ -131,6 +135,7 @@ impl<'a> Page<'a> {
         (units, *input) = units.split_at_checked(length)?;
         let is_valid = is_sorted
             && (group_start..PARTITION_COUNT).contains(&header.last_group_start)
+            && usize::from(header.shape.remote_as_count) <= header.shape.get_record_count()
             && u32::from(header.group_shift) <= PARTITION_BITS;
         is_valid.then_some(Self {
             header,

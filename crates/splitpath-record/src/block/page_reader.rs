@@ -389,9 +389,10 @@ impl PageReader {
         [shift_words([low, high], shifts), high >> shifts]
     }
 
-    /// Sets the counters and the attributes of a record.
+    /// Sets the counters, the attributes and the remote AS of a record.
     #[inline(always)]
     fn read_counters<S: Simd>(&mut self, simd: S, record_index: usize) {
+        let last_as_index = usize::from(self.rows.shape.remote_as_count).checked_sub(1);
         for index in self.get_unit_indexes() {
             let bits = &mut self.get_mantissas(simd, 1 + record_index, index);
             let (stored, record) = (&self.stored, &mut self.rows.records[record_index]);
@@ -401,6 +402,13 @@ impl PageReader {
             record.byte_counts.store_unit(index, take_numbers(bits, lengths));
             let attributes = stored[column::ATTRIBUTES[record_index]].load_unit(simd, index);
             (record.attributes_indexes).store_unit(index, attributes & ((1 << PROTOCOL_SHIFT) - 1));
+            let numbers = match last_as_index {
+                Some(last_index) => {
+                    stored[column::REMOTE_AS_NUMBERS[record_index.min(last_index)]].load_unit(simd, index)
+                }
+                None => u32x16::splat(simd, 0),
+            };
+            record.remote_as_numbers.store_unit(index, numbers);
         }
     }
 

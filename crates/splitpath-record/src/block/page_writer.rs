@@ -23,12 +23,15 @@ pub(super) struct StagedSource<'a> {
     pub staged: StagedView<'a>,
     /// The size of a value in the column of server name indexes: 2 or 4, or 0 if the block has no names.
     pub name_index_bytes: usize,
+    /// See `StagedRecords::has_remote_as`.
+    pub has_remote_as: bool,
     /// The start of the slice in its interval, if the block has tags.
     pub tagged_slice_offset_ms: Option<u32>,
 }
 
 /// Entries of one shape, in order of group.
 pub(super) struct EntryRun<'a> {
+    /// Its `remote_as_count` is an upper bound of that of each page.
     pub shape: EntryShape,
     pub entries: &'a [EntryOffsets],
     /// A group has 2 to the power of this many partitions.
@@ -44,6 +47,8 @@ pub(super) struct PackedPages {
     pub entry_count: usize,
     /// Only the packets and the bytes.
     pub counters: TapCounters,
+    /// Some page has remote AS numbers.
+    pub has_remote_as: bool,
     pub name_indexes: Vec<u8>,
     pub tags: Vec<u8>,
     header: Vec<u8>,
@@ -52,7 +57,7 @@ pub(super) struct PackedPages {
 
 impl PackedPages {
     pub fn clear(&mut self) {
-        (self.entry_count, self.counters) = Default::default();
+        (self.entry_count, self.counters, self.has_remote_as) = Default::default();
         for section in [
             &mut self.header,
             &mut self.name_indexes,
@@ -103,7 +108,7 @@ impl PageWriter {
         for start in (0..run.entries.len()).step_by(MAX_PAGE_ROW_COUNT) {
             let row_count = MAX_PAGE_ROW_COUNT.min(run.entries.len() - start);
             dispatch!(Level::new(), simd => self.stage_page(simd, source, run, start, row_count, output));
-            dispatch!(Level::new(), simd => self.write_page(simd, run, start, row_count, &mut output.pages));
+            dispatch!(Level::new(), simd => self.write_page(simd, run, start, row_count, output));
         }
     }
 
@@ -137,12 +142,25 @@ impl PageWriter {
 
     /// Appends the staged page, which has `row_count` entries of `run` from `start` on, to `output`.
     #[inline(always)]
-    fn write_page<S: Simd>(&mut self, simd: S, run: &EntryRun, start: usize, row_count: usize, output: &mut Vec<u8>) {
+    fn write_page<S: Simd>(
+        &mut self,
+        simd: S,
+        run: &EntryRun,
+        start: usize,
+        row_count: usize,
+        packed: &mut PackedPages,
+    ) {
+        let output = &mut packed.pages;
         let units = &self.units[..row_count.div_ceil(UNIT_ROW_COUNT)];
         let planes = &mut self.planes.0[..units.len()];
         let get_group_start = |index: usize| (run.get_partition)(start + index) >> run.group_shift << run.group_shift;
+        let shape = EntryShape {
+            remote_as_count: count_remote_as_columns(simd, units, run.shape),
+            ..run.shape
+        };
+        packed.has_remote_as |= shape.remote_as_count > 0;
         let mut header = PageHeader {
-            shape: run.shape,
+            shape,
             is_time_end: false,
             has_names: units.iter().any(|unit| unit.name_count > 0),
             group_shift: run.group_shift as u8,
@@ -154,7 +172,7 @@ impl PageWriter {
         let spans_offset = output.len();
         planes.iter_mut().for_each(|planes| planes[0] = [0; _]);
         let mut row_width = 0;
-        for column_index in run.shape.iter_columns() {
+        for column_index in shape.iter_columns() {
             let (mut span, mut values_index) = (measure_column(simd, units, column_index), column_index);
             if column_index == column::TIME {
                 let end_span = measure_column(simd, units, END_COLUMN);
@@ -209,6 +227,24 @@ fn prefetch_entries(source: &StagedSource, run: &EntryRun, start: usize, entry_c
     }
     if run.shape.is_pair {
         (entries.iter()).for_each(|&[_, second]| source.staged.prefetch_record::<IPV4_WORD_COUNT>(second));
+    }
+}
+
+/// Returns the least `remote_as_count` for `units`, which were staged with `shape`.
+#[inline(always)]
+fn count_remote_as_columns<S: Simd>(simd: S, units: &[UnitBuffer], shape: EntryShape) -> u8 {
+    let Some(last_index) = usize::from(shape.remote_as_count).checked_sub(1) else {
+        return 0;
+    };
+    let [mut first_bits, mut differing_bits] = [u32x16::splat(simd, 0); 2];
+    for unit in units {
+        let first = u32x16::load_array_ref(simd, &unit.columns[column::REMOTE_AS_NUMBERS[0]]);
+        first_bits |= first;
+        differing_bits |= first ^ u32x16::load_array_ref(simd, &unit.columns[column::REMOTE_AS_NUMBERS[last_index]]);
+    }
+    match differing_bits.simd_ne(0).any_true() {
+        true => 2,
+        false => first_bits.simd_ne(0).any_true().into(),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A column has values in the order of the pages' rows.
 
-use super::header::BlockHeader;
+use super::header::{BlockHeader, PAGED_VERSION};
 use super::page::{Page, UnitMask};
 use super::page_reader::{PageContext, PageReader, RowAttributes, RowPart};
 use super::{BlockEntry, BlockError, BlockReader, BlockRecord, MAX_BURST_LENGTH};
@@ -54,6 +54,7 @@ pub struct LocatedPage<'a> {
 }
 
 pub struct EntryPages<'a> {
+    version: u8,
     header: PagesHeader,
     entry_count: usize,
     name_indexes: &'a [u8],
@@ -62,7 +63,7 @@ pub struct EntryPages<'a> {
 }
 
 impl<'a> EntryPages<'a> {
-    pub(super) fn parse(block_header: &BlockHeader, input: &'a [u8]) -> Option<Self> {
+    pub(super) fn parse(version: u8, block_header: &BlockHeader, input: &'a [u8]) -> Option<Self> {
         let (header, mut encoded) = postcard::take_from_bytes::<PagesHeader>(input).ok()?;
         let mut name_indexes = &[][..];
         let mut tags = &[][..];
@@ -79,6 +80,7 @@ impl<'a> EntryPages<'a> {
         let is_valid = [0, 2, 4].contains(&header.name_index_bytes)
             && entry_count <= MAX_ENTRY_COUNT.min(encoded.len() / 3 * super::UNIT_ROW_COUNT);
         is_valid.then_some(Self {
+            version,
             header,
             entry_count,
             name_indexes,
@@ -134,7 +136,8 @@ impl<'a> EntryPages<'a> {
             };
             entry_index += page.count_rows();
             name_index += page.count_names();
-            (entry_index <= self.entry_count && name_index <= name_count)
+            let is_supported = self.version > PAGED_VERSION || page.get_shape().remote_as_count == 0;
+            (is_supported && entry_index <= self.entry_count && name_index <= name_count)
                 .then(|| visit_page(located))
                 .flatten()
                 .ok_or(error)?;

@@ -4,7 +4,6 @@ use super::AttributesKey;
 use super::pairing::HASH_MULTIPLIER;
 use super::staging::StagedAttributes;
 use super::writer::BlockWriter;
-use crate::prefetch_element;
 use crate::time::{INTERVAL_MS, SLICE_MS, align_down};
 use fearless_simd::prelude::*;
 use fearless_simd::u64x8;
@@ -19,6 +18,10 @@ impl BlockKey {
     #[inline(always)]
     pub fn new(start_ms: u64, watermark_ms: u64) -> Self {
         Self(start_ms / SLICE_MS * 2 + u64::from(start_ms < watermark_ms))
+    }
+
+    pub fn from_slice(slice_start_ms: u64, is_late: bool) -> Self {
+        Self::new(slice_start_ms, slice_start_ms + u64::from(is_late))
     }
 
     pub fn get_slice_start_ms(self) -> u64 {
@@ -80,11 +83,6 @@ pub(super) fn compute_slot_indexes<S: Simd>(block_keys: u64x8<S>, attributes_key
 }
 
 impl PlacementCache {
-    #[inline(always)]
-    pub fn prefetch_slot(&self, slot_index: u64) {
-        prefetch_element(&self.slots[..], slot_index as usize);
-    }
-
     /// Returns the slot at `slot_index` if it has these keys. `block_key` must not be 0.
     #[inline(always)]
     pub fn match_slot(&mut self, slot_index: u64, block_key: u64, attributes_key: u64) -> Option<&mut CachedPlacement> {

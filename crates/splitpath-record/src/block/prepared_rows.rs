@@ -5,7 +5,9 @@
 
 use super::attributes_key::{IS_ESTIMATE, LACKS_PACKETS};
 use super::placement::{PlacementCache, compute_slot_indexes};
-use super::staging::{DURATION_SHIFT, INSIDE_SECOND_SHIFT, ITEM_HASH_SHIFT, SIDE_SHIFT, SortItem, StagedRecords};
+use super::staging::{
+    DURATION_SHIFT, HAS_EXTENSION, INSIDE_SECOND_SHIFT, ITEM_HASH_SHIFT, SIDE_SHIFT, SortItem, StagedRecords,
+};
 use super::writer::BlockWriter;
 use super::writer_set::RecordLocation;
 use super::{Attributes, AttributesKey, LongKeyTable};
@@ -59,6 +61,8 @@ pub(crate) struct PreparedRows {
     ports: WordColumn,
     fields: WordColumn,
     addresses: [WordColumn; 4],
+    /// Only set if the columns have AS numbers.
+    remote_as_numbers: [u32; ROW_CAPACITY],
     /// In the order of the rows of the latest `stage_rows`.
     locations: [RecordLocation; ROW_CAPACITY],
 }
@@ -76,6 +80,7 @@ impl Default for PreparedRows {
             ports: WordColumn::default(),
             fields: WordColumn::default(),
             addresses: Default::default(),
+            remote_as_numbers: [0; _],
             locations: [RecordLocation::default(); _],
         }
     }
@@ -121,21 +126,14 @@ impl PreparedRows {
         let RecordRun { columns, rows, .. } = run;
         rows.iter().for_each(|row| self.directions[row.index()] = row.direction);
         self.pack_scalars(columns);
-        if !run.text.is_empty() || columns.has_as_numbers {
+        if columns.has_as_numbers {
+            self.select_remote_as_numbers(columns);
+        }
+        if !run.text.is_empty() {
             for index in rows.iter().map(|row| row.index()) {
-                let remote_as = Record {
-                    direction: self.directions[index],
-                    as_numbers: [columns.as_numbers[0][index], columns.as_numbers[1][index]],
-                    ..Record::default()
-                }
-                .get_remote_as();
-                let packed_key = match run.text {
-                    [] => Some(AttributesKey::from_remote_as(remote_as)),
-                    _ => run.pack_texts(index).filter(|_| remote_as == 0),
-                };
-                let text_key = packed_key.unwrap_or_else(|| {
+                let text_key = run.pack_texts(index).unwrap_or_else(|| {
                     let [app_protocol, content_type] = [columns.app_protocols[index], columns.content_types[index]];
-                    long_keys.intern_texts(run.get_text(app_protocol), run.get_text(content_type), remote_as)
+                    long_keys.intern_texts(run.get_text(app_protocol), run.get_text(content_type))
                 });
                 self.attributes_keys.0.as_flattened_mut()[index] = text_key.0;
             }
@@ -165,6 +163,16 @@ impl PreparedRows {
         }
     }
 
+    /// `Record::get_remote_as` for the whole capacity, in a form that compiles to vector instructions.
+    #[inline(always)]
+    fn select_remote_as_numbers(&mut self, columns: &RecordColumns) {
+        for index in 0..ROW_CAPACITY {
+            let get_mask = |direction| u32::from(self.directions[index] == direction).wrapping_neg();
+            self.remote_as_numbers[index] = columns.as_numbers[0][index] & get_mask(Direction::In)
+                | columns.as_numbers[1][index] & get_mask(Direction::Out);
+        }
+    }
+
     #[inline(always)]
     fn prepare_placements<S: Simd>(&mut self, simd: S, run: RecordRun, group_index: usize, watermark_ms: u64) {
         let starts_ms = load_group(simd, &run.columns.start_ms, group_index);
@@ -183,7 +191,7 @@ impl PreparedRows {
         let block_keys = divide_times(float_starts_ms, SLICE_MS) << 1 | to_bits(starts_ms.simd_lt(watermark_ms), 1);
         let mut attributes_keys =
             load_group(simd, &self.scalars, group_index) | to_bits(packet_counts.simd_eq(0), LACKS_PACKETS);
-        if !run.text.is_empty() || run.columns.has_as_numbers {
+        if !run.text.is_empty() {
             attributes_keys |= u64x8::load_array(simd, self.attributes_keys.0[group_index]);
         }
         self.block_keys
@@ -260,11 +268,6 @@ impl PreparedRows {
             .store_group(group_index, starts_ms + (durations_ms << DURATION_SHIFT | sides));
     }
 
-    #[inline(always)]
-    pub(super) fn get_slot_index(&self, row: SelectedRow) -> u64 {
-        self.slot_indexes.get_word(row.index())
-    }
-
     /// Returns `None` if `row` is prepared in another direction.
     pub fn find_attributes_key(&self, row: SelectedRow) -> Option<AttributesKey> {
         (self.directions[row.index()] == row.direction)
@@ -272,9 +275,10 @@ impl PreparedRows {
     }
 
     /// Stages the leading rows of `run`, without their names, and returns their locations. It also stops where a list
-    /// has to grow, so that the loop has no call and keeps its values in registers.
+    /// has to grow, so that the loop has no call and keeps its values in registers. `HAS_REMOTE_AS` is the columns'
+    /// `has_as_numbers`.
     #[inline(never)]
-    pub(super) fn stage_rows(
+    pub(super) fn stage_rows<const HAS_REMOTE_AS: bool>(
         &mut self,
         RecordRun { columns, rows, .. }: RecordRun,
         placements: &mut PlacementCache,
@@ -282,6 +286,7 @@ impl PreparedRows {
         records: &mut StagedRecords,
     ) -> &[RecordLocation] {
         let rows = &rows[..rows.len().min(ROW_CAPACITY)];
+        records.has_remote_as |= HAS_REMOTE_AS;
         let staged_count = records.append_records(
             rows.len(),
             #[inline(always)]
@@ -315,7 +320,8 @@ impl PreparedRows {
                     slot.byte_sums[1] += self.minute_bytes[1].get_word(index);
                     let (ports, fields) = (
                         self.ports.get_word(index),
-                        self.fields.get_word(index).wrapping_add(slot.attributes.0),
+                        self.fields.get_word(index).wrapping_add(slot.attributes.0)
+                            | (u64::from(HAS_REMOTE_AS) * HAS_EXTENSION),
                     );
                     let (packets, bytes) = (columns.packet_counts[index], columns.byte_counts[index]);
                     let get_address = |word_index: usize| self.addresses[word_index].get_word(index);
@@ -325,6 +331,9 @@ impl PreparedRows {
                         let [first, second, third, fourth] =
                             [get_address(0), get_address(1), get_address(2), get_address(3)];
                         words.write_words([ports, fields, packets, bytes, first, second, third, fourth]);
+                    }
+                    if HAS_REMOTE_AS {
+                        words.write_words([self.remote_as_numbers[index].into()]);
                     }
                 }
                 rows.len()

@@ -32,7 +32,7 @@ impl Column {
     }
 
     #[inline(always)]
-    fn get_value(&self, row_index: usize) -> u32 {
+    pub fn get_value(&self, row_index: usize) -> u32 {
         self.0.as_flattened()[row_index]
     }
 
@@ -52,6 +52,7 @@ pub struct RecordFields {
     pub packet_counts: Column,
     pub attributes_indexes: Column,
     pub server_name_indexes: Column,
+    pub remote_as_numbers: Column,
 }
 
 impl RecordFields {
@@ -65,6 +66,7 @@ impl RecordFields {
             packet_count: self.packet_counts.get_value(row_index).into(),
             attributes_index: self.attributes_indexes.get_value(row_index),
             server_name_index: self.server_name_indexes.get_value(row_index),
+            remote_as: self.remote_as_numbers.get_value(row_index),
         }
     }
 }
@@ -169,6 +171,7 @@ impl RowColumns {
             endpoints,
             is_ipv6: IS_IPV6,
             is_pair: IS_PAIR,
+            remote_as_count: self.shape.remote_as_count,
             records: [
                 self.records[0].get_record(row_index),
                 self.records[usize::from(IS_PAIR)].get_record(row_index),

@@ -2,7 +2,7 @@
 
 use super::layout::{IPV4_WORD_COUNT, IPV6_WORD_COUNT, MAX_ATTRIBUTES_WIDTH, UNIT_ROW_COUNT};
 use super::staging::{
-    ATTRIBUTES_SHIFT, COMMON_WORD_COUNT, DURATION_SHIFT, INSIDE_SECOND_SHIFT, SIDE_SHIFT, StagedView,
+    ATTRIBUTES_SHIFT, COMMON_WORD_COUNT, DURATION_SHIFT, EXTENSION_SHIFT, INSIDE_SECOND_SHIFT, SIDE_SHIFT, StagedView,
 };
 use crate::lanes::load_rows;
 use fearless_simd::prelude::*;
@@ -75,6 +75,24 @@ impl<S: Simd> StagedLanes<S> {
             },
         );
         [words[1], words[0], words[3], words[2]]
+    }
+
+    /// `offsets` are those from which the records were loaded.
+    #[inline(always)]
+    pub fn load_remote_as_numbers(
+        &self,
+        staged: StagedView,
+        offsets: &[u32; UNIT_ROW_COUNT],
+        is_ipv6: bool,
+    ) -> u32x16<S> {
+        let word_index = COMMON_WORD_COUNT + if is_ipv6 { IPV6_WORD_COUNT } else { IPV4_WORD_COUNT };
+        let mut numbers = [0; UNIT_ROW_COUNT];
+        for (number, &offset) in numbers.iter_mut().zip(offsets) {
+            *number = staged.get_words::<1>(offset + word_index as u32)[0] as u32;
+        }
+        let simd = self.ports.simd;
+        (self.get_field(EXTENSION_SHIFT, 1).simd_ne(0))
+            .select(u32x16::load_array(simd, numbers), u32x16::splat(simd, 0))
     }
 
     /// Returns `width` bits of the fields, from `shift` on.

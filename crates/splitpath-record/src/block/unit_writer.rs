@@ -132,6 +132,14 @@ impl UnitBuffer {
                 self.set_column(columns[3], first.ipv4_addresses[index]);
             }
         }
+        if source.has_remote_as {
+            let numbers = first.load_remote_as_numbers(source.staged, &offsets[0], run.shape.is_ipv6);
+            self.set_column(column::REMOTE_AS_NUMBERS[0], numbers);
+            if run.shape.is_pair {
+                let numbers = second.load_remote_as_numbers(source.staged, &offsets[1], run.shape.is_ipv6);
+                self.set_column(column::REMOTE_AS_NUMBERS[1], numbers);
+            }
+        }
         self.stage_times(&first, &second, run.shape, is_row);
         self.name_count = 0;
         let packet_lengths = self.stage_record(0, &first, is_row, &mut sums[0]);

@@ -55,8 +55,10 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
         is_shed: false,
         dimensions_from_ms: u64::MAX,
     };
-    let mut joiner =
-        Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(Some([1; _]));
+    let create_joiner = || {
+        Joiner::new(JoinSettings::default(), HASH_SEED, PartitionSet::all(), START_MS).with_digest_secret(Some([1; _]))
+    };
+    let mut joiner = create_joiner();
     let mut trace = TraceWriter::new(Vec::new()).unwrap();
     for slice_index in 0..4 {
         let mut builder = BatchBuilder::new(0);
@@ -83,6 +85,24 @@ pub fn encode_examples() -> BTreeMap<&'static str, Vec<u8>> {
         .start_checkpoint()
         .map(Result::unwrap)
         .for_each(|(_, part)| append_example("checkpoint", &part));
+    // Only input with AS numbers gets the newest versions of these formats.
+    let mut builder = BatchBuilder::new(0);
+    builder.set_hash_seed(HASH_SEED);
+    for record in list_records(0) {
+        let as_numbers = [64_500, 64_500 + u32::from(record.source.address.is_ipv4())];
+        builder.push(&Record { as_numbers, ..record });
+    }
+    let mut batch = builder.finish(&SourceProgress::default());
+    append_example("block", &batch.payload);
+    let mut scatter = Scatter::new(HASH_SEED).forward_blocks(0);
+    scatter.add_block(0, &batch.payload).unwrap();
+    let frames = scatter.finish().unwrap().extract(&PartitionSet::all());
+    append_example("cluster", &frames.concat());
+    let mut joiner = create_joiner();
+    joiner.process_slices([(START_MS, frames)].into(), &policy).unwrap();
+    (joiner.start_checkpoint().map(Result::unwrap)).for_each(|(_, part)| append_example("checkpoint", &part));
+    builder.convert_to_block_version_5(&mut batch);
+    append_example("block", &batch.payload);
     append_example("trace", &trace.finish().unwrap());
     examples
 }

@@ -10,7 +10,7 @@ mod row_group_writer;
 
 use super::attributes_dictionary::AttributesDictionary;
 use super::header::{BlockHeader, TAGGED_VERSION, UNTAGGED_VERSION};
-use crate::{Attributes, BlockEntry, BlockError, BlockReader, RecordDigest};
+use crate::{BlockEntry, BlockError, BlockReader, RecordDigest};
 use layout::{Columns, ENTRY_PREFIX_WIDTH, ROW_GROUP_ENTRY_COUNT};
 use mantissa::PADDING_BYTES;
 use record_tags::{assign_tags, encode_tag_word, read_tag_words};
@@ -66,7 +66,7 @@ impl<'a> RowGroups<'a> {
     }
 }
 
-/// Appends a valid `block` of the newest version to `output` in version 4, which has no remote AS.
+/// Appends a builder's `block` to `output` in version 4, which has no remote AS.
 pub(crate) fn append_in_version_4(block: &[u8], output: &mut Vec<u8>) {
     let reader = BlockReader::parse(block).expect("a new block is valid");
     let mut entries = Vec::with_capacity(reader.entry_count());
@@ -83,26 +83,11 @@ pub(crate) fn append_in_version_4(block: &[u8], output: &mut Vec<u8>) {
         }
     };
     reader.for_each_entry(add_entry).expect("a new block is valid");
-    let (mut dictionary, mut attributes) = (AttributesDictionary::default(), Vec::new());
-    let indexes = Vec::from_iter(reader.attributes().iter().map(|&value| {
-        let value = Attributes { remote_as: 0, ..value };
-        let index = dictionary.intern_attributes(&value);
-        attributes.extend((index as usize == attributes.len()).then_some(value));
-        index
-    }));
-    for entry in &mut entries {
-        for record in &mut entry.records[..1 + usize::from(entry.is_pair)] {
-            record.attributes_index = indexes[record.attributes_index as usize];
-        }
-    }
+    let mut dictionary = AttributesDictionary::default();
+    (reader.attributes().iter()).for_each(|attributes| _ = dictionary.intern_attributes(attributes));
     let (header, stored_names) = reader.get_header_and_names();
-    let header = BlockHeader {
-        attributes_count: dictionary.combinations.value_count(),
-        term_count: dictionary.terms.value_count(),
-        ..*header
-    };
     output.push(TAGGED_VERSION);
-    postcard::to_extend(&header, output).expect("a Vec accepts any header");
+    postcard::to_extend(header, output).expect("a Vec accepts any header");
     for section in [
         dictionary.terms.as_bytes(),
         dictionary.combinations.as_bytes(),
@@ -114,7 +99,7 @@ pub(crate) fn append_in_version_4(block: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(tag_words.as_flattened());
     let mut columns = Columns::allocate();
     for entries in entries.chunks(ROW_GROUP_ENTRY_COUNT) {
-        write_row_group(entries, &attributes, &mut columns, output);
+        write_row_group(entries, reader.attributes(), &mut columns, output);
     }
     output.extend([0; PADDING_BYTES]);
 }

@@ -70,6 +70,7 @@ impl RowGroup {
             packet_count: self.counters[1][index],
             attributes_index: self.attributes_indexes.get_value(index),
             server_name_index: self.server_name_indexes.get_value(index),
+            remote_as: 0,
         }
     }
 
@@ -81,6 +82,7 @@ impl RowGroup {
             endpoints,
             is_ipv6: !endpoints.iter().all(|endpoint| endpoint.address.is_ipv4()),
             is_pair: self.record_indexes[0].get_value(index) != self.record_indexes[1].get_value(index),
+            remote_as_count: 0,
             records: [self.get_record(index, 0), self.get_record(index, 1)],
         }
     }
