@@ -30,6 +30,11 @@ impl<const CAPACITY: usize> IndexList<CAPACITY> {
     }
 
     #[inline(always)]
+    pub fn iter_indexes(&self) -> impl Iterator<Item = usize> {
+        (self.indexes[..self.length.min(CAPACITY)].iter()).map(|&index| usize::from(index) % CAPACITY)
+    }
+
+    #[inline(always)]
     pub fn retain_indexes(&mut self, mut is_kept: impl FnMut(usize) -> bool) {
         for position in 0..std::mem::take(&mut self.length).min(CAPACITY) {
             let index = usize::from(self.indexes[position]) % CAPACITY;

@@ -35,33 +35,65 @@ impl NetworkIndex {
 
     /// Returns the AS number of `address`, or 0.
     pub fn find_network(&self, address: Address) -> u32 {
-        let [number] = self.find_networks::<1>(&[address]);
-        number
+        let is_ipv6 = !address.is_ipv4();
+        self.numbers[self.trees[usize::from(is_ipv6)].find_subrange(get_tree_number(address, is_ipv6))]
     }
 
-    /// Like `find_network`, for at most `MAX_COUNT` addresses. Their cache misses overlap.
+    /// Like `find_network`, for at most `MAX_COUNT` addresses. Each step prefetches what the next one reads for all of
+    /// them, so their cache misses overlap.
     #[inline]
     pub fn find_networks<const MAX_COUNT: usize>(&self, addresses: &[Address]) -> [u32; MAX_COUNT] {
-        let mut cursors = [TreeCursor(0); MAX_COUNT];
-        let mut searched = IndexList::<MAX_COUNT>::default();
-        for (index, cursor) in cursors[..addresses.len()].iter_mut().enumerate() {
-            *cursor = TreeCursor::ROOT;
-            searched.push_if(index, true);
+        // A branch on the family would be unpredictable.
+        let (mut ipv4_indexes, mut ipv6_indexes) = (IndexList::<MAX_COUNT>::default(), IndexList::default());
+        for (index, address) in addresses.iter().enumerate() {
+            ipv4_indexes.push_if(index, address.is_ipv4());
+            ipv6_indexes.push_if(index, !address.is_ipv4());
         }
+        let mut cursors = [0; MAX_COUNT];
+        self.search_family::<MAX_COUNT, false>(addresses, ipv4_indexes, &mut cursors);
+        self.search_family::<MAX_COUNT, true>(addresses, ipv6_indexes, &mut cursors);
+        cursors.map(|index| self.numbers[index as usize])
+    }
+
+    /// Sets each of the `searched` elements of `cursors` to the index in `numbers` for that element of `addresses`.
+    #[inline(always)]
+    fn search_family<const MAX_COUNT: usize, const IS_IPV6: bool>(
+        &self,
+        addresses: &[Address],
+        mut searched: IndexList<MAX_COUNT>,
+        cursors: &mut [u32; MAX_COUNT],
+    ) {
+        let tree = &self.trees[usize::from(IS_IPV6)];
+        let mut is_root = true;
         while !searched.is_empty() {
+            for index in searched.iter_indexes() {
+                let node = if is_root {
+                    TreeCursor::ROOT
+                } else {
+                    TreeCursor(cursors[index])
+                };
+                cursors[index] = tree.find_slot(node, get_tree_number(addresses[index], IS_IPV6));
+                tree.prefetch_slot(cursors[index]);
+            }
             searched.retain_indexes(
                 #[inline(always)]
                 |index| {
-                    // A branch on the family would be unpredictable.
-                    let is_ipv4 = addresses[index].is_ipv4();
-                    let mask = std::hint::select_unpredictable(is_ipv4, u32::MAX.into(), u128::MAX);
-                    let number = TreeNumber::Wide(u128::from_be_bytes(addresses[index].0) & mask);
-                    cursors[index] = self.trees[usize::from(!is_ipv4)].descend_level(cursors[index], number);
-                    cursors[index].is_node()
+                    cursors[index] = tree.read_slot(cursors[index]).0;
+                    TreeCursor(cursors[index]).is_node()
                 },
             );
+            (searched.iter_indexes()).for_each(|index| tree.prefetch_node(TreeCursor(cursors[index])));
+            is_root = false;
         }
-        cursors.map(|cursor| self.numbers[cursor.0 as usize])
+    }
+}
+
+#[inline(always)]
+fn get_tree_number(address: Address, is_ipv6: bool) -> TreeNumber {
+    let number = u128::from_be_bytes(address.0);
+    match is_ipv6 {
+        true => TreeNumber::Wide(number),
+        false => TreeNumber::Narrow(number as u32),
     }
 }
 
@@ -94,11 +126,14 @@ mod tests {
             let list = NetworkList::decode(&list.encode_with_names(&BTreeMap::new())).unwrap();
             let index = NetworkIndex::new(&list);
             let disjoint = list.list_prefixes(|number| number == 1).remove(&1).unwrap_or_default();
-            for seed in 0..1024 {
-                let address = create_address(seed as u8, seed & 256 != 0, seed & 512 != 0);
+            let addresses = Vec::from_iter((0..1024).map(|seed| create_address((seed >> 2) as u8, seed & 1 != 0, seed & 2 != 0)));
+            let bursts = addresses.chunks(100).flat_map(|burst| {
+                index.find_networks::<128>(&Vec::from_iter(burst.iter().copied().map(Address::from))).into_iter().take(burst.len())
+            });
+            for (&address, burst_number) in addresses.iter().zip(bursts) {
                 let matches = prefixes.iter().filter(|(prefix, _)| prefix.contains(&address));
                 let expected = matches.max_by_key(|(prefix, _)| prefix.prefix_len()).map_or(0, |(_, &number)| number);
-                assert_eq!(index.find_network(address.into()), expected, "{address}");
+                assert_eq!([index.find_network(address.into()), burst_number], [expected; 2], "{address}");
                 assert_eq!(disjoint.iter().filter(|prefix| prefix.contains(&address)).count(), usize::from(expected == 1));
             }
         }

@@ -3,6 +3,8 @@
 //! A node divides only the span between its lowest and highest boundary, so clustered prefixes need no chain of nodes
 //! for their common bits.
 
+use splitpath_record::prefetch_element;
+
 /// A node has at most this many slots for each of its boundaries.
 const SLOTS_PER_BOUNDARY: usize = 4;
 const MIN_SLOT_COUNT: usize = 16;
@@ -126,6 +128,28 @@ impl RangeTree {
     /// `cursor` must be a node.
     #[inline(always)]
     pub fn descend_level(&self, cursor: TreeCursor, number: TreeNumber) -> TreeCursor {
+        self.read_slot(self.find_slot(cursor, number))
+    }
+
+    #[inline(always)]
+    pub fn read_slot(&self, slot_index: u32) -> TreeCursor {
+        TreeCursor(self.slots[slot_index as usize])
+    }
+
+    #[inline(always)]
+    pub fn prefetch_slot(&self, slot_index: u32) {
+        prefetch_element(&self.slots, slot_index as usize);
+    }
+
+    /// `cursor` must be a node.
+    #[inline(always)]
+    pub fn prefetch_node(&self, cursor: TreeCursor) {
+        prefetch_element(&self.nodes, (cursor.0 ^ IS_NODE) as usize);
+    }
+
+    /// Returns the index of the slot of `number` in the node `cursor`.
+    #[inline(always)]
+    pub fn find_slot(&self, cursor: TreeCursor, number: TreeNumber) -> u32 {
         let node = &self.nodes[(cursor.0 ^ IS_NODE) as usize];
         let offset = match number {
             TreeNumber::Narrow(number) => {
@@ -136,7 +160,7 @@ impl RangeTree {
                 (number.saturating_sub(node.base) >> node.shift).min(node.last_slot_offset.into()) as u32
             }
         };
-        TreeCursor(self.slots[(node.first_slot + offset) as usize])
+        node.first_slot + offset
     }
 }
 
