@@ -11,7 +11,7 @@ const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
 /// A run is summed once it has grown by this factor, and by `MIN_UNSUMMED_BYTES`.
 const GROWTH_FACTOR: usize = 4;
 const MIN_UNSUMMED_BYTES: usize = 32 << 10;
-const TYPICAL_CELL_BYTES: usize = 8;
+pub(crate) const TYPICAL_CELL_BYTES: usize = 8;
 
 /// Addends in the order of their addition.
 #[derive(Clone, Debug, Default)]

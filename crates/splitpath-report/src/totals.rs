@@ -130,6 +130,11 @@ impl Totals {
         }
     }
 
+    /// Sums the addends of the sparse cells, which every later encoding would otherwise do again. Changes no value.
+    pub fn sum_sparse_addends(&mut self) {
+        self.sparse.sum_runs();
+    }
+
     /// Changes the sign of every cell.
     pub fn negate_cells(&mut self) {
         self.sparse.negate_cells();
@@ -258,10 +263,8 @@ impl Totals {
                 .insert(key, counters);
         }
         for hour_start_ms in self.sparse.list_hours() {
-            let sparse = self
-                .sparse
-                .select_runs(|(_, key)| key.0.hour_start_ms() == hour_start_ms);
-            if sparse.run_count() > 0 {
+            let sparse = self.sparse.copy_runs(|(_, key)| key.0.hour_start_ms() == hour_start_ms);
+            if sparse.iter_runs().next().is_some() {
                 hours.entry(hour_start_ms).or_insert_with(create_hour).sparse = sparse;
             }
         }

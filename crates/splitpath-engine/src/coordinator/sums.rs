@@ -58,7 +58,9 @@ impl HourSums {
 
     pub fn add_totals(&mut self, totals: &Totals) {
         for (hour_start_ms, totals) in totals.split_by_hour() {
-            self.get_hour_mut(hour_start_ms).totals.merge(&totals);
+            let sums = &mut self.get_hour_mut(hour_start_ms).totals;
+            sums.merge(&totals);
+            sums.sum_sparse_addends();
         }
     }
 

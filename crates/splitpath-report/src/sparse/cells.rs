@@ -129,17 +129,31 @@ impl SparseCells {
         }
     }
 
-    /// Returns the non-zero runs that `is_selected`, each summed.
-    pub fn select_runs(&self, is_selected: impl Fn(&SparseKey) -> bool) -> Self {
-        let sum_group = |(&key, group): (&SparseKey, &RunGroup)| {
-            let sums = (group.runs.iter()).map(|(index, run)| (*index, ValueRun::from_addend(run.sum_cells())));
-            Some((key, RunGroup::from_runs(sums.collect()))).filter(|(_, group)| !group.runs.is_empty())
-        };
+    /// Returns the runs that `is_selected`. They share their addends with these.
+    pub fn copy_runs(&self, is_selected: impl Fn(&SparseKey) -> bool) -> Self {
         let groups = self.groups.iter().filter(|(key, _)| is_selected(key));
         Self {
             labels: self.labels.clone(),
-            groups: groups.filter_map(sum_group).collect(),
+            groups: groups.map(|(&key, group)| (key, group.clone())).collect(),
         }
+    }
+
+    /// Replaces the addends of each run by their sum.
+    pub fn sum_runs(&mut self) {
+        self.groups.retain(|_, group| {
+            if !group.runs.iter().all(|(_, run)| run.is_summed()) {
+                (group.runs.iter_mut()).for_each(|(_, run)| *run = ValueRun::from_addend(run.sum_cells()));
+                *group = RunGroup::from_runs(std::mem::take(&mut group.runs));
+            }
+            !group.runs.is_empty()
+        });
+    }
+
+    /// Returns the non-zero runs that `is_selected`, each summed.
+    pub fn select_runs(&self, is_selected: impl Fn(&SparseKey) -> bool) -> Self {
+        let mut selected = self.copy_runs(is_selected);
+        selected.sum_runs();
+        selected
     }
 
     /// Returns the size of the addends of the runs that `is_selected`.

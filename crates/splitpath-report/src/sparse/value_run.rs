@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::run::{iter_cells, push_cell, take_cell};
+use crate::run::{TYPICAL_CELL_BYTES, iter_cells, push_cell, take_cell};
 use crate::{ClassId, Counters};
 
 /// Sparse traffic has about as many runs as flows, each with one or two cells. Those need no allocation.
 const MAX_INLINE_BYTES: usize = 22;
 /// An addend of this length is summed with the next one, however short that is.
 const MAX_SHORT_BYTES: usize = 64;
+const GROWTH_FACTOR: usize = 2;
+const MIN_CELL_BYTES: usize = 4;
 
 /// Non-zero cells in ascending order of value. A cell stores the distance to the previous value.
 #[derive(Clone, Debug)]
@@ -85,9 +87,11 @@ impl<'de> Deserialize<'de> for Addend {
 }
 
 pub(super) fn encode_values(cells: impl IntoIterator<Item = (u32, Counters)>) -> Addend {
-    let mut encoded = Vec::with_capacity(MAX_SHORT_BYTES);
+    let cells = cells.into_iter();
+    let mut encoded =
+        Vec::with_capacity(MAX_SHORT_BYTES + TYPICAL_CELL_BYTES * cells.size_hint().1.unwrap_or_default());
     let mut previous_value = 0;
-    for (value, counters) in cells.into_iter().filter(|(_, counters)| !counters.is_zero()) {
+    for (value, counters) in cells.filter(|(_, counters)| !counters.is_zero()) {
         let distance = value.checked_sub(previous_value).expect("the values ascend");
         push_cell(&mut encoded, ClassId::from_index(distance as usize), counters);
         previous_value = value;
@@ -115,23 +119,34 @@ pub(super) fn is_valid_addend(mut encoded: &[u8]) -> bool {
     true
 }
 
-fn sum_addends(left: &[u8], right: &[u8]) -> Addend {
-    let [mut left, mut right] = [left, right].map(|encoded| iter_values(encoded).peekable());
-    encode_values(std::iter::from_fn(|| {
-        let get_value = |cell: Option<&(u32, Counters)>| cell.map_or(u64::MAX, |cell| cell.0.into());
-        match get_value(left.peek()).cmp(&get_value(right.peek())) {
-            std::cmp::Ordering::Less => left.next(),
-            std::cmp::Ordering::Greater => right.next(),
-            std::cmp::Ordering::Equal => {
-                let (value, mut counters) = left.next()?;
-                counters += right.next()?.1;
-                Some((value, counters))
-            }
-        }
-    }))
+/// Decodes each cell once, however many `addends` there are. No branch depends on their values.
+fn sum_addends<'a>(addends: impl Iterator<Item = &'a Addend> + Clone) -> Addend {
+    let max_cell_count = addends.clone().map(|addend| addend.len() / MIN_CELL_BYTES).sum();
+    let mut cells = Vec::with_capacity(max_cell_count);
+    // The value of each cell, above its index.
+    let mut keys = Vec::with_capacity(max_cell_count);
+    for (value, counters) in addends.flat_map(|addend| iter_values(&**addend)) {
+        keys.push(u64::from(value) << u32::BITS | cells.len() as u64);
+        cells.push(counters);
+    }
+    // The stable sort merges the ascending sequences.
+    keys.sort();
+    // Adds each cell to the first one of its value, and keeps the keys of those.
+    let (mut last_index, mut last_key) = (0, keys.first().copied().unwrap_or_default());
+    for index in 1..keys.len() {
+        let key = keys[index];
+        let counters = std::mem::take(&mut cells[key as u32 as usize]);
+        let is_new = (key ^ last_key) >> u32::BITS != 0;
+        last_key = std::hint::select_unpredictable(is_new, key, last_key);
+        keys[last_index + 1] = key;
+        last_index += usize::from(is_new);
+        cells[last_key as u32 as usize] += counters;
+    }
+    keys.truncate(last_index + 1);
+    encode_values((keys.into_iter()).map(|key| ((key >> u32::BITS) as u32, cells[key as u32 as usize])))
 }
 
-/// Each addend is under half as long as the one before it, so a cell is rewritten only a few times.
+/// The addends after each one are under `GROWTH_FACTOR` times as long as it, so a cell is rewritten only a few times.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ValueRun {
     earlier: Vec<Addend>,
@@ -149,25 +164,48 @@ impl ValueRun {
         self.last.is_empty()
     }
 
+    pub fn is_summed(&self) -> bool {
+        self.earlier.is_empty()
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.last.len() + self.earlier.iter().map(|addend| addend.len()).sum::<usize>()
     }
 
     pub fn add_run(&mut self, other: &Self) {
-        for addend in other.earlier.iter().chain([&other.last]) {
+        for addend in other.iter_addends() {
             self.push_addend(addend.clone());
         }
     }
 
-    fn push_addend(&mut self, mut addend: Addend) {
-        while (1..=MAX_SHORT_BYTES.max(2 * addend.len())).contains(&self.last.len()) {
-            addend = sum_addends(&self.last, &addend);
+    fn push_addend(&mut self, addend: Addend) {
+        if self.is_empty() {
+            self.last = addend;
+            return;
+        }
+        let lengths = self.iter_addends().rev().map(|earlier| earlier.len());
+        let (mut summed_count, mut later_bytes) = (0, addend.len());
+        for (count, length) in (1..).zip(lengths) {
+            if length <= MAX_SHORT_BYTES.max(later_bytes / GROWTH_FACTOR) {
+                summed_count = count;
+            }
+            later_bytes += length;
+        }
+        let sum = match summed_count {
+            0 => addend,
+            _ => sum_addends(self.iter_addends().rev().take(summed_count).chain([&addend])),
+        };
+        for _ in 0..summed_count {
             self.last = self.earlier.pop().unwrap_or_default();
         }
-        if !addend.is_empty() {
-            let previous = std::mem::replace(&mut self.last, addend);
+        if !sum.is_empty() {
+            let previous = std::mem::replace(&mut self.last, sum);
             self.earlier.extend(Some(previous).filter(|addend| !addend.is_empty()));
         }
+    }
+
+    fn iter_addends(&self) -> impl DoubleEndedIterator<Item = &Addend> + Clone {
+        self.earlier.iter().chain([&self.last])
     }
 
     pub fn negate_cells(&mut self) {
@@ -177,6 +215,40 @@ impl ValueRun {
     }
 
     pub fn sum_cells(&self) -> Addend {
-        (self.earlier.iter()).rfold(self.last.clone(), |sum, addend| sum_addends(&sum, addend))
+        match self.is_summed() {
+            true => self.last.clone(),
+            false => sum_addends(self.iter_addends()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeMap;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        /// Many cells cancel, and some need all bits of their value and counters.
+        #[test]
+        fn run_equals_a_map_and_has_bounded_size(
+            addends in prop::collection::vec(prop::collection::btree_map((1..60u32, any::<bool>()), (-1..2i128, 0..3u32), 0..80), 0..30),
+        ) {
+            let (mut run, mut expected) = (ValueRun::default(), BTreeMap::<u32, Counters>::new());
+            for addend in addends {
+                let cells = BTreeMap::from_iter(addend.into_iter().map(|((value, is_high), (sign, scale))| {
+                    let counters = Counters { bytes: sign << (50 * scale), packets: 0, flows: sign };
+                    (if is_high { value.wrapping_neg() } else { value }, counters)
+                }));
+                cells.iter().for_each(|(&value, &counters)| *expected.entry(value).or_default() += counters);
+                run.add_run(&ValueRun::from_addend(encode_values(cells)));
+                expected.retain(|_, counters| !counters.is_zero());
+                prop_assert_eq!(Vec::from_iter(iter_values(run.sum_cells())), Vec::from_iter(expected.clone()));
+                let first_length = run.iter_addends().next().map_or(0, |first| first.len());
+                prop_assert!(run.count_bytes() <= (GROWTH_FACTOR + 1) * first_length.max(MAX_SHORT_BYTES));
+            }
+        }
     }
 }

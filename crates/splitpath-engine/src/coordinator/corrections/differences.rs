@@ -100,6 +100,7 @@ impl<'a> DifferenceReader<'a> {
                 for (hour_start_ms, mut totals) in hours {
                     let earlier = &mut added.get_hour_mut(hour_start_ms).totals;
                     totals.merge(earlier);
+                    totals.sum_sparse_addends();
                     *earlier = totals;
                 }
                 added
