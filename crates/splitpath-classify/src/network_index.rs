@@ -1,8 +1,7 @@
 //! Finds the network of an address.
 
 use crate::NetworkList;
-use crate::index_list::IndexList;
-use crate::range_tree::{RangeTree, TreeCursor, TreeNumber};
+use crate::range_tree::{RangeTree, TreeNumber, search_addresses};
 use splitpath_record::Address;
 
 /// A [`NetworkList`], compiled for look-ups.
@@ -36,64 +35,20 @@ impl NetworkIndex {
     /// Returns the AS number of `address`, or 0.
     pub fn find_network(&self, address: Address) -> u32 {
         let is_ipv6 = !address.is_ipv4();
-        self.numbers[self.trees[usize::from(is_ipv6)].find_subrange(get_tree_number(address, is_ipv6))]
+        self.numbers[self.trees[usize::from(is_ipv6)].find_subrange(TreeNumber::from_address(address, is_ipv6))]
     }
 
-    /// Like `find_network`, for at most `MAX_COUNT` addresses. Each step prefetches what the next one reads for all of
-    /// them, so their cache misses overlap.
+    /// Like `find_network`, for at most `MAX_COUNT` addresses. Their cache misses overlap.
     #[inline]
     pub fn find_networks<const MAX_COUNT: usize>(&self, addresses: &[Address]) -> [u32; MAX_COUNT] {
-        // A branch on the family would be unpredictable.
-        let (mut ipv4_indexes, mut ipv6_indexes) = (IndexList::<MAX_COUNT>::default(), IndexList::default());
-        for (index, address) in addresses.iter().enumerate() {
-            ipv4_indexes.push_if(index, address.is_ipv4());
-            ipv6_indexes.push_if(index, !address.is_ipv4());
-        }
-        let mut cursors = [0; MAX_COUNT];
-        self.search_family::<MAX_COUNT, false>(addresses, ipv4_indexes, &mut cursors);
-        self.search_family::<MAX_COUNT, true>(addresses, ipv6_indexes, &mut cursors);
-        cursors.map(|index| self.numbers[index as usize])
-    }
-
-    /// Sets each of the `searched` elements of `cursors` to the index in `numbers` for that element of `addresses`.
-    #[inline(always)]
-    fn search_family<const MAX_COUNT: usize, const IS_IPV6: bool>(
-        &self,
-        addresses: &[Address],
-        mut searched: IndexList<MAX_COUNT>,
-        cursors: &mut [u32; MAX_COUNT],
-    ) {
-        let tree = &self.trees[usize::from(IS_IPV6)];
-        let mut is_root = true;
-        while !searched.is_empty() {
-            for index in searched.iter_indexes() {
-                let node = if is_root {
-                    TreeCursor::ROOT
-                } else {
-                    TreeCursor(cursors[index])
-                };
-                cursors[index] = tree.find_slot(node, get_tree_number(addresses[index], IS_IPV6));
-                tree.prefetch_slot(cursors[index]);
-            }
-            searched.retain_indexes(
-                #[inline(always)]
-                |index| {
-                    cursors[index] = tree.read_slot(cursors[index]).0;
-                    TreeCursor(cursors[index]).is_node()
-                },
-            );
-            (searched.iter_indexes()).for_each(|index| tree.prefetch_node(TreeCursor(cursors[index])));
-            is_root = false;
-        }
-    }
-}
-
-#[inline(always)]
-fn get_tree_number(address: Address, is_ipv6: bool) -> TreeNumber {
-    let number = u128::from_be_bytes(address.0);
-    match is_ipv6 {
-        true => TreeNumber::Wide(number),
-        false => TreeNumber::Narrow(number as u32),
+        let mut indexes = [0; MAX_COUNT];
+        search_addresses(
+            self.trees.each_ref(),
+            0..addresses.len(),
+            |index| addresses[index],
+            &mut indexes,
+        );
+        indexes.map(|index| self.numbers[index as usize])
     }
 }
 

@@ -1,7 +1,7 @@
 //! Maps a number to the rules whose ranges contain it.
 
 use crate::RuleIndex;
-use crate::range_tree::{RangeTree, TreeCursor, TreeNumber};
+use crate::range_tree::{RangeTree, TreeNumber, search_addresses};
 use anyhow::{Result, ensure};
 use ipnet::IpNet;
 use splitpath_record::Address;
@@ -102,24 +102,23 @@ impl PrefixIndex {
     /// Returns the rules with a prefix that contains `address`, ascending.
     #[inline(always)]
     pub fn find_rules(&self, address: Address) -> &[RuleIndex] {
-        let (family, number) = self.select_family(address);
+        let (family, number) = match address.is_ipv4() {
+            true => (&self.ipv4, TreeNumber::from_address(address, false)),
+            false => (&self.ipv6, TreeNumber::from_address(address, true)),
+        };
         &family.rules[family.tree.find_subrange(number)]
     }
 
-    /// One step of the search for the first rule of `find_rules` that has no name condition, or `RuleIndex::MAX`.
+    /// Sets each of the `searched` elements of `results` to the first rule of `find_rules` that has no name condition,
+    /// or to `RuleIndex::MAX`.
     #[inline(always)]
-    pub fn search_nameless_rule(&self, cursor: TreeCursor, address: Address) -> TreeCursor {
-        let (family, number) = self.select_family(address);
-        family.nameless_rules.descend_level(cursor, number)
-    }
-
-    #[inline(always)]
-    fn select_family(&self, address: Address) -> (&FamilyIndex, TreeNumber) {
-        let bits = u128::from_be_bytes(address.0);
-        if address.is_ipv4() {
-            (&self.ipv4, TreeNumber::Narrow(bits as u32))
-        } else {
-            (&self.ipv6, TreeNumber::Wide(bits))
-        }
+    pub fn find_nameless_rules<const MAX_COUNT: usize>(
+        &self,
+        searched: impl Iterator<Item = usize>,
+        get_address: impl Fn(usize) -> Address,
+        results: &mut [u32; MAX_COUNT],
+    ) {
+        let trees = [&self.ipv4.nameless_rules, &self.ipv6.nameless_rules];
+        search_addresses(trees, searched, get_address, results);
     }
 }

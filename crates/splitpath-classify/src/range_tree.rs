@@ -3,13 +3,17 @@
 //! A node divides only the span between its lowest and highest boundary, so clustered prefixes need no chain of nodes
 //! for their common bits.
 
-use splitpath_record::prefetch_element;
+use crate::index_list::IndexList;
+use splitpath_record::{Address, prefetch_element};
 
 /// A node has at most this many slots for each of its boundaries.
 const SLOTS_PER_BOUNDARY: usize = 4;
 const MIN_SLOT_COUNT: usize = 16;
+/// A node may have this many if it then needs no further nodes. Those would take about as much memory.
+const LEAF_SLOTS_PER_BOUNDARY: usize = 16;
 /// Slot flag: the other bits are the index of a node, and not that of a subrange.
 const IS_NODE: u32 = 1 << 31;
+const ROOT: u32 = IS_NODE;
 
 #[derive(Clone, Default)]
 struct TreeNode {
@@ -29,17 +33,46 @@ pub(crate) enum TreeNumber {
     Wide(u128),
 }
 
-/// The state of a search: a node, or the subrange that was found. Every node is greater than every subrange.
-#[derive(Clone, Copy)]
-pub(crate) struct TreeCursor(pub u32);
-
-impl TreeCursor {
-    pub const ROOT: Self = Self(IS_NODE);
-
+impl TreeNumber {
+    /// Returns the number of `address` in the tree of its family.
     #[inline(always)]
-    pub fn is_node(self) -> bool {
-        self.0 >= IS_NODE
+    pub fn from_address(address: Address, is_ipv6: bool) -> Self {
+        let bits = u128::from_be_bytes(address.0);
+        match is_ipv6 {
+            true => Self::Wide(bits),
+            false => Self::Narrow(bits as u32),
+        }
     }
+}
+
+/// Sets each of the `searched` elements of `results` to the subrange of the address with that index. `trees` are those
+/// of IPv4 and IPv6.
+#[inline(always)]
+pub(crate) fn search_addresses<const MAX_COUNT: usize>(
+    trees: [&RangeTree; 2],
+    searched: impl Iterator<Item = usize>,
+    get_address: impl Fn(usize) -> Address,
+    results: &mut [u32; MAX_COUNT],
+) {
+    // A branch on the family would be unpredictable.
+    let (mut ipv4_indexes, mut ipv6_indexes) = (IndexList::default(), IndexList::default());
+    for index in searched {
+        let is_ipv4 = get_address(index).is_ipv4();
+        ipv4_indexes.push_if(index, is_ipv4);
+        ipv6_indexes.push_if(index, !is_ipv4);
+    }
+    trees[0].find_subranges(
+        ipv4_indexes,
+        #[inline(always)]
+        |index| TreeNumber::from_address(get_address(index), false),
+        results,
+    );
+    trees[1].find_subranges(
+        ipv6_indexes,
+        #[inline(always)]
+        |index| TreeNumber::from_address(get_address(index), true),
+        results,
+    );
 }
 
 #[derive(Clone, Default)]
@@ -53,7 +86,7 @@ impl RangeTree {
     /// `boundaries` are the ascending starts of all subranges but the first, which starts at 0.
     pub fn build(boundaries: &[u128]) -> Self {
         let mut tree = Self::default();
-        if tree.add_subtree(0, boundaries) != TreeCursor::ROOT.0 {
+        if tree.add_subtree(0, boundaries) != ROOT {
             tree.nodes.push(TreeNode::default());
             tree.slots.push(0);
         }
@@ -72,7 +105,8 @@ impl RangeTree {
             .iter()
             .fold(0, |bits, boundary| bits | boundary)
             .trailing_zeros();
-        while get_last_offset(shift) >= max_slot_count as u128 {
+        let is_leaf = get_last_offset(shift) < (boundaries.len() * LEAF_SLOTS_PER_BOUNDARY) as u128;
+        while !is_leaf && get_last_offset(shift) >= max_slot_count as u128 {
             shift += 1;
         }
         let base = (first - 1) >> shift << shift;
@@ -118,39 +152,47 @@ impl RangeTree {
 
     #[inline(always)]
     pub fn find_subrange(&self, number: TreeNumber) -> usize {
-        let mut cursor = TreeCursor::ROOT;
-        while cursor.is_node() {
-            cursor = self.descend_level(cursor, number);
+        let mut slot = ROOT;
+        while slot >= IS_NODE {
+            slot = self.slots[self.find_slot(slot, number) as usize];
         }
-        cursor.0 as usize
+        slot as usize
     }
 
-    /// `cursor` must be a node.
+    /// Sets each of the `searched` elements of `results` to `find_subrange` of the number with that index. Each step
+    /// prefetches what the next one reads for all of them, so their cache misses overlap.
     #[inline(always)]
-    pub fn descend_level(&self, cursor: TreeCursor, number: TreeNumber) -> TreeCursor {
-        self.read_slot(self.find_slot(cursor, number))
+    fn find_subranges<const MAX_COUNT: usize>(
+        &self,
+        mut searched: IndexList<MAX_COUNT>,
+        get_number: impl Fn(usize) -> TreeNumber,
+        results: &mut [u32; MAX_COUNT],
+    ) {
+        let mut is_root = true;
+        while !searched.is_empty() {
+            for index in searched.iter_indexes() {
+                let node = if is_root { ROOT } else { results[index] };
+                results[index] = self.find_slot(node, get_number(index));
+                prefetch_element(&self.slots, results[index] as usize);
+            }
+            searched.retain_indexes(
+                #[inline(always)]
+                |index| {
+                    results[index] = self.slots[results[index] as usize];
+                    results[index] >= IS_NODE
+                },
+            );
+            for index in searched.iter_indexes() {
+                prefetch_element(&self.nodes, (results[index] ^ IS_NODE) as usize);
+            }
+            is_root = false;
+        }
     }
 
+    /// Returns the index of the slot of `number` in the node that `slot` refers to.
     #[inline(always)]
-    pub fn read_slot(&self, slot_index: u32) -> TreeCursor {
-        TreeCursor(self.slots[slot_index as usize])
-    }
-
-    #[inline(always)]
-    pub fn prefetch_slot(&self, slot_index: u32) {
-        prefetch_element(&self.slots, slot_index as usize);
-    }
-
-    /// `cursor` must be a node.
-    #[inline(always)]
-    pub fn prefetch_node(&self, cursor: TreeCursor) {
-        prefetch_element(&self.nodes, (cursor.0 ^ IS_NODE) as usize);
-    }
-
-    /// Returns the index of the slot of `number` in the node `cursor`.
-    #[inline(always)]
-    pub fn find_slot(&self, cursor: TreeCursor, number: TreeNumber) -> u32 {
-        let node = &self.nodes[(cursor.0 ^ IS_NODE) as usize];
+    fn find_slot(&self, slot: u32, number: TreeNumber) -> u32 {
+        let node = &self.nodes[(slot ^ IS_NODE) as usize];
         let offset = match number {
             TreeNumber::Narrow(number) => {
                 let distance = number - compute_min(number, node.base as u32);
