@@ -15,6 +15,9 @@ pub(crate) const BURST_LENGTH: usize = 128;
 /// Each thread may use this much for its entries, whatever the budget.
 const MIN_ENTRY_BYTES: usize = 4 << 20;
 const CHUNK_LENGTH: usize = 16;
+const CHUNKS_PER_SEGMENT: usize = 1024;
+const SEGMENT_LENGTH: usize = CHUNKS_PER_SEGMENT * CHUNK_LENGTH;
+const SEGMENT_BYTES: usize = SEGMENT_LENGTH * size_of::<Entry>();
 /// The number of chunks by which a drain prefetches.
 const PREFETCH_DISTANCE: usize = 6;
 
@@ -58,9 +61,10 @@ pub(crate) struct ValueBuckets {
     group_count: usize,
     /// For each tap, the end of its groups in `positions`, or 0 if it has none yet.
     tap_ends: Vec<usize>,
-    /// For each bucket, the index of its next entry in `chunks`. At the start of a chunk, it needs a new one.
+    /// For each bucket, the index of its next entry among all chunks. At the start of a chunk, it needs a new one.
     positions: Vec<u32>,
-    chunks: Vec<Chunk>,
+    /// The chunks that `chunk_keys` describes, in allocations that never move.
+    segments: Vec<Vec<Chunk>>,
     chunk_keys: Vec<BucketKey>,
     /// Ids count from 0.
     value_ids: HashMap<u32, u32>,
@@ -77,15 +81,14 @@ impl ValueBuckets {
 
     /// Returns false if a drain must precede `add_burst`. What it allocates above its minimum, it takes from `spare_bytes`.
     pub fn reserve_burst(&mut self, spare_bytes: &AtomicUsize) -> bool {
-        if self.chunks.len() + BURST_LENGTH > self.chunks.capacity() {
-            let added_count = self.chunks.capacity().max(BURST_LENGTH);
-            let take_bytes = |bytes: usize| bytes.checked_sub(added_count * size_of::<Chunk>());
+        if self.chunk_keys.len() + BURST_LENGTH > self.segments.len() * CHUNKS_PER_SEGMENT {
+            let take_bytes = |bytes: usize| bytes.checked_sub(SEGMENT_BYTES);
             if self.count_entry_bytes() >= MIN_ENTRY_BYTES
                 && (spare_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take_bytes)).is_err()
             {
                 return false;
             }
-            (self.chunks).reserve_exact(self.chunks.capacity() + added_count - self.chunks.len());
+            self.segments.push(Vec::with_capacity(CHUNKS_PER_SEGMENT));
         }
         self.value_ids.len() + BURST_LENGTH <= MAX_VALUE_COUNT
     }
@@ -96,15 +99,17 @@ impl ValueBuckets {
         let mut positions = [0; BURST_LENGTH];
         for (addition, position) in additions.iter().zip(&mut positions) {
             *position = self.take_position(addition.key);
-            prefetch_element(self.chunks.as_flattened(), *position as usize);
+            let segment = &self.segments[*position as usize / SEGMENT_LENGTH];
+            prefetch_element(segment.as_flattened(), *position as usize % SEGMENT_LENGTH);
         }
-        let entries = self.chunks.as_flattened_mut();
         for (&Addition { value, words, .. }, position) in additions.iter().zip(positions) {
             let id = u64::from(match self.value_ids.get(&value) {
                 Some(&id) => id,
                 None => insert_value(&mut self.value_ids, value),
             });
-            entries[position as usize] = [words[0] | id << ID_SHIFT, words[1] | id >> HALF_ID_BITS << ID_SHIFT];
+            let entries = self.segments[position as usize / SEGMENT_LENGTH].as_flattened_mut();
+            entries[position as usize % SEGMENT_LENGTH] =
+                [words[0] | id << ID_SHIFT, words[1] | id >> HALF_ID_BITS << ID_SHIFT];
         }
     }
 
@@ -117,8 +122,8 @@ impl ValueBuckets {
         let next_position = &mut self.positions[tap_end - 1 - key.group as usize];
         let mut position = *next_position;
         if (position as usize).is_multiple_of(CHUNK_LENGTH) {
-            position = (self.chunks.len() * CHUNK_LENGTH) as u32;
-            self.chunks.push(Chunk::default());
+            position = (self.chunk_keys.len() * CHUNK_LENGTH) as u32;
+            self.segments[position as usize / SEGMENT_LENGTH].push(Chunk::default());
             self.chunk_keys.push(key);
         }
         *next_position = position + 1;
@@ -135,7 +140,7 @@ impl ValueBuckets {
 
     /// Returns the memory that is allocated for entries.
     fn count_entry_bytes(&self) -> usize {
-        self.chunks.capacity() * size_of::<Chunk>()
+        self.segments.len() * SEGMENT_BYTES
     }
 
     /// Returns the memory that `reserve_burst` has taken from its `spare_bytes`.
@@ -145,7 +150,7 @@ impl ValueBuckets {
 
     /// Frees the memory of drained buckets.
     pub fn release_entries(&mut self) {
-        assert!(self.chunks.is_empty(), "the buckets must be drained");
+        assert!(self.chunk_keys.is_empty(), "the buckets must be drained");
         *self = Self::new(self.group_count);
     }
 
@@ -157,10 +162,13 @@ impl ValueBuckets {
     }
 
     fn clear_entries(&mut self) {
+        // Another thread may need the segments that this one has not used.
+        let used_count = (self.chunk_keys.len() + BURST_LENGTH).div_ceil(CHUNKS_PER_SEGMENT);
+        self.segments.truncate(used_count);
+        self.segments.iter_mut().for_each(Vec::clear);
         for key in self.chunk_keys.drain(..) {
             self.positions[self.tap_ends[usize::from(key.tap)] - 1 - key.group as usize] = 0;
         }
-        self.chunks.clear();
         self.value_ids.clear();
     }
 }
@@ -233,9 +241,10 @@ pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket:
         }
         ranks
     }));
-    let mut chunks = Vec::new();
+    let mut chunks = Vec::with_capacity(sources.iter().map(|source| source.chunk_keys.len()).sum());
     for (source, ranks) in sources.iter().zip(&ranks) {
-        chunks.extend((source.chunk_keys.iter().zip(&source.chunks)).map(|(&key, chunk)| (key, chunk, ranks)));
+        let keyed_chunks = source.chunk_keys.iter().zip(source.segments.iter().flatten());
+        chunks.extend(keyed_chunks.map(|(&key, chunk)| (key, chunk, ranks)));
     }
     chunks.sort_unstable_by_key(|&(key, ..)| u64::from(key.tap) << u32::BITS | u64::from(key.group));
     let mut sums = BucketSums {
