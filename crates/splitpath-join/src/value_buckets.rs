@@ -1,12 +1,11 @@
-//! Sums by tap, group and value, without a search or a sort for each addend (journal/design/network-sums.md).
+//! Sums by tap, group and value, with about one cache miss for each addition (journal/design/network-sums.md).
 //!
-//! An addition is appended to the *bucket* of its tap and group. A drain sums one bucket at a time, in an array that is
-//! indexed by the rank of the value and stays in the cache.
+//! An addition is appended to the *bucket* of its tap and group. A drain sums one bucket at a time, in a table that has
+//! only the values as keys, and so stays in the cache.
 
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
 use hashbrown::HashMap;
 use splitpath_record::TapId;
-use splitpath_record::lanes::iter_bits;
 use splitpath_report::Counters;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -21,12 +20,13 @@ const SEGMENT_BYTES: usize = SEGMENT_LENGTH * size_of::<Entry>();
 /// The number of chunks by which a drain prefetches.
 const PREFETCH_DISTANCE: usize = 6;
 
-/// The fields of a word of an [`Entry`], from the lowest bit on: bytes, packets, a flow, and half of the value's id.
-const PACKET_SHIFT: u32 = 32;
-const FLOW_SHIFT: u32 = 54;
-const ID_SHIFT: u32 = 55;
-const HALF_ID_BITS: u32 = u64::BITS - ID_SHIFT;
-const MAX_VALUE_COUNT: usize = 1 << 17;
+/// The fields of a word of an [`Entry`], from the lowest bit on: bytes, packets, a flow, and half of the value.
+const PACKET_SHIFT: u32 = 29;
+const FLOW_SHIFT: u32 = 47;
+const VALUE_SHIFT: u32 = 48;
+const HALF_VALUE_BITS: u32 = u32::BITS / 2;
+/// A drain forgets its values once it has this many, which take 15 MiB.
+const MAX_VALUE_COUNT: usize = 200_000;
 
 /// A word for each of two directions. An entry of zeros adds nothing.
 type Entry = [u64; 2];
@@ -41,7 +41,7 @@ pub(crate) fn pack_counters(byte_count: u64, packet_count: u64, is_first: bool) 
         .then_some(byte_count | packet_count << PACKET_SHIFT | u64::from(is_first) << FLOW_SHIFT)
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct BucketKey {
     pub tap: TapId,
     pub group: u32,
@@ -66,8 +66,6 @@ pub(crate) struct ValueBuckets {
     /// The chunks that `chunk_keys` describes, in allocations that never move.
     segments: Vec<Vec<Chunk>>,
     chunk_keys: Vec<BucketKey>,
-    /// Ids count from 0.
-    value_ids: HashMap<u32, u32>,
 }
 
 impl ValueBuckets {
@@ -90,7 +88,7 @@ impl ValueBuckets {
             }
             self.segments.push(Vec::with_capacity(CHUNKS_PER_SEGMENT));
         }
-        self.value_ids.len() + BURST_LENGTH <= MAX_VALUE_COUNT
+        true
     }
 
     /// Adds at most `BURST_LENGTH` additions.
@@ -103,13 +101,9 @@ impl ValueBuckets {
             prefetch_element(segment.as_flattened(), *position as usize % SEGMENT_LENGTH);
         }
         for (&Addition { value, words, .. }, position) in additions.iter().zip(positions) {
-            let id = u64::from(match self.value_ids.get(&value) {
-                Some(&id) => id,
-                None => insert_value(&mut self.value_ids, value),
-            });
+            let halves = [value, value >> HALF_VALUE_BITS].map(|half| u64::from(half) << VALUE_SHIFT);
             let entries = self.segments[position as usize / SEGMENT_LENGTH].as_flattened_mut();
-            entries[position as usize % SEGMENT_LENGTH] =
-                [words[0] | id << ID_SHIFT, words[1] | id >> HALF_ID_BITS << ID_SHIFT];
+            entries[position as usize % SEGMENT_LENGTH] = [words[0] | halves[0], words[1] | halves[1]];
         }
     }
 
@@ -158,7 +152,6 @@ impl ValueBuckets {
         self.count_entry_bytes()
             + self.chunk_keys.capacity() * size_of::<BucketKey>()
             + size_of_val(&self.positions[..])
-            + self.value_ids.allocation_size()
     }
 
     fn clear_entries(&mut self) {
@@ -169,101 +162,97 @@ impl ValueBuckets {
         for key in self.chunk_keys.drain(..) {
             self.positions[self.tap_ends[usize::from(key.tap)] - 1 - key.group as usize] = 0;
         }
-        self.value_ids.clear();
     }
 }
 
-#[cold]
-fn insert_value(value_ids: &mut HashMap<u32, u32>, value: u32) -> u32 {
-    let id = value_ids.len() as u32;
-    value_ids.insert(value, id);
-    id
+#[derive(Default)]
+struct ValueSums {
+    sums: [Sums; 2],
+    /// Whether the value is in `BucketSums::used_values`.
+    is_used: bool,
 }
 
 /// The sums of one bucket.
+#[derive(Default)]
 pub(crate) struct BucketSums {
-    /// The values of all buckets, in ascending order. The index of a value is its rank.
-    values: Vec<u32>,
-    /// By rank and direction.
-    sums: Vec<[Sums; 2]>,
-    /// One bit for each element of `sums` that has been added to.
-    used_bits: Vec<u64>,
-    used_ranks: Vec<u32>,
+    /// It keeps the values of earlier buckets, so that a search nearly always succeeds, which is predictable.
+    by_value: HashMap<u32, ValueSums>,
+    used_values: Vec<u32>,
+    /// In ascending order of value.
+    sorted: Vec<(u32, [Sums; 2])>,
 }
 
 impl BucketSums {
     /// Returns the counters of the direction with the index `word_index`, in ascending order of value. Some may be zero.
     #[inline(always)]
     pub fn iter_cells(&self, word_index: usize) -> impl Iterator<Item = (u32, Counters)> {
-        self.used_ranks.iter().map(move |&rank| {
-            let [bytes, packets, flows] = self.sums[rank as usize][word_index].map(i128::from);
-            (self.values[rank as usize], Counters { bytes, packets, flows })
+        self.sorted.iter().map(move |(value, sums)| {
+            let [bytes, packets, flows] = sums[word_index].map(i128::from);
+            (*value, Counters { bytes, packets, flows })
         })
     }
 
-    /// `ranks` has the rank of each value id.
     #[inline(always)]
-    fn add_chunk(&mut self, chunk: &Chunk, ranks: &[u32]) {
+    fn add_chunk(&mut self, chunk: &Chunk) {
+        let (mut new_values, mut new_count) = ([0; CHUNK_LENGTH], 0);
         for words in chunk {
-            let rank = ranks[(words[0] >> ID_SHIFT | words[1] >> ID_SHIFT << HALF_ID_BITS) as usize] as usize;
-            self.used_bits[rank / 64] |= 1 << (rank % 64);
-            for (sums, word) in self.sums[rank].iter_mut().zip(words) {
+            let value = (words[0] >> VALUE_SHIFT | words[1] >> VALUE_SHIFT << HALF_VALUE_BITS) as u32;
+            let ValueSums { sums, is_used } = match self.by_value.get_mut(&value) {
+                Some(known) => known,
+                None => insert_value(&mut self.by_value, value),
+            };
+            new_values[new_count % CHUNK_LENGTH] = value;
+            new_count += usize::from(!std::mem::replace(is_used, true));
+            for (sums, word) in sums.iter_mut().zip(words) {
                 sums[0] += word % (1 << PACKET_SHIFT);
                 sums[1] += (word % (1 << FLOW_SHIFT)) >> PACKET_SHIFT;
                 sums[2] += word >> FLOW_SHIFT & 1;
             }
         }
+        let length = self.used_values.len() + new_count;
+        self.used_values.extend_from_slice(&new_values);
+        self.used_values.truncate(length);
     }
 
-    /// Passes the sums to `visit_sums`, and resets them.
-    fn drain_sums(&mut self, visit_sums: impl FnOnce(&Self)) {
-        for (word_index, bits) in self.used_bits.iter_mut().enumerate().filter(|(_, bits)| **bits != 0) {
-            let ranks = iter_bits(std::mem::take(bits)).map(|index| (64 * word_index + index) as u32);
-            self.used_ranks.extend(ranks);
-        }
-        visit_sums(self);
-        for rank in self.used_ranks.drain(..) {
-            self.sums[rank as usize] = Default::default();
+    /// Moves the sums since the last call into `sorted`.
+    fn sort_sums(&mut self) {
+        self.used_values.sort_unstable();
+        self.sorted.clear();
+        self.sorted.extend(self.used_values.drain(..).map(|value| {
+            let sums = self.by_value.get_mut(&value).expect("the value was added");
+            (value, std::mem::take(sums).sums)
+        }));
+        if self.by_value.len() >= MAX_VALUE_COUNT {
+            self.by_value.clear();
         }
     }
 }
 
-/// Empties `sources`, and visits the sums of each of their buckets once.
+#[cold]
+fn insert_value(by_value: &mut HashMap<u32, ValueSums>, value: u32) -> &mut ValueSums {
+    by_value.entry(value).or_default()
+}
+
+/// Empties `sources`, and visits the sums of each of their buckets. A bucket with very many values has several visits.
 #[inline(never)]
 pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket: impl FnMut(BucketKey, &BucketSums)) {
-    let mut values = Vec::from_iter(sources.iter().flat_map(|source| source.value_ids.keys().copied()));
-    values.sort_unstable();
-    values.dedup();
-    let ranks = Vec::from_iter(sources.iter().map(|source| {
-        let mut ranks = vec![0; source.value_ids.len()];
-        for (&value, &id) in &source.value_ids {
-            ranks[id as usize] = values.partition_point(|&other| other < value) as u32;
-        }
-        ranks
-    }));
     let mut chunks = Vec::with_capacity(sources.iter().map(|source| source.chunk_keys.len()).sum());
-    for (source, ranks) in sources.iter().zip(&ranks) {
-        let keyed_chunks = source.chunk_keys.iter().zip(source.segments.iter().flatten());
-        chunks.extend(keyed_chunks.map(|(&key, chunk)| (key, chunk, ranks)));
+    for source in &*sources {
+        chunks.extend((source.chunk_keys.iter().copied()).zip(source.segments.iter().flatten()));
     }
-    chunks.sort_unstable_by_key(|&(key, ..)| u64::from(key.tap) << u32::BITS | u64::from(key.group));
-    let mut sums = BucketSums {
-        sums: vec![Default::default(); values.len()],
-        used_bits: vec![0; values.len().div_ceil(64)],
-        used_ranks: Vec::new(),
-        values,
-    };
-    let mut later_chunks = chunks.iter().skip(PREFETCH_DISTANCE);
-    for bucket in chunks.chunk_by(|left, right| left.0 == right.0) {
-        for &(_, chunk, ranks) in bucket {
-            if let Some(&(_, later, _)) = later_chunks.next() {
-                for index in (0..=CHUNK_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Entry>()) {
-                    prefetch_element(later, index);
-                }
+    chunks.sort_unstable_by_key(|&(key, _)| u64::from(key.tap) << u32::BITS | u64::from(key.group));
+    let mut sums = BucketSums::default();
+    for (index, &(key, chunk)) in chunks.iter().enumerate() {
+        if let Some(&(_, later)) = chunks.get(index + PREFETCH_DISTANCE) {
+            for index in (0..=CHUNK_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Entry>()) {
+                prefetch_element(later, index);
             }
-            sums.add_chunk(chunk, ranks);
         }
-        sums.drain_sums(|sums| visit_bucket(bucket[0].0, sums));
+        sums.add_chunk(chunk);
+        if chunks.get(index + 1).is_none_or(|next| next.0 != key) || sums.by_value.len() >= MAX_VALUE_COUNT {
+            sums.sort_sums();
+            visit_bucket(key, &sums);
+        }
     }
     sources.iter_mut().for_each(|source| source.clear_entries());
 }
@@ -286,19 +275,19 @@ mod tests {
         });
     }
 
-    /// The cases fill the entries without and with spare memory, and the ids.
+    /// The cases fill the entries without and with spare memory, and the values of a drain.
     #[test]
     fn buckets_of_several_threads_equal_a_map_and_stay_within_their_memory() {
         let mut random = fastrand::Rng::with_seed(1);
-        for (value_count, initial_spare_bytes) in [(50, 0), (50, MIN_ENTRY_BYTES), (u32::MAX, 1 << 30)] {
+        for (value_count, initial_spare_bytes) in [(50, 0), (50, MIN_ENTRY_BYTES), (3 * MAX_VALUE_COUNT as u32, 0)] {
             let spare_bytes = AtomicUsize::new(initial_spare_bytes);
             let mut sources = [3; 2].map(ValueBuckets::new);
             let (mut expected, mut actual, mut drain_count) = (Cells::new(), Cells::new(), 0);
             for _ in 0..10_000 {
                 let additions = Vec::from_iter((0..random.usize(100..=BURST_LENGTH)).map(|_| {
                     let (tap, group) = ([0, 7, TapId::MAX][random.usize(..3)], random.u32(..3));
-                    let value = u32::MAX - random.u32(..value_count) % 200_000;
-                    let (byte_count, packet_count) = (u64::from(u32::MAX - random.u32(..9)), random.u64(..1 << 22));
+                    let value = u32::MAX - random.u32(..value_count);
+                    let (byte_count, packet_count) = ((1 << 29) - random.u64(1..9), random.u64(..1 << 18));
                     let (word_index, is_first) = (random.usize(..2), random.bool());
                     *expected.entry((tap, group, word_index, value)).or_default() += Counters {
                         bytes: byte_count.into(),
@@ -327,11 +316,11 @@ mod tests {
 
     #[test]
     fn counters_that_exceed_a_word_are_refused() {
-        assert_eq!(pack_counters(1 << 32, 0, false), None);
-        assert_eq!(pack_counters(0, 1 << 22, false), None);
+        assert_eq!(pack_counters(1 << 29, 0, false), None);
+        assert_eq!(pack_counters(0, 1 << 18, false), None);
         assert_eq!(
-            pack_counters(u32::MAX.into(), (1 << 22) - 1, true),
-            Some((1 << ID_SHIFT) - 1)
+            pack_counters((1 << 29) - 1, (1 << 18) - 1, true),
+            Some((1 << VALUE_SHIFT) - 1)
         );
     }
 }
