@@ -22,6 +22,9 @@ pub(crate) struct OwnerLoad {
     pub rules: Option<Digest>,
     /// The end of the current backlog, and `busy_time` when this owner first worked on it. A new planner continues it.
     pub backlog: (u64, Duration),
+    /// The size of this owner's input in `busy_time`.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub input_bytes: u64,
 }
 
 impl OwnerLoad {

@@ -93,6 +93,7 @@ impl Command {
             Self::ChangeLinks(change) => links::get_document_version(&change.difference),
             Self::ArchiveDocuments(_)
             | Self::Streams(streams::StreamsCommand::Pause { .. } | streams::StreamsCommand::Continue { .. }) => 3,
+            Self::Membership(membership::MembershipCommand::SetSlowdowns(_)) => 6,
             Self::Membership(
                 membership::MembershipCommand::SetDedicatedVoters(_)
                 | membership::MembershipCommand::SetTapLoads(_)

@@ -33,6 +33,7 @@ mod refusals;
 mod replayed_hours;
 mod scheduler;
 mod slow_owners;
+mod slowdowns;
 mod status;
 mod steps;
 mod sums;

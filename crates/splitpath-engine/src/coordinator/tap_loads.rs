@@ -1,6 +1,8 @@
-//! Estimates the CPU that taps take on their home nodes, so that those nodes get fewer partitions.
+//! Estimates the CPU that taps take on their home nodes, and measures the owners' speeds, so that busy and slow
+//! nodes get fewer partitions.
 
 use super::Coordinator;
+use super::slowdowns::compute_slowdowns;
 use splitpath_record::NodeId;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS};
 use splitpath_state::{ClusterState, Command, MembershipCommand, MembershipState};
@@ -23,6 +25,8 @@ impl Coordinator {
         loop {
             self.refresh_reports().await;
             let first_counters = self.get_home_tap_bytes();
+            let first_joins = self.get_join_totals();
+            let moved_count = control.get_state().membership.moved_partition_count;
             let sampled_at = Instant::now();
             sleep(MIN_SAMPLE_DURATION).await;
             let known_ms = get_checkpoint_ms(&control.get_state());
@@ -33,15 +37,44 @@ impl Coordinator {
                 let added_bytes = size_bytes.checked_sub(*first_counters.get(&node)?)?;
                 Some((node, added_bytes as f64 / sampled_at.elapsed().as_secs_f64()))
             });
-            let loads = list_changed_loads(&control.get_state().membership, rates);
-            if !loads.is_empty()
-                && let Err(error) = control
-                    .propose(Command::Membership(MembershipCommand::SetTapLoads(loads)))
-                    .await
-            {
-                tracing::info!("cannot record the load of the taps: {error:#}");
+            let joins = self
+                .get_join_totals()
+                .into_iter()
+                .filter_map(|(node, (time, size_bytes))| {
+                    let &(first_time, first_bytes) = first_joins.get(&node)?;
+                    Some((
+                        node,
+                        (time.checked_sub(first_time)?, size_bytes.checked_sub(first_bytes)?),
+                    ))
+                });
+            let state = control.get_state();
+            let membership = &state.membership;
+            let loads = list_changed_loads(membership, rates);
+            let slowdowns = compute_slowdowns(membership, &joins.collect(), sampled_at.elapsed());
+            // The busy times are those of the present shares only if no partition has moved or is about to.
+            let has_new_slowdowns = state.cluster_version >= 6
+                && membership.moved_partition_count == moved_count
+                && loads.values().all(|&millicores| millicores == 0)
+                && slowdowns != membership.slowdown_percents;
+            drop(state);
+            let commands = [
+                (!loads.is_empty()).then_some(MembershipCommand::SetTapLoads(loads)),
+                has_new_slowdowns.then_some(MembershipCommand::SetSlowdowns(slowdowns)),
+            ];
+            for command in commands.into_iter().flatten() {
+                tracing::info!(?command, "changing the weights of the owners");
+                if let Err(error) = control.propose(Command::Membership(command)).await {
+                    tracing::info!("cannot change the weights of the owners: {error:#}");
+                }
             }
         }
+    }
+
+    fn get_join_totals(&self) -> BTreeMap<NodeId, (Duration, u64)> {
+        let reports = &self.inventories.borrow().reports;
+        (reports.iter())
+            .map(|(&node, report)| (node, (report.load.busy_time, report.load.input_bytes)))
+            .collect()
     }
 
     fn get_home_tap_bytes(&self) -> BTreeMap<NodeId, u64> {

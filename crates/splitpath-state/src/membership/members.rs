@@ -11,7 +11,7 @@ pub const MAX_MEMBER_COUNT: usize = 2048;
 /// Why the cluster refuses a removed node. It ends the last error of that node.
 pub const REMOVED_NODE_CAUSE: &str = "an operator has removed it; to add it again, empty its data directory";
 const MAX_NAME_BYTES: usize = 255;
-/// However busy its taps are, an owner keeps the weight of its cores divided by this.
+/// However slow it is and however busy its taps are, an owner keeps the weight of its cores divided by this.
 const MIN_WEIGHT_DIVISOR: usize = 4;
 
 /// A running node, as it describes itself.
@@ -94,6 +94,9 @@ pub struct MembershipState {
     pub tap_millicores: BTreeMap<NodeId, u32>,
     #[serde(with = "splitpath_record::since_v4")]
     pub(crate) last_restore: Option<RestoredLog>,
+    /// The time that each slow owner needs for its share, in percent of the median. It divides the owner's weight.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub slowdown_percents: BTreeMap<NodeId, u16>,
 }
 
 /// Tells a Raft log that continues a restored backup from one that the backup would replace.
@@ -129,6 +132,8 @@ pub enum MembershipCommand {
     SetTapLoads(BTreeMap<NodeId, u32>),
     /// Like `Register` for each node, but skips those that it would reject.
     RegisterAll(Vec<NodeDescriptor>),
+    /// Replaces [`MembershipState::slowdown_percents`].
+    SetSlowdowns(BTreeMap<NodeId, u16>),
 }
 
 impl MembershipState {
@@ -413,15 +418,19 @@ impl MembershipState {
         Ok(())
     }
 
-    /// Weighs each owner by the cores that its taps leave. Weights are equal until every member has stated its cores.
+    /// Weighs each owner by its speed and the cores that its taps leave. Weights are equal until every member has stated
+    /// its cores.
     fn weigh_owners(&self, owners: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, usize> {
         let is_known = self.members.values().all(|member| member.profile.core_count > 0);
         let get_weight = |node| {
             if is_known {
                 let millicores = usize::from(self.members[&node].profile.core_count) * 1000;
                 let tap_millicores = self.tap_millicores.get(&node).map_or(0, |&load| load as usize);
-                millicores
-                    .saturating_sub(tap_millicores)
+                let slowdown_percent = self
+                    .slowdown_percents
+                    .get(&node)
+                    .map_or(100, |&percent| percent.max(100));
+                (millicores.saturating_sub(tap_millicores) * 100 / usize::from(slowdown_percent))
                     .max(millicores / MIN_WEIGHT_DIVISOR)
             } else {
                 1
@@ -487,6 +496,7 @@ impl MembershipState {
             MembershipCommand::Remove(nodes) => nodes.into_iter().try_for_each(|node| self.remove_node(node))?,
             MembershipCommand::SetDedicatedVoters(voters) => self.dedicated_voters = voters,
             MembershipCommand::SetTapLoads(loads) => self.tap_millicores.extend(loads),
+            MembershipCommand::SetSlowdowns(percents) => self.slowdown_percents = percents,
             MembershipCommand::ReplaceVoter { former, successor } => {
                 // Only the latest former voter is avoided, so that it is the one that the successor displaces.
                 for member in self.members.values_mut() {
@@ -505,6 +515,7 @@ impl MembershipState {
                 member.voter_priority = VoterPriority::Preferred;
             }
         }
+        self.slowdown_percents.retain(|node, _| self.members.contains_key(node));
         self.dedicated_voters.retain(|node| self.members.contains_key(node));
         self.tap_millicores.retain(|node, _| self.members.contains_key(node));
         self.update_assignment()

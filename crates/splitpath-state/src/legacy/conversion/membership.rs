@@ -17,6 +17,7 @@ impl From<MembershipStateV1> for MembershipState {
             last_restore: None,
             dedicated_voters: Default::default(),
             tap_millicores: Default::default(),
+            slowdown_percents: Default::default(),
             members: convert_values(members),
             assignment,
             home_assignment,
