@@ -6,6 +6,7 @@ mod link_list;
 mod manifest;
 mod nested_files;
 mod refusal_marks;
+mod search_schedule;
 mod watched_directory;
 
 use super::clock::{LiveClock, read_wall_clock_ms};
@@ -354,6 +355,10 @@ impl Source for DirectorySource {
             SenderEvent::FileChanged => self.listed_ms = 0,
             SenderEvent::Idle if !self.refused_files.is_empty() => progress.is_awaiting_save = true,
             SenderEvent::Idle => {
+                let is_final = (self.options.until_ms).is_some_and(|until_ms| self.watermark_ms >= until_ms);
+                if is_final {
+                    self.directory.request_searches();
+                }
                 self.mark_legacy_refusals(builder);
                 let nested_files = self.directory.nested_files.list_files();
                 let are_nested_files_marked = self.mark_nested_files(&nested_files, builder);
@@ -363,11 +368,7 @@ impl Source for DirectorySource {
                     self.marks.retain_files(&ids, builder);
                 }
                 let has_files = self.queue_files()? || !are_nested_files_marked;
-                progress.is_finished = !has_files
-                    && self
-                        .options
-                        .until_ms
-                        .is_some_and(|until_ms| self.watermark_ms >= until_ms);
+                progress.is_finished = is_final && !has_files;
                 if !self.sender.has_unread_files() {
                     std::thread::sleep(POLL_TIMEOUT);
                 }

@@ -131,6 +131,20 @@ fn a_file_that_grows_after_it_was_moved_is_completed() {
 }
 
 #[test]
+fn rows_appended_to_a_moved_file_are_sent_before_the_source_finishes() {
+    let mut fixture = LiveFixture::new();
+    append_to_file(&fixture, "a.csv", format!("{CSV_HEADER}{}", format_rows(0..5)));
+    let mut source = open_directory(&mut fixture);
+    while !fixture.directory.path().join("sent/a.csv").exists() {
+        fixture.save_batch(&mut source, 100);
+        source.release_saved(&fixture.position).unwrap();
+    }
+    append_to_file(&fixture, "sent/a.csv", format_rows(5..9));
+    fixture.save_all(source);
+    assert_eq!(fixture.saved_byte_counts, Vec::from_iter(0..9));
+}
+
+#[test]
 fn a_file_is_marked_while_it_is_unfinished_and_exact_once_it_is_complete() {
     for seed in 0..6 {
         let mut random = fastrand::Rng::with_seed(seed);

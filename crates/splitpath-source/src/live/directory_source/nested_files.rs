@@ -1,23 +1,19 @@
 //! The files in the subdirectories of a watched directory. They may be input or an archive, so they are marked and not sent.
 
+use super::search_schedule::SearchSchedule;
 use super::watched_directory::{REFUSED_DIRECTORY, SENT_DIRECTORY, is_temporary_name};
 use crate::files::FileVersion;
 use parking_lot::Mutex;
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Returns the earliest time of the next search of a directory tree, so that searches take at most 0.5% of the time.
-pub(super) fn schedule_next_search(started_at: Instant) -> Instant {
-    const MIN_INTERVAL: Duration = Duration::from_millis(500);
-    started_at + MIN_INTERVAL.max(started_at.elapsed() * 200)
-}
-
 pub(super) struct NestedFiles {
     directory: PathBuf,
     spool_path: Option<PathBuf>,
-    /// The time of the next search, and the result of the last one.
-    listing: Mutex<(Instant, Arc<[FileVersion]>)>,
+    /// The schedule of the searches, and the result of the last one.
+    listing: Mutex<(SearchSchedule, Arc<[FileVersion]>)>,
 }
 
 impl NestedFiles {
@@ -25,25 +21,31 @@ impl NestedFiles {
         Self {
             directory: directory.to_owned(),
             spool_path: spool_path.canonicalize().ok(),
-            listing: Mutex::new((Instant::now(), Arc::default())),
+            listing: Mutex::default(),
         }
     }
 
     /// Returns the nonempty files without a temporary name in their path, as of a recent search.
     pub fn list_files(&self) -> Arc<[FileVersion]> {
-        let (next_search_at, files) = &mut *self.listing.lock();
+        let (schedule, files) = &mut *self.listing.lock();
         let started_at = Instant::now();
-        if started_at >= *next_search_at {
-            *files = self.search_files().into();
-            *next_search_at = schedule_next_search(started_at);
+        if schedule.is_due(started_at) {
+            let entry_count = Cell::new(0);
+            *files = self.search_files(&entry_count).into();
+            schedule.record_search(started_at, started_at.elapsed(), entry_count.get());
         }
         files.clone()
     }
 
+    pub fn request_search(&self) {
+        self.listing.lock().0.request_search();
+    }
+
     /// Follows only those symbolic links to directories that are in the watched directory itself.
-    fn search_files(&self) -> Vec<FileVersion> {
+    fn search_files(&self, entry_count: &Cell<usize>) -> Vec<FileVersion> {
         let iter_entries = |directory: &Path| {
             (directory.read_dir().into_iter().flatten().flatten())
+                .inspect(|_| entry_count.update(|count| count + 1))
                 .filter(|entry| !is_temporary_name(&entry.file_name().to_string_lossy()))
         };
         let mut subdirectories = Vec::from_iter(

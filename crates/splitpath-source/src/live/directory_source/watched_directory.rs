@@ -3,7 +3,8 @@
 use super::commit_history::CommitHistory;
 use super::file_admission::AdmissionState;
 use super::manifest::Manifest;
-use super::nested_files::{NestedFiles, schedule_next_search};
+use super::nested_files::NestedFiles;
+use super::search_schedule::SearchSchedule;
 use crate::files::FileVersion;
 use crate::live::LiveOptions;
 use crate::live::reject_file::RejectFile;
@@ -51,7 +52,8 @@ pub(super) struct WatchedDirectory {
     commits: Mutex<CommitHistory>,
     manifest: Mutex<Manifest>,
     unmoved_files: Mutex<Manifest>,
-    next_sent_search_at: Mutex<Instant>,
+    /// For `sent/` and `refused/`.
+    search_schedule: Mutex<SearchSchedule>,
     pub nested_files: NestedFiles,
     /// See `Manifest::is_unverified`. These files are read in place, which tells them from delivered ones.
     unverified_paths: Mutex<Vec<PathBuf>>,
@@ -217,7 +219,7 @@ impl WatchedDirectory {
             manifest: Manifest::open(path)
                 .with_context(|| format!("cannot read the manifest of {}", path.display()))?
                 .into(),
-            next_sent_search_at: Mutex::new(Instant::now()),
+            search_schedule: Mutex::default(),
         })
     }
 
@@ -257,15 +259,23 @@ impl WatchedDirectory {
         Ok(files)
     }
 
+    /// Makes the next listings search all subdirectories, however recent their last search is.
+    pub fn request_searches(&self) {
+        self.search_schedule.lock().request_search();
+        self.nested_files.request_search();
+    }
+
     /// Moves back the files whose writer had only paused when they were sent or refused.
     fn recall_extended_files(&self) {
         let started_at = Instant::now();
-        let mut next_search_at = self.next_sent_search_at.lock();
-        if started_at < *next_search_at {
+        let mut schedule = self.search_schedule.lock();
+        if !schedule.is_due(started_at) {
             return;
         }
+        let moved_files = Vec::from_iter(iter_moved_files(&self.path));
+        schedule.record_search(started_at, started_at.elapsed(), moved_files.len());
         let mut files = BTreeMap::new();
-        for (id, file) in iter_moved_files(&self.path) {
+        for (id, file) in moved_files {
             let is_modified = self.manifest.lock().is_modified(id, &file);
             if is_modified && let Err(error) = self.move_file(&file, None, []) {
                 tracing::error!(
@@ -275,8 +285,6 @@ impl WatchedDirectory {
             }
             files.insert(id, (!is_modified).then_some(file));
         }
-        // The manifest's sync is rare, and must not multiply the interval.
-        *next_search_at = schedule_next_search(started_at);
         let mut manifest = self.manifest.lock();
         manifest.retain_files(&files);
         // A file that is sent again after a restore needs its earlier commit if another backup is restored.
