@@ -357,7 +357,7 @@ impl Planner {
         let is_watermark_needed = ready_until_ms > track.ready_until_ms && context.inventories.get_excess_bytes() > 0;
         let has_late_input = !self.late_slices_ms.is_empty();
         let needs_space = step.is_none() && self.steps.needs_idle_checkpoint(context);
-        let adds_checkpoint = needs_space && state.processing.can_add_checkpoint();
+        let adds_checkpoint = needs_space && state.processing.can_add_checkpoint(state.cluster_version);
         if needs_space {
             self.catalog.shrink_remaining_batches();
         }

@@ -213,9 +213,13 @@ impl StepBuilder {
         let processing = &state.processing;
         // The floor never passes the highest watermark.
         let allows_floor = |watermark_ms| watermark_ms >= processing.live.planned_until_ms;
+        // With an object store, late records and the checkpoints of a command's time can wait until it returns.
+        let is_idle = state.object_store.retention_ms.is_some()
+            && processing.live.spans.iter().all(|span| !span.is_ended)
+            && count_unfinished_checkpoints(&processing.live) == 0;
         *now - self.commit_planned_at >= IDLE_TIMEOUT
             && inventories.has_full_disk()
-            && processing.is_drained()
+            && (is_idle || processing.is_drained())
             && inventories
                 .get_saved_input(state)
                 .watermarks_ms
@@ -227,7 +231,7 @@ impl StepBuilder {
     pub fn needs_span_end(&self, context: &PlanContext) -> bool {
         let processing = &context.state.processing;
         !processing.live.spans.is_empty()
-            && processing.corrections.is_empty()
+            && !processing.has_blocking_correction(context.state.cluster_version)
             && processing.get_track_state() == TrackState::Advancing
             && self.needs_idle_checkpoint(context)
     }

@@ -155,3 +155,19 @@ fn gap_starts_after_the_time_of_a_pending_withdrawal() {
     (fixture.apply_processing(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap)))).unwrap();
     assert_eq!(fixture.state.processing.get_expired_sequences(STREAM), (6..8).into());
 }
+
+#[test]
+fn correction_of_evicted_time_prevents_no_idle_checkpoint() {
+    for (late_slice_ms, expected) in [(SLICE_MS, Ok(())), (get_close_ms(3), Err(Conflict::Plan.into()))] {
+        let mut fixture = create_evicted_fixture(4);
+        fixture.state.processing.live.checkpoints.remove(&get_close_ms(4));
+        fixture.add_late_slice(late_slice_ms);
+        fixture.start_late_correction();
+        let plan = Plan {
+            plan_index: fixture.state.processing.live.plan_count,
+            adds_checkpoint: true,
+            ..Plan::default()
+        };
+        assert_eq!(fixture.change_track(TrackChange::Plan(Box::new(plan))), expected);
+    }
+}

@@ -1,13 +1,13 @@
 //! The state of processing.
 
-use super::correction::Correction;
+use super::correction::{Correction, CorrectionPhase};
 use super::late_blocks::LateBlocks;
 use super::reported_losses::{ReleasedLosses, ReportedLosses};
 use super::rules::RulesState;
 use super::track::{Checkpoint, Revision, StoredSums, Track};
 use super::withdrawal::Withdrawals;
 use serde::{Deserialize, Serialize};
-use splitpath_record::{JoinSettings, SavedPrefix, SequenceSet, StreamId};
+use splitpath_record::{ClusterVersion, JoinSettings, SavedPrefix, SequenceSet, StreamId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -100,10 +100,21 @@ impl ProcessingState {
         }
     }
 
-    /// Whether the last step is summed and lacks a checkpoint, and no running correction would have to patch one.
-    pub fn can_add_checkpoint(&self) -> bool {
+    /// Whether a new checkpoint would miss the change of a running correction. One that still joins evicted time finds
+    /// it later, like that of a step, and can wait for the object store for any time.
+    pub fn has_blocking_correction(&self, cluster_version: ClusterVersion) -> bool {
+        self.corrections.iter().any(|correction| {
+            cluster_version < 6
+                || matches!(correction.phase, CorrectionPhase::Publishing)
+                || correction.pauses_live_track()
+                || correction.get_joined_until_ms() >= self.local_floor_ms
+        })
+    }
+
+    /// Whether the last step is summed and lacks a checkpoint, and no running correction prevents one.
+    pub fn can_add_checkpoint(&self, cluster_version: ClusterVersion) -> bool {
         self.live.spans.is_empty()
-            && self.corrections.is_empty()
+            && !self.has_blocking_correction(cluster_version)
             && !self.live.checkpoints.contains_key(&self.live.planned_until_ms)
     }
 

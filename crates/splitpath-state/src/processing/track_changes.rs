@@ -116,7 +116,7 @@ fn extend_plan(state: &mut ClusterState, mut plan: Plan) -> Result<(), Rejection
     // A stream can expire as a whole while a plan is in flight.
     Arc::make_mut(&mut plan.position).retain(|stream, _| state.streams.streams.contains_key(stream));
     record_position(state, &plan)?;
-    if plan.adds_checkpoint && !state.processing.can_add_checkpoint() {
+    if plan.adds_checkpoint && !state.processing.can_add_checkpoint(state.cluster_version) {
         return Err(Conflict::Plan.into());
     }
     if Effect::NarrowFloor.applies_at(state.cluster_version)
