@@ -114,3 +114,35 @@ def test_new_host_keeps_log_retention_of_cluster(cluster, is_edited):
 
     poll_until(lambda: get_retained_from() > format_time(OLD_HOUR), 20)
     assert get_retained_from() <= format_time(OLD_HOUR), f"the log of {format_time(OLD_HOUR)} is deleted; {has_alarm=}"
+
+
+def test_leader_keeps_log_retention_of_stopped_node(cluster):
+    """Only node-1 has the default `retention_ms`. The others would keep the log for 1 ms."""
+    cluster.start_nodes()
+    cluster.stop_nodes()
+    paths = [cluster.data_directory / f"node-{index}.toml" for index in (1, 2, 3)]
+
+    def set_engine_key(path, key, value):
+        path.write_text(path.read_text().replace("[engine]\n", f"[engine]\n{key} = {value}\n"))
+
+    def get_retained_from():
+        return cluster.query_json("status")["retained_from"]
+
+    for path in paths:
+        set_engine_key(path, "checkpoint_bytes", 1)
+    for path in paths[1:]:
+        set_engine_key(path, "retention_ms", 1)
+    cluster.start_nodes()
+    send_hours(cluster, START)
+    assert not get_retained_from()
+
+    cluster.stop_nodes()
+    for index in (2, 3):
+        cluster.start_node(index)
+    cluster.wait_until(cluster.has_leader, "a leader")
+    send_hours(cluster, START + 3 * HOUR)
+    assert not poll_until(get_retained_from, 10), "the log is deleted while node-1 is stopped"
+
+    set_engine_key(paths[0], "retention_ms", 1)
+    cluster.start_node(1)
+    cluster.wait_until(get_retained_from, "the retention on which all nodes agree")

@@ -77,6 +77,7 @@ impl Command {
             Self::Streams(streams::StreamsCommand::SetPipeSpool { .. }) => 5,
             Self::Processing(processing::ProcessingCommand::ReportLosses(_)) => 5,
             Self::Processing(processing::ProcessingCommand::Move(_)) => 5,
+            Self::Processing(processing::ProcessingCommand::SetLogRetention { .. }) => 6,
             Self::Processing(processing::ProcessingCommand::StartCorrection(
                 processing::CorrectionScope::WithdrawalsFrom(_),
             )) => 5,

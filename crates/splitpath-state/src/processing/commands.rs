@@ -68,6 +68,11 @@ pub enum ProcessingCommand {
     Manifest(ManifestCommand),
     ChangeNetworks(super::NetworksChange),
     Move(Box<MoveCommand>),
+    /// Sets `log_retention_ms` to `retention_ms`, if it has `previous_ms`.
+    SetLogRetention {
+        previous_ms: u64,
+        retention_ms: u64,
+    },
 }
 
 impl ProcessingCommand {
@@ -113,6 +118,14 @@ pub(crate) fn apply_command(state: &mut ClusterState, command: ProcessingCommand
         ProcessingCommand::Manifest(command) => manifest_changes::apply_command(state, command)?,
         ProcessingCommand::Withdraw(command) => withdrawal_changes::withdraw_records(state, command, None)?,
         ProcessingCommand::Move(command) => moves::move_records(state, *command)?,
+        ProcessingCommand::SetLogRetention {
+            previous_ms,
+            retention_ms,
+        } => {
+            if state.processing.log_retention_ms == previous_ms {
+                state.processing.log_retention_ms = retention_ms;
+            }
+        }
         ProcessingCommand::RecomputeLostData(lost) => {
             loss::recompute_lost_data(state, &lost, super::FloorCause::Repair)?
         }

@@ -46,6 +46,9 @@ pub struct ProcessingState {
     /// By published hour, sums that have all its networks. Nothing waits for lost ones.
     #[serde(with = "splitpath_record::since_v5")]
     pub network_sums: Arc<BTreeMap<u64, StoredSums>>,
+    /// The longest `retention_ms` of the members' `[engine]`, or 0 until a leader has asked them.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub log_retention_ms: u64,
 }
 
 /// The counted records that arrived after their event time had left retention.

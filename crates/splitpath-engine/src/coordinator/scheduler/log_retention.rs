@@ -4,6 +4,7 @@ use crate::services::Services;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use splitpath_runtime::{Request, Router, define_rpc};
+use splitpath_state::processing::ProcessingCommand;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -32,35 +33,48 @@ impl Drop for AlarmGuard<'_> {
     }
 }
 
-/// Keeps `longest_ms` current, and raises an alarm while the values differ. A silent member keeps its last value.
+/// Keeps `longest_ms` and the committed value current, and raises an alarm while the members' values differ. The result
+/// gets shorter only if all members have answered.
 pub(super) async fn track_log_retention(services: &Services, longest_ms: &watch::Sender<Option<u64>>) {
     let _alarm = AlarmGuard(services);
-    let mut values_ms = BTreeMap::new();
     loop {
         let members = services.control.get_state().membership.members.clone();
-        let calls = members
-            .values()
-            .filter(|member| member.serves_data())
-            .map(|member| async {
-                let response = (services.environment).call(&member.address, &GetLogRetention, QUERY_TIMEOUT);
-                Some((member.name.clone(), response.await.ok()?))
-            });
-        values_ms.extend(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
-        values_ms.retain(|name, _| members.values().any(|member| member.name == *name));
+        let data_members = members.values().filter(|member| !member.profile.is_vote_only);
+        let calls = data_members.map(async |member| {
+            let address = member.is_up().then_some(&member.address)?;
+            let response = (services.environment).call(address, &GetLogRetention, QUERY_TIMEOUT);
+            Some((&member.name, response.await.ok()?))
+        });
+        let responses = join_all(Vec::from_iter(calls)).await;
+        let values_ms = BTreeMap::from_iter(responses.iter().flatten().copied());
         let max_ms = values_ms.values().copied().fold(services.config.retention_ms, u64::max);
-        longest_ms.send_replace(Some(max_ms));
-        let shorter = values_ms.iter().find(|&(_, &value_ms)| value_ms < max_ms);
-        let interval = if let Some((name, value_ms)) = shorter {
+        let (previous_ms, is_committable) = {
+            let state = services.control.get_state();
+            (state.processing.log_retention_ms, state.cluster_version >= 6)
+        };
+        let retention_ms = match responses.contains(&None) {
+            true => max_ms.max(previous_ms).max(longest_ms.borrow().unwrap_or(0)),
+            false => max_ms,
+        };
+        longest_ms.send_replace(Some(retention_ms));
+        let mut is_settled = retention_ms == max_ms;
+        if is_committable && retention_ms != previous_ms {
+            let command = ProcessingCommand::SetLogRetention {
+                previous_ms,
+                retention_ms,
+            };
+            is_settled &= services.propose_command(command).await.is_ok();
+        }
+        if let Some((name, value_ms)) = values_ms.iter().find(|&(_, &value_ms)| value_ms < max_ms) {
             let alarm = format!(
                 "`retention_ms` of [engine] is {value_ms} on node {name:?}, and {max_ms} on another. The longest \
-                 applies while its node runs; give all nodes the same value"
+                 applies; give all nodes the same value"
             );
             services.alarms.lock().insert(ACTIVITY.to_owned(), alarm);
-            SHORT_QUERY_INTERVAL
+            is_settled = false;
         } else {
             services.alarms.lock().remove(ACTIVITY);
-            QUERY_INTERVAL
-        };
-        tokio::time::sleep(interval).await;
+        }
+        tokio::time::sleep(if is_settled { QUERY_INTERVAL } else { SHORT_QUERY_INTERVAL }).await;
     }
 }

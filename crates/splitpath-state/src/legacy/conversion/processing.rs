@@ -51,6 +51,7 @@ pub(super) fn convert_processing(
     };
     let mut state = ProcessingState {
         manifest_count: 0,
+        log_retention_ms: 0,
         network_sums: Arc::default(),
         local_floor_ms: 0,
         planned_prefixes: Default::default(),
