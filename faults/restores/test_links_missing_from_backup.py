@@ -3,13 +3,15 @@
 Requires libfaketime.
 """
 
+import re
+import shlex
 import time
 from pathlib import Path
 
 import pytest
 
 from cluster_driver import poll_until
-from flow_encoding import HOUR, START
+from flow_encoding import DAY, HOUR, START
 from interval_checker import list_samples
 from mapping_support import INTERVAL_BYTES, POLL_DELAY, Router, apply_links
 
@@ -95,3 +97,32 @@ def test_lost_time_of_stored_link_is_incomplete(cluster, case):
 
     statement = cluster.get_statement("b")["range"]
     assert not statement["is_complete"], f"the lost hour of link b is complete: {statement}"
+
+
+@pytest.mark.parametrize("day_count", [0, 8], ids=["printed-commands", "later-week"])
+def test_new_link_after_restore_is_complete(cluster, day_count):
+    """Link b never had input before the hour at START, which follows the restore by `day_count` days and 2 hours."""
+    restored_at = START - day_count * DAY - 2 * HOUR
+    set_clock(cluster, restored_at - 2 * HOUR)
+    cluster.start_nodes()
+    cluster.run_command("backup", BACKUP_FILE)
+    cluster.destroy_nodes(1, 2, 3)
+    set_clock(cluster, restored_at)
+    restore_destroyed_nodes(cluster)
+    cluster.stop_nodes()
+    set_clock(cluster, START - 200)
+    cluster.start_nodes()
+    apply_links(cluster, a=[11], b=[12])
+    tap = cluster.start_listener()
+    cluster.wait_until(lambda: "pending" not in cluster.run_command("status").stdout, "the start of link b")
+    Router(cluster).send_until(60, tap)
+    cluster.tap_names = ["a", "b"]
+    publish_hour(cluster, tap)
+
+    commands = re.findall(r"`splitpath (taps [^`]+)`", cluster.tap_log_path.read_text())
+    assert cluster.is_complete("b", start=restored_at - HOUR) == (not commands) == (day_count > 0)
+    for command in commands:
+        cluster.run_command(*shlex.split(command))
+    cluster.wait_until_published()
+    assert cluster.is_complete("b", start=restored_at - HOUR)
+    assert sum(byte_count for _, _, byte_count in list_samples(cluster, "b")) == 12 * INTERVAL_BYTES[12]

@@ -7,12 +7,15 @@ use super::settings::RestoredIdentity;
 use super::streams::{StreamKind, StreamStatus, Tap};
 use crate::effect::Effect;
 use serde::{Deserialize, Serialize};
-use splitpath_record::time::{HOUR_MS, format_time};
+use splitpath_record::time::{DAY_MS, HOUR_MS, INTERVAL_MS, align_down, format_time};
 use splitpath_record::{LinkSettings, NodeId, SequenceSet, TapId, Timeline};
 use std::collections::BTreeSet;
 
 /// More streams than a tap opens between two backups. A recovery skips their names, which nodes may still have on disk.
 const RECOVERY_EPOCH_STEP: u32 = 1 << 20;
+
+/// A link that begins this soon after a restore may be one that the restore has lost, and that was configured again.
+const LINK_RECOVERY_PERIOD_MS: u64 = 7 * DAY_MS;
 
 /// The origin of the log from which a forced quorum continues.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +38,19 @@ pub(super) fn describe_restore(wall_time_ms: u64) -> String {
 }
 
 impl ClusterState {
+    /// Returns the time from which a pending link whose input begins at `start_ms` may have had records that a recent
+    /// restore has lost, if that is earlier. Nothing in the restored state tells such a link from a new one.
+    pub fn find_lost_link_start_ms(&self, start_ms: u64) -> Option<u64> {
+        let lost_times_ms = self.restores.list_lost_times_ms();
+        let recent = lost_times_ms.filter(|time_ms| !time_ms.is_empty() && start_ms < time_ms.end + LINK_RECOVERY_PERIOD_MS);
+        let lost_from_ms = match recent.map(|time_ms| time_ms.start).min()? {
+            // The backup had no published hour. Until the log expires, the floor has the time of the cluster's creation.
+            0 => self.processing.live.get_floor().1.wall_time_ms,
+            time_ms => time_ms,
+        };
+        Some(align_down(lost_from_ms, INTERVAL_MS)).filter(|time_ms| (1..start_ms).contains(time_ms))
+    }
+
     pub(super) fn record_recovery(&mut self, source: RecoverySource, wall_time_ms: u64) {
         let loss_text = match source {
             RecoverySource::Backup { last_log_index, voters } => {

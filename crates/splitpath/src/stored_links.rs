@@ -6,8 +6,8 @@ use splitpath_control::ControlClient;
 use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_engine::{GetLinkProof, GetOptionMappings};
 use splitpath_netflow::{InterfaceMapping, LinkOptions, StoredName};
-use splitpath_record::time::{INTERVAL_MS, align_down};
-use splitpath_record::{ALL_TIME_MS, LinkInputs, find_next_input_change_ms, overrides_interface, resolve_interfaces};
+use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
+use splitpath_record::{ALL_TIME_MS, LinkInputs, find_next_input_change_ms, overrides_interface, quote_argument, resolve_interfaces};
 use splitpath_runtime::{Authorize, Peer, WorkClass};
 use splitpath_state::Command;
 use splitpath_state::streams::StreamsCommand;
@@ -360,18 +360,32 @@ impl<'a> StoredLinks<'a> {
     }
 }
 
-/// Makes reports wait for the pending `link` from `from_ms` on.
+/// Makes reports wait for the pending `link` from `from_ms` on, or from the time that a recent restore has lost.
 async fn activate_link(client: &ControlClient, link: &str, from_ms: u64) -> Result<()> {
+    let lost_from_ms = client.fetch_state().await?.find_lost_link_start_ms(from_ms);
     let command = StreamsCommand::ChangeTap {
         name: link.to_owned(),
         change_index: 1,
         change: TapChange {
             kind: TapChangeKind::Added,
-            time_ms: from_ms,
+            time_ms: lost_from_ms.unwrap_or(from_ms),
         },
     };
     client.propose(Command::Streams(command)).await?;
+    if let Some(lost_from_ms) = lost_from_ms {
+        tracing::warn!("{}", describe_lost_link(link, lost_from_ms, from_ms));
+    }
     Ok(())
+}
+
+/// Explains why `link` begins at `lost_from_ms`, and how to make it begin at `from_ms`.
+pub fn describe_lost_link(link: &str, lost_from_ms: u64, from_ms: u64) -> String {
+    let ([lost_from, from], name) = ([lost_from_ms, from_ms].map(format_time), quote_argument(link));
+    format!(
+        "A recent restore may have lost records of link {link:?}, so it begins at {lost_from}, and is incomplete until its \
+         input begins. If it had no input before {from}, run `splitpath taps retire {name} --at {lost_from}` once it is \
+         fed, and then `splitpath taps restore {name} --from {from}`."
+    )
 }
 
 /// If `link` is pending and files have given it records, makes reports wait for it from the first of those on.
