@@ -140,9 +140,11 @@ impl SimulatedCluster {
             let machines = std::iter::once(tap_index).chain(input.as_ref().and_then(|input| input.standby_machine));
             taps.extend(machines.map(|machine| TapSlot::new(tap_index, machine, random.u64(..))));
         }
-        let world = Arc::new(World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms()).into());
+        let mut world = World::new(random, nodes.len() + 1, scenario.trace.get_final_watermark_ms());
+        world.retention.retention_ms = scenario.object_store.as_ref().map(|store| store.config.retention_ms);
+        world.retention.has_small_disk = scenario.storage.disk_budget_bytes.is_some();
         let mut cluster = Self {
-            world,
+            world: Arc::new(world.into()),
             scenario,
             nodes,
             taps,
@@ -481,7 +483,7 @@ impl SimulatedCluster {
             profile: self.scenario.get_profile(machine),
             storage: storage.clone(),
             engine: engine.clone(),
-            object_store: self.scenario.object_store.as_ref().map(|store| store.config.clone()),
+            object_store: (self.scenario.object_store.as_ref()).map(|store| store.create_config(machine, &self.world)),
         };
         if machine == 0 && self.world.lock().voters.is_empty() {
             // The operator has seen no cluster yet.

@@ -341,6 +341,7 @@ impl FaultInjector {
                 let used_bytes: u64 = slot.disk.list_files().iter().map(|(_, length)| length).sum();
                 slot.disk.set_faults(draw_disk_faults(random, kind, used_bytes));
                 slot.may_fail = true;
+                cluster.world.lock().retention.has_small_disk |= kind == FullDisk;
                 self.scheduled_steps.push((
                     until_ms,
                     SimulatedFault {

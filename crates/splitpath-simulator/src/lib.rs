@@ -27,6 +27,7 @@ mod programs;
 mod random;
 mod reference;
 mod resending_source;
+mod retention;
 mod samples;
 mod scenario;
 mod simulation;

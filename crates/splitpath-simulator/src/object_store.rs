@@ -1,6 +1,7 @@
 //! The object store of a scenario: its settings, its faults, and the checks of its content.
 
 use crate::host::SimulatedHost;
+use crate::machine::MachineIndex;
 use crate::process::create_paused_runtime;
 use crate::random::choose_value;
 use crate::scenario::Scenario;
@@ -21,6 +22,8 @@ pub const FIRST_STORE_SEED: u64 = 1_000_000_000;
 pub(crate) struct SimulatedStore {
     pub content: MemoryObjectStore,
     pub config: ObjectStoreConfig,
+    /// The node that gets a `retention` of 1 ms when it restarts, as by a typing error.
+    mistyped_machine: Option<MachineIndex>,
     /// Every request of the whole run fails or hangs. The reports must not notice.
     is_unavailable: bool,
     /// With their start times. The last entry has no faults.
@@ -71,9 +74,21 @@ impl SimulatedStore {
         Self {
             content: MemoryObjectStore::new(random.u64(..)),
             config,
+            mistyped_machine: Some((scenario.trace.settings().seed % 5) as MachineIndex).filter(|_| !features.has_zones),
             is_unavailable,
             faults,
         }
+    }
+
+    /// Returns the settings with which the node of `machine` starts now.
+    pub fn create_config(&self, machine: MachineIndex, world: &SharedWorld) -> ObjectStoreConfig {
+        let mut config = self.config.clone();
+        let mut world = world.lock();
+        if self.mistyped_machine == Some(machine) && world.processing.state.object_store.retention_ms.is_some() {
+            config.retention_ms = 1;
+            world.count_event("mistyped retention");
+        }
+        config
     }
 
     pub fn advance_time(&self, now_ms: u64, wall_time_ms: u64) {

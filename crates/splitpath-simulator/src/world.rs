@@ -3,6 +3,7 @@
 use crate::machine::{MachineConditions, MachineIndex};
 use crate::packet::Packet;
 use crate::processing_log::ProcessingLog;
+use crate::retention::RetentionCheck;
 use parking_lot::Mutex;
 use splitpath_history::{Event, TimedEvent};
 use splitpath_record::{Batch, NodeId, StreamId, TapId};
@@ -46,6 +47,7 @@ pub(crate) struct World {
     /// The number of files that were refused in the last run of each tap, by tap index.
     pub refusal_counts: BTreeMap<usize, u64>,
     pub processing: ProcessingLog,
+    pub retention: RetentionCheck,
     /// The hash of each version of the control state that any node has had.
     pub state_hashes: BTreeMap<u64, u64>,
     /// What `status` last said that the next report waits for, with its alarms.
@@ -116,6 +118,8 @@ impl World {
 
     /// Records the blocks of the batches in `loss`, and those that its lost totals may have contained.
     pub fn record_release(&mut self, loss: &BlockingLoss) {
+        let released_until_ms = loss.start_ms.max(self.processing.state.archive.published_until_ms);
+        self.retention.released_until_ms = self.retention.released_until_ms.max(released_until_ms);
         let totals = (loss.notes.iter()).find(|note| note.text.starts_with("unpublished totals"));
         for (&(stream, sequence), batch) in &self.batches {
             let is_lost = (loss.lost.batches.get(&stream)).is_some_and(|sequences| sequences.contains(sequence));
@@ -154,6 +158,9 @@ impl World {
         for transition in self.processing.list_transitions(&state) {
             self.count_race(transition);
             self.count_event(transition);
+        }
+        if version > self.processing.state.version {
+            (self.failures).extend(self.retention.find_violation(&self.processing.state, &state));
         }
         self.lifted_marks.record_state(&state);
         self.processing.record_state(state);

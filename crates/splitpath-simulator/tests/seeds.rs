@@ -136,7 +136,7 @@ fn a_seed_determines_the_history() {
 #[test]
 fn seeds_with_an_object_store_keep_every_promise() {
     let events = check_seeds_in_parallel(FIRST_STORE_SEED..FIRST_STORE_SEED + 32);
-    for name in ["eviction", "stage in evicted time", "Restore"] {
+    for name in ["eviction", "stage in evicted time", "Restore", "mistyped retention"] {
         assert!(events.contains(name), "{name}");
     }
 }
