@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster_driver import poll_until
+from configured_cluster import find_leader
 from flow_encoding import DAY, HOUR, START, build_records, encode_csv, format_time
 
 pytestmark = pytest.mark.slow
@@ -118,9 +119,9 @@ def test_new_host_keeps_log_retention_of_cluster(cluster, is_edited):
 
 def test_leader_keeps_log_retention_of_stopped_node(cluster):
     """Only node-1 has the default `retention_ms`. The others would keep the log for 1 ms."""
-    cluster.start_nodes()
+    cluster.start_nodes(node_count=5)
     cluster.stop_nodes()
-    paths = [cluster.data_directory / f"node-{index}.toml" for index in (1, 2, 3)]
+    paths = [cluster.data_directory / f"node-{index}.toml" for index in range(1, 6)]
 
     def set_engine_key(path, key, value):
         path.write_text(path.read_text().replace("[engine]\n", f"[engine]\n{key} = {value}\n"))
@@ -136,11 +137,12 @@ def test_leader_keeps_log_retention_of_stopped_node(cluster):
     send_hours(cluster, START)
     assert not get_retained_from()
 
-    cluster.stop_nodes()
-    for index in (2, 3):
-        cluster.start_node(index)
+    cluster.stop_node(1)
     cluster.wait_until(cluster.has_leader, "a leader")
-    send_hours(cluster, START + 3 * HOUR)
+    leader_index = int(find_leader(cluster).removeprefix("node-"))
+    cluster.stop_node(leader_index)
+    cluster.start_node(leader_index)
+    cluster.wait_until(cluster.has_leader, "a leader that has never reached node-1")
     assert not poll_until(get_retained_from, 10), "the log is deleted while node-1 is stopped"
 
     set_engine_key(paths[0], "retention_ms", 1)
