@@ -50,8 +50,11 @@ def test_override_from_replaced_voter_without_observer_loses_no_report(cluster, 
         cluster.wait_until(lambda: not force_quorum() and "former voter" in results[-1].stderr, "the refusal")
 
 
-def test_override_from_replaced_voter_asks_node_that_joined_later(cluster):
-    """J3: node-6 and node-7 join after node-5 has stopped, and no configuration lists them. The observer runs."""
+def replace_voter_with_unlisted_node(cluster):
+    """Replaces the stopped node-5, and publishes an hour. Returns the indexes of the voters, and that of the observer.
+
+    node-6 and node-7 join after node-5 has stopped, and no configuration lists them.
+    """
     cluster.start_nodes(node_count=7)
     cluster.run_command("nodes", "remove", "node-6", "node-7", timeout=120)
     cluster.stop_nodes()
@@ -69,7 +72,28 @@ def test_override_from_replaced_voter_asks_node_that_joined_later(cluster):
     voters = list_voters(cluster)
     (observer_index,) = {6, 7} - set(voters)
     wait_for_stored_voters(cluster, observer_index)
+    return voters, observer_index
+
+
+def test_override_from_replaced_voter_asks_node_that_joined_later(cluster):
+    """J3: the observer runs."""
+    voters, _ = replace_voter_with_unlisted_node(cluster)
     cluster.destroy_nodes(*voters)
     cluster.start_node(5)
     command = ["nodes", "force-quorum"]
     cluster.wait_until(lambda: "former voter" in cluster.run_command(*command, check=False).stderr, "the refusal")
+
+
+def test_override_from_replaced_voter_keeps_reports_of_stopped_unlisted_node(cluster):
+    """J3: the observer is stopped, and starts after the override. The operator names only destroyed nodes."""
+    voters, observer_index = replace_voter_with_unlisted_node(cluster)
+    expected_bytes = cluster.get_hourly_bytes()
+    cluster.stop_node(observer_index)
+    cluster.destroy_nodes(*voters)
+    cluster.start_node(5)
+    options = ["--destroyed", "node-1,node-2,node-3,node-4", "--current-time", int(time.time())]
+    if poll_until(lambda: not cluster.run_command(*FORCE_COMMAND, *options, check=False).returncode, 15):
+        cluster.start_node(observer_index)
+        cluster.wait_until(cluster.has_leader, "a leader")
+        poll_until(lambda: cluster.get_hourly_bytes() == expected_bytes, 10)
+        assert cluster.get_hourly_bytes() == expected_bytes
