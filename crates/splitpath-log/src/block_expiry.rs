@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS, align_down};
-use splitpath_record::{Batch, BlockInfo, DatedQuality, SequenceSet, SourceQuality};
+use splitpath_record::{Batch, BlockInfo, Closure, CoverageEvidence, DatedQuality, SequenceSet, SourceQuality};
 use std::ops::Range;
 
 /// Replaces the source position of a batch with expired blocks. No source accepts it.
@@ -18,6 +18,8 @@ pub struct BlockExpiry {
     pub floor_ms: u64,
     /// No tap resumes from the position of a batch before this one.
     pub resumable_sequence: u64,
+    /// The stored proof has the evidence of the batches before this one, so they lose it with their expired blocks.
+    pub unproven_sequence: u64,
     /// The blocks of these times are expired too, in the batches before this sequence.
     pub withdrawn: Vec<(u64, Range<u64>)>,
 }
@@ -72,6 +74,13 @@ impl BlockExpiry {
         if sequence < self.resumable_sequence {
             header.source_position = Bytes::from_static(EXPIRED_POSITION);
         }
+        if sequence < self.unproven_sequence && !header.evidence.is_empty() {
+            // Only a forced quorum that returns to an earlier proof reads this.
+            header.evidence = CoverageEvidence {
+                closures: vec![Closure::LostBatch],
+                ..CoverageEvidence::default()
+            };
+        }
         let mut retained = Vec::new();
         for (block, is_expired) in header.blocks.iter_mut().zip(flags) {
             let content = payload.split_to(block.length as usize);
@@ -89,5 +98,35 @@ impl BlockExpiry {
                 time_ms: time_ms.clone(),
                 quality: SourceQuality::new_mark(),
             }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_loses_its_evidence_only_with_a_block_and_after_the_proof_has_it() {
+        let expiry = BlockExpiry {
+            sequences: SequenceSet::default(),
+            floor_ms: 0,
+            resumable_sequence: 0,
+            unproven_sequence: 1,
+            withdrawn: vec![(2, 0..SLICE_MS)],
+        };
+        for (sequence, slice_start_ms, expected) in [
+            (0, 0, Closure::LostBatch),
+            (0, SLICE_MS, Closure::Stop),
+            (1, 0, Closure::Stop),
+        ] {
+            let mut batch = Batch::default();
+            batch.header.evidence.closures.push(Closure::Stop);
+            batch.header.blocks.push(BlockInfo {
+                slice_start_ms,
+                ..BlockInfo::default()
+            });
+            expiry.empty_expired_blocks(sequence, &mut batch);
+            assert_eq!(batch.header.evidence.closures, [expected]);
+        }
     }
 }

@@ -171,7 +171,9 @@ pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future
         .unwrap_or_default();
     // A batch of a gap stays only for its records of earlier time.
     let mut withdrawn = state.list_unreadable_blocks(stream);
-    let passed_count = (withdrawn.iter()).fold(sequences.get_bounds().end, |count, &(end, _)| count.max(end));
+    let gap_count = withdrawn.iter().fold(0, |count, &(end, _)| count.max(end));
+    let proven_count = state.proof.batch_counts.get(&stream).copied().unwrap_or(0);
+    let passed_count = sequences.get_bounds().end.max(gap_count);
     for entry in state.processing.withdrawals.list_for_tap(stream.tap) {
         let time_ms = entry.request.time_ms.start.max(future_from_ms)..entry.request.time_ms.end;
         if !time_ms.is_empty()
@@ -183,6 +185,7 @@ pub(crate) fn find_expired_blocks(state: &ClusterState, stream: StreamId, future
     }
     (!(sequences.is_empty() && withdrawn.is_empty())).then(|| BlockExpiry {
         resumable_sequence: saved_count.saturating_sub(1).min(passed_count),
+        unproven_sequence: proven_count.min(gap_count),
         sequences,
         floor_ms,
         withdrawn,

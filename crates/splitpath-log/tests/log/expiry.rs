@@ -85,6 +85,7 @@ async fn future_blocks_do_not_keep_the_other_blocks_of_their_batches() {
         sequences: sequences.clone(),
         floor_ms: DAY_MS,
         resumable_sequence: 199,
+        unproven_sequence: 0,
         withdrawn: Vec::new(),
     };
     let expiry = Expiry {
