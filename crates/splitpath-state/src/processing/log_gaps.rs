@@ -4,6 +4,7 @@
 //! correctable: such a correction ends with the lookahead of the last hour before the gap.
 
 use super::correction_start::list_stale_policies;
+use super::loss::report_unfinished_reclassification;
 use super::state::ProcessingState;
 use super::track::{Track, get_closed_until_ms};
 use crate::{ClusterState, Conflict};
@@ -108,17 +109,31 @@ impl ClusterState {
     /// time need. It starts after the time whose log an operator's command still needs. Returns `None` if that leaves no
     /// gap, or if no correctable time would precede it.
     pub fn plan_gap(&self, end_ms: u64) -> Option<LogGap> {
+        self.plan_gap_after(end_ms, &self.list_reclassified_times())
+    }
+
+    /// Like `plan_gap`, but the gap can take hours from a reclassification that needs earlier time, and so the store.
+    /// Those hours keep their labels. This is for a disk that refuses batches.
+    pub fn plan_gap_in_reclassification(&self, end_ms: u64) -> Option<LogGap> {
+        let gap = self.plan_gap_after(end_ms, &SequenceSet::default())?;
+        let first_ms = self.list_reclassified_times().ranges().first()?.start;
+        (self.cluster_version >= 6 && first_ms < gap.time_ms.start.min(self.processing.local_floor_ms)).then_some(gap)
+    }
+
+    fn list_reclassified_times(&self) -> SequenceSet {
+        let stale = list_stale_policies(self).into_iter();
+        (stale.filter_map(|(time_ms, has_other_rules)| has_other_rules.then_some(time_ms))).collect()
+    }
+
+    fn plan_gap_after(&self, end_ms: u64, reclassified_ms: &SequenceSet) -> Option<LogGap> {
         let processing = &self.processing;
         let live = &processing.live;
         let (local_floor_ms, _) = processing.get_local_floor();
         let (_, end) =
             (live.list_restart_checkpoints()).find(|&(time_ms, _)| time_ms == end_ms && local_floor_ms < end_ms)?;
         let mut start_ms = self.find_gap_start_ms()?;
-        let reclassified = list_stale_policies(self)
-            .into_iter()
-            .filter(|(_, has_other_rules)| *has_other_rules);
         let pending = (processing.withdrawals.entries.iter()).map(|entry| entry.pending_ms.clone());
-        let awaited_ms = SequenceSet::from_iter(pending.chain(reclassified.map(|(time_ms, _)| time_ms)));
+        let awaited_ms = SequenceSet::from_iter(pending).union(reclassified_ms);
         let new_ms = SequenceSet::from(start_ms..end_ms).difference(&live.list_gaps().collect());
         if let Some(last_ms) = awaited_ms.intersection(&new_ms).ranges().last() {
             start_ms = last_ms
@@ -144,8 +159,12 @@ impl ClusterState {
     /// Applies a result of `plan_gap`, without the batches that earlier time needs. Nodes keep those until their upload.
     pub(super) fn add_gap(&mut self, gap: LogGap) -> Result<(), Conflict> {
         let Range { start, end } = gap.time_ms;
-        let planned = (self.plan_gap(end).filter(|planned| planned.time_ms == gap.time_ms)).ok_or(Conflict::Floor)?;
+        let mut plans = [self.plan_gap(end), self.plan_gap_in_reclassification(end)].into_iter().flatten();
+        let planned = plans.find(|planned| planned.time_ms == gap.time_ms).ok_or(Conflict::Floor)?;
         let readable_until_ms = start + self.settings.join.get_lookahead_ms();
+        if self.cluster_version >= 6 {
+            report_unfinished_reclassification(self, readable_until_ms..end);
+        }
         let processing = &mut self.processing;
         // They start again, and then end at the gap.
         processing.drop_corrections(|correction| !correction.is_expired() && correction.time_ms.start < end);

@@ -224,22 +224,22 @@ fn discard_history(
         .taps
         .values_mut()
         .for_each(|tap| tap.remove_lost_blobs(&lost.blobs));
-    report_unfinished_reclassification(state, floor_ms.max(state.processing.released.frozen_until_ms));
+    report_unfinished_reclassification(state, 0..floor_ms.max(state.processing.released.frozen_until_ms));
     if floor_ms > state.processing.live.get_floor().0 {
         advance_floor(state, floor_ms, cause)?;
     }
     Ok(())
 }
 
-/// Gives a note to the hours that an accepted reclassification cannot reach once the log starts at `joinable_from_ms`.
-fn report_unfinished_reclassification(state: &mut ClusterState, joinable_from_ms: u64) {
+/// Gives a note to the hours that an accepted reclassification cannot reach without the log of `deleted_ms`.
+pub(super) fn report_unfinished_reclassification(state: &mut ClusterState, deleted_ms: std::ops::Range<u64>) {
     let lookahead_ms = state.settings.join.get_lookahead_ms();
     for (input_ms, _) in list_stale_policies(state)
         .into_iter()
         .filter(|(_, has_other_rules)| *has_other_rules)
     {
         let [start_ms, end_ms] =
-            [input_ms.start, input_ms.end.min(joinable_from_ms)].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
+            [input_ms.start.max(deleted_ms.start), input_ms.end.min(deleted_ms.end)].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
         let text = "flows of this hour could not be reclassified, and keep their earlier labels".to_owned();
         report_loss(
             state,

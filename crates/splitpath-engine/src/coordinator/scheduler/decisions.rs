@@ -234,7 +234,7 @@ impl Scheduler {
                     .upload_wait
                     .find_forced_floor_ms(state, conditions, excess_until_ms);
                 let stored_until_ms = find_expired_until_ms(state, conditions, retention_ms);
-                if let Some(gap) = choose_gap(state, forced_ms) {
+                if let Some(gap) = choose_gap(state, forced_ms, conditions.has_full_disk) {
                     self.last_advance = Some((conditions.now, processing.live.get_recovery_checkpoint().0));
                     return Some(ProcessingCommand::Manifest(ManifestCommand::AddGap(gap)));
                 }

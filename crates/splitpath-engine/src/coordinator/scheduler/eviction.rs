@@ -19,10 +19,17 @@ pub(super) fn choose_local_floor(state: &ClusterState, target_ms: u64) -> Option
     (!eviction.is_empty() || until_ms > state.processing.get_local_floor().0).then_some(until_ms)
 }
 
-/// Returns the gap that ends at the newest possible checkpoint up to `target_ms`.
-pub(super) fn choose_gap(state: &ClusterState, target_ms: u64) -> Option<LogGap> {
-    let checkpoints = state.processing.live.list_restart_checkpoints().rev();
-    (checkpoints.filter(|&(time_ms, _)| time_ms <= target_ms)).find_map(|(time_ms, _)| state.plan_gap(time_ms))
+/// Returns the gap that ends at the newest possible checkpoint up to `target_ms`. Only if there is no other, and
+/// with `has_full_disk`, it takes hours from a waiting reclassification.
+pub(super) fn choose_gap(state: &ClusterState, target_ms: u64, has_full_disk: bool) -> Option<LogGap> {
+    let list_ends_ms = || {
+        let checkpoints = state.processing.live.list_restart_checkpoints().rev();
+        checkpoints.map(|(time_ms, _)| time_ms).filter(|&time_ms| time_ms <= target_ms)
+    };
+    list_ends_ms().find_map(|end_ms| state.plan_gap(end_ms)).or_else(|| {
+        let mut ends_ms = list_ends_ms().filter(|_| has_full_disk);
+        ends_ms.find_map(|end_ms| state.plan_gap_in_reclassification(end_ms))
+    })
 }
 
 /// The wait of the disks for the store.
