@@ -49,5 +49,10 @@ comes first. The order of moves within a slice stays, because every pending entr
 time or over 6 hours back, so other commands still give one publication.
 
 ## Gaps beside waiting work
-A gap starts after the time that a pending command changes, and the nodes keep that time's batches. Marking the time instead would free more, but turns a wait into a lasting error.
+A gap starts after the time that a pending command changes, and the nodes keep that time's batches. Marking the time instead would free more, but turns a wait into a lasting error. So only a reclassification gives way, and only on a disk that refuses batches.
 A batch that stays for its late records loses its blocks of the gap and its source position. Without the latter, 716 batches of 100 ms still filled a disk of 2 MB in the fifth of six hours.
+
+## The simulator's check
+`RetentionCheck` compares each control state with the one before it. Time before an uploaded checkpoint may leave retention only at the longest configured age, up to a confirmed release, or
+within two hours of the local floor while a disk is small and uploads are outstanding. It calls no function that decides retention. One node of most seeds with a store restarts with a `retention` of 1 ms.
+CR8 is planted as it was. CR1 is planted with a limit of one stream per tap, since no seed has 8,192, and also needs the guard in `may_advance_floor` removed.
