@@ -74,7 +74,8 @@ impl SimulatedStore {
         Self {
             content: MemoryObjectStore::new(random.u64(..)),
             config,
-            mistyped_machine: Some((scenario.trace.settings().seed % 5) as MachineIndex).filter(|_| !features.has_zones),
+            mistyped_machine: Some((scenario.trace.settings().seed % 5) as MachineIndex)
+                .filter(|_| !features.has_zones),
             is_unavailable,
             faults,
         }

@@ -21,7 +21,11 @@ pub(crate) struct RetentionCheck {
 /// Returns the event time that no correction can join.
 fn list_expired_times(state: &ClusterState) -> SequenceSet {
     let processing = &state.processing;
-    (processing.live.list_gaps().chain(Some(0..processing.get_joinable_from_ms()))).collect()
+    (processing
+        .live
+        .list_gaps()
+        .chain(Some(0..processing.get_joinable_from_ms())))
+    .collect()
 }
 
 impl RetentionCheck {
@@ -45,7 +49,10 @@ impl RetentionCheck {
             .any(|(&time_ms, checkpoint)| checkpoint.is_uploaded() && lost_ms.contains(time_ms.saturating_sub(1)));
         has_uploaded_checkpoint.then(|| {
             let end = format_time(lost_ms.get_bounds().end);
-            format!("stored time before {end} has left retention in version {} of the control state", state.version)
+            format!(
+                "stored time before {end} has left retention in version {} of the control state",
+                state.version
+            )
         })
     }
 }

@@ -42,7 +42,8 @@ impl ClusterState {
     /// restore has lost, if that is earlier. Nothing in the restored state tells such a link from a new one.
     pub fn find_lost_link_start_ms(&self, start_ms: u64) -> Option<u64> {
         let lost_times_ms = self.restores.list_lost_times_ms();
-        let recent = lost_times_ms.filter(|time_ms| !time_ms.is_empty() && start_ms < time_ms.end + LINK_RECOVERY_PERIOD_MS);
+        let recent =
+            lost_times_ms.filter(|time_ms| !time_ms.is_empty() && start_ms < time_ms.end + LINK_RECOVERY_PERIOD_MS);
         let lost_from_ms = match recent.map(|time_ms| time_ms.start).min()? {
             // The backup had no published hour. Until the log expires, the floor has the time of the cluster's creation.
             0 => self.processing.live.get_floor().1.wall_time_ms,

@@ -7,7 +7,9 @@ use splitpath_deployment::arguments::ClusterArguments;
 use splitpath_engine::{GetLinkProof, GetOptionMappings};
 use splitpath_netflow::{InterfaceMapping, LinkOptions, StoredName};
 use splitpath_record::time::{INTERVAL_MS, align_down, format_time};
-use splitpath_record::{ALL_TIME_MS, LinkInputs, find_next_input_change_ms, overrides_interface, quote_argument, resolve_interfaces};
+use splitpath_record::{
+    ALL_TIME_MS, LinkInputs, find_next_input_change_ms, overrides_interface, quote_argument, resolve_interfaces,
+};
 use splitpath_runtime::{Authorize, Peer, WorkClass};
 use splitpath_state::Command;
 use splitpath_state::streams::StreamsCommand;

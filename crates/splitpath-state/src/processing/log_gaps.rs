@@ -159,8 +159,12 @@ impl ClusterState {
     /// Applies a result of `plan_gap`, without the batches that earlier time needs. Nodes keep those until their upload.
     pub(super) fn add_gap(&mut self, gap: LogGap) -> Result<(), Conflict> {
         let Range { start, end } = gap.time_ms;
-        let mut plans = [self.plan_gap(end), self.plan_gap_in_reclassification(end)].into_iter().flatten();
-        let planned = plans.find(|planned| planned.time_ms == gap.time_ms).ok_or(Conflict::Floor)?;
+        let mut plans = [self.plan_gap(end), self.plan_gap_in_reclassification(end)]
+            .into_iter()
+            .flatten();
+        let planned = plans
+            .find(|planned| planned.time_ms == gap.time_ms)
+            .ok_or(Conflict::Floor)?;
         let readable_until_ms = start + self.settings.join.get_lookahead_ms();
         if self.cluster_version >= 6 {
             report_unfinished_reclassification(self, readable_until_ms..end);

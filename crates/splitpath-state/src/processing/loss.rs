@@ -238,8 +238,8 @@ pub(super) fn report_unfinished_reclassification(state: &mut ClusterState, delet
         .into_iter()
         .filter(|(_, has_other_rules)| *has_other_rules)
     {
-        let [start_ms, end_ms] =
-            [input_ms.start.max(deleted_ms.start), input_ms.end.min(deleted_ms.end)].map(|time_ms| time_ms.saturating_sub(lookahead_ms));
+        let [start_ms, end_ms] = [input_ms.start.max(deleted_ms.start), input_ms.end.min(deleted_ms.end)]
+            .map(|time_ms| time_ms.saturating_sub(lookahead_ms));
         let text = "flows of this hour could not be reclassified, and keep their earlier labels".to_owned();
         report_loss(
             state,

@@ -89,7 +89,10 @@ pub async fn apply_file(
         eprintln!("Link {link:?} is new. Reports wait for it once its tap feeds it.");
         let from_ms = now_ms.next_multiple_of(splitpath_record::time::INTERVAL_MS);
         if let Some(lost_from_ms) = state.find_lost_link_start_ms(from_ms) {
-            eprintln!("{}", crate::stored_links::describe_lost_link(link, lost_from_ms, from_ms));
+            eprintln!(
+                "{}",
+                crate::stored_links::describe_lost_link(link, lost_from_ms, from_ms)
+            );
         }
     }
     check_credentials(cluster, &state, &settings, now_ms)?;

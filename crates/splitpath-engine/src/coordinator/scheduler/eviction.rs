@@ -24,7 +24,9 @@ pub(super) fn choose_local_floor(state: &ClusterState, target_ms: u64) -> Option
 pub(super) fn choose_gap(state: &ClusterState, target_ms: u64, has_full_disk: bool) -> Option<LogGap> {
     let list_ends_ms = || {
         let checkpoints = state.processing.live.list_restart_checkpoints().rev();
-        checkpoints.map(|(time_ms, _)| time_ms).filter(|&time_ms| time_ms <= target_ms)
+        checkpoints
+            .map(|(time_ms, _)| time_ms)
+            .filter(|&time_ms| time_ms <= target_ms)
     };
     list_ends_ms().find_map(|end_ms| state.plan_gap(end_ms)).or_else(|| {
         let mut ends_ms = list_ends_ms().filter(|_| has_full_disk);

@@ -75,6 +75,11 @@ pub(super) async fn track_log_retention(services: &Services, longest_ms: &watch:
         } else {
             services.alarms.lock().remove(ACTIVITY);
         }
-        tokio::time::sleep(if is_settled { QUERY_INTERVAL } else { SHORT_QUERY_INTERVAL }).await;
+        tokio::time::sleep(if is_settled {
+            QUERY_INTERVAL
+        } else {
+            SHORT_QUERY_INTERVAL
+        })
+        .await;
     }
 }
