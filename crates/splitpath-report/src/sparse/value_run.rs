@@ -125,9 +125,11 @@ fn sum_addends<'a>(addends: impl Iterator<Item = &'a Addend> + Clone) -> Addend 
     let mut cells = Vec::with_capacity(max_cell_count);
     // The value of each cell, above its index.
     let mut keys = Vec::with_capacity(max_cell_count);
-    for (value, counters) in addends.flat_map(|addend| iter_values(&**addend)) {
-        keys.push(u64::from(value) << u32::BITS | cells.len() as u64);
-        cells.push(counters);
+    for addend in addends {
+        for (value, counters) in iter_values(&**addend) {
+            keys.push(u64::from(value) << u32::BITS | cells.len() as u64);
+            cells.push(counters);
+        }
     }
     // The stable sort merges the ascending sequences.
     keys.sort();
