@@ -166,12 +166,35 @@ pub(crate) fn renumber_cells(encoded: &[u8], class_ids: &[ClassId], output: &mut
     }
 }
 
+/// The lengths of counters are unpredictable, so varints of up to 8 bytes take no branch per byte.
 #[inline(always)]
-pub(crate) fn push_cell(output: &mut Vec<u8>, class: ClassId, Counters { bytes, packets, flows }: Counters) {
-    push_varint(output, class.index() as u128);
-    for value in [bytes, packets, flows] {
-        push_varint(output, (value << 1 ^ value >> 127).cast_unsigned());
+pub(crate) fn push_cell(output: &mut Vec<u8>, class: ClassId, counters: Counters) {
+    /// The continuation bits of a varint, by the index of its last byte.
+    const CONTINUATIONS: [u64; 8] = {
+        let (mut words, mut index) = ([0; _], 1);
+        while index < words.len() {
+            words[index] = CONTINUATION_BITS >> (8 * (8 - index));
+            index += 1;
+        }
+        words
+    };
+
+    let [bytes, packets, flows] =
+        [counters.bytes, counters.packets, counters.flows].map(|value| value << 1 ^ value >> 127);
+    if (bytes | packets | flows) >> 56 != 0 {
+        return push_long_cell(output, class, counters);
     }
+    let start = output.len();
+    output.extend_from_slice(&[0; 32]);
+    let window: &mut [u8; 32] = output.last_chunk_mut().expect("it was just appended");
+    let mut length = 0;
+    for value in [class.index() as u64, bytes as u64, packets as u64, flows as u64] {
+        let word = spread_varint(value);
+        let last_byte_index = (word | 1).ilog2() as usize / 8;
+        window[length..][..8].copy_from_slice(&(word | CONTINUATIONS[last_byte_index]).to_le_bytes());
+        length += last_byte_index + 1;
+    }
+    output.truncate(start + length);
 }
 
 /// Consumes one cell of `input`. Returns `None` if it is malformed.
@@ -230,21 +253,18 @@ fn split_long_cell(input: &[u8]) -> Option<((ClassId, Counters), &[u8])> {
     postcard::take_from_bytes(input).ok()
 }
 
-/// The lengths of counters are unpredictable, so a varint of up to 8 bytes takes no branch per byte.
+/// Inverse of `compact_varint`, for a `value` below 2^56.
 #[inline(always)]
-fn push_varint(output: &mut Vec<u8>, value: u128) {
-    if value >> 56 != 0 {
-        postcard::to_extend(&value, output).expect("a vector accepts every write");
-        return;
-    }
-    let mut word = value as u64;
-    word = word & 0x0fff_ffff | (word & 0x00ff_ffff_f000_0000) << 4;
-    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
-    let last_byte_index = (word | 1).ilog2() / 8;
-    let end = output.len() + last_byte_index as usize + 1;
-    output.extend_from_slice(&(word | CONTINUATION_BITS & ((1 << (8 * last_byte_index)) - 1)).to_le_bytes());
-    output.truncate(end);
+fn spread_varint(value: u64) -> u64 {
+    let mut word = value & 0x0fff_ffff | value >> 28 << 32;
+    // Each addition shifts the selected bits, by two and by one.
+    word += 3 * (word & 0x0fff_c000_0fff_c000);
+    word + (word & 0x3f80_3f80_3f80_3f80)
+}
+
+#[cold]
+fn push_long_cell(output: &mut Vec<u8>, class: ClassId, counters: Counters) {
+    postcard::to_extend(&(class, counters), output).expect("a vector accepts every write");
 }
 
 #[cfg(test)]
