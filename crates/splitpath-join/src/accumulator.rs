@@ -5,6 +5,7 @@ use crate::prefetch::prefetch_element;
 use crate::record_lanes::RecordLanes;
 use crate::sparse_counter::{LabelGroups, SparseContext, SparseCounter};
 use crate::summary::{Link, RecordSummary};
+use crate::{MemoryPool, Reservation};
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x8, u32x8};
 use splitpath_record::Evidence;
@@ -24,9 +25,11 @@ const ADDITION_BURST_LENGTH: usize = 64;
 
 /// With very many links and labels, this memory for further matrices limits the number of threads.
 const MAX_PARALLEL_BYTES: usize = 256 << 20;
-/// The buckets of all threads take at most this memory, and the free memory divided by `BUCKET_MEMORY_DIVISOR`.
+/// The buckets of all threads take at most this memory, and the pool's free memory divided by `FREE_MEMORY_DIVISOR`.
 const MAX_BUCKET_BYTES: usize = 128 << 20;
-const BUCKET_MEMORY_DIVISOR: usize = 4;
+const FREE_MEMORY_DIVISOR: usize = 4;
+/// They may take the pool's capacity divided by this in any case: spilling as many flows costs less than frequent drains.
+const CAPACITY_DIVISOR: usize = 64;
 
 /// Narrow sums, so that the matrix stays in cache: the bytes, and the packets above `FLOW_COUNT_BITS` bits of flows.
 type NarrowSums = [u64; 2];
@@ -303,13 +306,19 @@ impl Accumulator {
         SparseCounter::drain_counters(counters, &self.sparse_context, &mut self.totals.totals);
     }
 
-    /// Lets the buckets of the sparse counters take a share of `free_bytes`, and frees them if they have far more.
-    /// Returns the memory by which they may grow.
-    pub fn limit_buckets(&mut self, free_bytes: usize) -> usize {
+    /// Lets the buckets of the sparse counters take a share of `pool`, and frees them if they have far more.
+    /// Returns the reservation of the memory by which they may grow.
+    pub fn limit_buckets(&mut self, pool: Option<&Arc<MemoryPool>>) -> Option<Reservation> {
         let mut borrowed_bytes: usize = (self.matrices.iter())
             .map(|matrix| matrix.sparse.count_borrowed_bytes())
             .sum();
-        let max_bytes = (free_bytes.saturating_add(borrowed_bytes) / BUCKET_MEMORY_DIVISOR).min(MAX_BUCKET_BYTES);
+        let max_bytes = pool.map_or(MAX_BUCKET_BYTES, |pool| {
+            let free_bytes =
+                (pool.get_capacity_bytes().saturating_add(borrowed_bytes)).saturating_sub(pool.get_reserved_bytes());
+            (free_bytes / FREE_MEMORY_DIVISOR)
+                .max(pool.get_capacity_bytes() / CAPACITY_DIVISOR)
+                .min(MAX_BUCKET_BYTES)
+        });
         if borrowed_bytes > 2 * max_bytes {
             self.drain_sparse_counters();
             (self.matrices.iter_mut()).for_each(|matrix| matrix.sparse.release_buckets());
@@ -317,7 +326,7 @@ impl Accumulator {
         }
         let spare_bytes = max_bytes.saturating_sub(borrowed_bytes);
         self.sparse_context.spare_bytes.store(spare_bytes, Ordering::Relaxed);
-        spare_bytes
+        pool.map(|pool| pool.force_reserve(spare_bytes))
     }
 
     fn flush_cells(&mut self, classes: &ClassTable) {

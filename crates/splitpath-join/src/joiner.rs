@@ -303,8 +303,7 @@ impl Joiner {
         });
         self.accumulator.start_slice(slice_ms.start, &self.classes, policy);
         let pool = self.memory.as_ref().map(|memory| &memory.pool);
-        let spare_bytes = (self.accumulator).limit_buckets(pool.map_or(usize::MAX, |pool| pool.get_free_bytes()));
-        let _bucket_reservation = pool.map(|pool| pool.force_reserve(spare_bytes));
+        let _bucket_reservation = self.accumulator.limit_buckets(pool);
         let measured_heads = &self.measured_heads;
         let live_flows = &self.live_flows;
         SliceJoin {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// The most additions of one call. Their cache misses overlap.
 pub(crate) const BURST_LENGTH: usize = 128;
 /// Each thread may use this much for its entries, whatever the budget.
-const MIN_ENTRY_BYTES: usize = 4 << 20;
+const MIN_ENTRY_BYTES: usize = 1 << 20;
 const CHUNK_LENGTH: usize = 16;
 const CHUNKS_PER_SEGMENT: usize = 1024;
 const SEGMENT_LENGTH: usize = CHUNKS_PER_SEGMENT * CHUNK_LENGTH;
@@ -63,7 +63,7 @@ pub(crate) struct ValueBuckets {
     tap_ends: Vec<usize>,
     /// For each bucket, the index of its next entry among all chunks. At the start of a chunk, it needs a new one.
     positions: Vec<u32>,
-    /// The chunks that `chunk_keys` describes, in allocations that never move.
+    /// The chunks that `chunk_keys` describes, in allocations of at most `SEGMENT_BYTES`.
     segments: Vec<Vec<Chunk>>,
     chunk_keys: Vec<BucketKey>,
 }
@@ -86,7 +86,13 @@ impl ValueBuckets {
             {
                 return false;
             }
-            self.segments.push(Vec::with_capacity(CHUNKS_PER_SEGMENT));
+            // The first one grows with its content, since most joins of corrections and sparse traffic are tiny.
+            let capacity = if self.segments.is_empty() {
+                0
+            } else {
+                CHUNKS_PER_SEGMENT
+            };
+            self.segments.push(Vec::with_capacity(capacity));
         }
         true
     }
@@ -132,7 +138,7 @@ impl ValueBuckets {
         self.positions.len()
     }
 
-    /// Returns the memory that is allocated for entries.
+    /// Returns the memory that the segments have when they are full.
     fn count_entry_bytes(&self) -> usize {
         self.segments.len() * SEGMENT_BYTES
     }
@@ -149,7 +155,7 @@ impl ValueBuckets {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.count_entry_bytes()
+        self.segments.iter().map(Vec::capacity).sum::<usize>() * size_of::<Chunk>()
             + self.chunk_keys.capacity() * size_of::<BucketKey>()
             + size_of_val(&self.positions[..])
     }

@@ -35,8 +35,8 @@ impl MemoryPool {
         self.reserved_bytes.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn get_free_bytes(&self) -> usize {
-        self.capacity_bytes.saturating_sub(self.get_reserved_bytes())
+    pub(crate) fn get_capacity_bytes(&self) -> usize {
+        self.capacity_bytes
     }
 
     /// Returns how much must be freed before a further `size_bytes` fit.

@@ -4,10 +4,11 @@ use crate::harness::{
     END_MS, POLICY, START_MS, TestRecord, build_blocks, create_joiner, create_policy, fetch_input, join_records,
 };
 use crate::memory_store::{MemorySettings, StoreState};
+use splitpath_join::reference_model::compute_dimension_totals;
 use splitpath_join::{JoinError, JoinMemory, Joiner, SlicePolicy};
-use splitpath_record::tcp_flags::SYN;
+use splitpath_record::tcp_flags::{RST, SYN};
 use splitpath_record::time::SLICE_MS;
-use splitpath_record::{Address, Endpoint, Record, protocol};
+use splitpath_record::{Address, Direction, Endpoint, JoinSettings, Record, protocol};
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::sync::Arc;
@@ -131,6 +132,46 @@ fn snapshot_keeps_its_memory_reserved() {
     assert!(memory.pool.get_reserved_bytes() >= size_bytes);
     drop(snapshot);
     assert_eq!(memory.pool.get_reserved_bytes(), 0);
+}
+
+/// The flows are closed, so only the sums by network remain in the pool.
+#[test]
+fn sums_by_network_are_reserved_and_give_way_to_other_users_of_the_pool() {
+    const LARGE_POOL_BYTES: usize = 64 << 20;
+    let settings = MemorySettings {
+        pool_bytes: LARGE_POOL_BYTES,
+        pass_bytes: 1 << 30,
+        refusal_period: usize::MAX,
+    };
+    let (memory, _) = settings.create_memory();
+    let policy = SlicePolicy {
+        dimensions_from_ms: 0,
+        ..create_policy("")
+    };
+    let mut joiner = create_joiner(START_MS).with_memory(memory.clone());
+    let mut all_records = Vec::new();
+    // Returns the memory of the sums after the slices `indexes`.
+    let mut process_slices = |indexes: Range<u32>| {
+        for index in indexes {
+            let mut records = build_flows(index, index * FLOWS_PER_SLICE..(index + 1) * FLOWS_PER_SLICE, RST);
+            for (record_index, (_, record)) in (0..).zip(&mut records) {
+                record.direction = [Direction::In, Direction::Out][record_index as usize % 2];
+                // The halves of every second flow state different networks.
+                record.as_numbers = [1 + record_index / 4 % 100 + u32::from(record_index % 4 == 0); 2];
+            }
+            process_slice(&mut joiner, &records, &memory, &policy).unwrap();
+            all_records.append(&mut records);
+        }
+        memory.pool.get_reserved_bytes() - joiner.memory_bytes()
+    };
+    let sum_bytes = process_slices(0..4);
+    assert!((6 << 20..LARGE_POOL_BYTES / 4).contains(&sum_bytes), "{sum_bytes}");
+    let _other_user = memory.pool.force_reserve(LARGE_POOL_BYTES);
+    let sum_bytes = process_slices(4..6) - LARGE_POOL_BYTES;
+    assert!(sum_bytes < 3 << 20, "{sum_bytes}");
+    joiner.advance_to(END_MS, &policy).unwrap();
+    let expected = compute_dimension_totals(&all_records, &JoinSettings::default(), &policy.rules);
+    assert!(joiner.take_totals() == expected);
 }
 
 #[test]
