@@ -18,21 +18,23 @@ const CHUNKS_PER_SEGMENT: usize = 1024;
 const SEGMENT_LENGTH: usize = CHUNKS_PER_SEGMENT * CHUNK_LENGTH;
 const SEGMENT_BYTES: usize = SEGMENT_LENGTH * size_of::<Entry>();
 /// The number of chunks by which a drain prefetches.
-const PREFETCH_DISTANCE: usize = 6;
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The fields of a word of an [`Entry`], from the lowest bit on: bytes, packets, a flow, and half of the value.
 const PACKET_SHIFT: u32 = 29;
 const FLOW_SHIFT: u32 = 47;
 const VALUE_SHIFT: u32 = 48;
 const HALF_VALUE_BITS: u32 = u32::BITS / 2;
-/// A drain forgets its values once it has this many, which take 15 MiB.
+const PACKET_SUM_BITS: u32 = 40;
+const MAX_SUMMED_CHUNK_COUNT: usize = (1 << (PACKET_SUM_BITS - (FLOW_SHIFT - PACKET_SHIFT))) / CHUNK_LENGTH;
+/// A drain forgets its values once it has this many, which take 10 MiB.
 const MAX_VALUE_COUNT: usize = 200_000;
 
 /// A word for each of two directions. An entry of zeros adds nothing.
 type Entry = [u64; 2];
 type Chunk = [Entry; CHUNK_LENGTH];
-/// Bytes, packets and flows. Fewer than 2^32 entries fit into memory, so none overflows.
-type Sums = [u64; 3];
+/// The bytes, and the flows above `PACKET_SUM_BITS` bits of packets. Neither overflows in `MAX_SUMMED_CHUNK_COUNT` chunks.
+type Sums = [u64; 2];
 
 /// Returns the word of an [`Addition`] for these counters, unless they are too large for it.
 #[inline(always)]
@@ -171,18 +173,12 @@ impl ValueBuckets {
     }
 }
 
-#[derive(Default)]
-struct ValueSums {
-    sums: [Sums; 2],
-    /// Whether the value is in `BucketSums::used_values`.
-    is_used: bool,
-}
-
 /// The sums of one bucket.
 #[derive(Default)]
 pub(crate) struct BucketSums {
     /// It keeps the values of earlier buckets, so that a search nearly always succeeds, which is predictable.
-    by_value: HashMap<u32, ValueSums>,
+    by_value: HashMap<u32, [Sums; 2]>,
+    /// Those whose sums were zero before an addition. Some repeat.
     used_values: Vec<u32>,
     /// In ascending order of value.
     sorted: Vec<(u32, [Sums; 2])>,
@@ -193,7 +189,9 @@ impl BucketSums {
     #[inline(always)]
     pub fn iter_cells(&self, word_index: usize) -> impl Iterator<Item = (u32, Counters)> {
         self.sorted.iter().map(move |(value, sums)| {
-            let [bytes, packets, flows] = sums[word_index].map(i128::from);
+            let [bytes, counts] = sums[word_index];
+            let [bytes, packets, flows] =
+                [bytes, counts % (1 << PACKET_SUM_BITS), counts >> PACKET_SUM_BITS].map(i128::from);
             (*value, Counters { bytes, packets, flows })
         })
     }
@@ -203,16 +201,15 @@ impl BucketSums {
         let (mut new_values, mut new_count) = ([0; CHUNK_LENGTH], 0);
         for words in chunk {
             let value = (words[0] >> VALUE_SHIFT | words[1] >> VALUE_SHIFT << HALF_VALUE_BITS) as u32;
-            let ValueSums { sums, is_used } = match self.by_value.get_mut(&value) {
+            let sums = match self.by_value.get_mut(&value) {
                 Some(known) => known,
                 None => insert_value(&mut self.by_value, value),
             };
             new_values[new_count % CHUNK_LENGTH] = value;
-            new_count += usize::from(!std::mem::replace(is_used, true));
+            new_count += usize::from(sums[0][0] | sums[0][1] | sums[1][0] | sums[1][1] == 0);
             for (sums, word) in sums.iter_mut().zip(words) {
                 sums[0] += word % (1 << PACKET_SHIFT);
-                sums[1] += (word % (1 << FLOW_SHIFT)) >> PACKET_SHIFT;
-                sums[2] += word >> FLOW_SHIFT & 1;
+                sums[1] += (word % (1 << FLOW_SHIFT)) >> PACKET_SHIFT | (word >> FLOW_SHIFT & 1) << PACKET_SUM_BITS;
             }
         }
         let length = self.used_values.len() + new_count;
@@ -223,10 +220,11 @@ impl BucketSums {
     /// Moves the sums since the last call into `sorted`.
     fn sort_sums(&mut self) {
         self.used_values.sort_unstable();
+        self.used_values.dedup();
         self.sorted.clear();
         self.sorted.extend(self.used_values.drain(..).map(|value| {
             let sums = self.by_value.get_mut(&value).expect("the value was added");
-            (value, std::mem::take(sums).sums)
+            (value, std::mem::take(sums))
         }));
         if self.by_value.len() >= MAX_VALUE_COUNT {
             self.by_value.clear();
@@ -235,11 +233,11 @@ impl BucketSums {
 }
 
 #[cold]
-fn insert_value(by_value: &mut HashMap<u32, ValueSums>, value: u32) -> &mut ValueSums {
+fn insert_value(by_value: &mut HashMap<u32, [Sums; 2]>, value: u32) -> &mut [Sums; 2] {
     by_value.entry(value).or_default()
 }
 
-/// Empties `sources`, and visits the sums of each of their buckets. A bucket with very many values has several visits.
+/// Empties `sources`, and visits the sums of each of their buckets. A very large bucket has several visits.
 #[inline(never)]
 pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket: impl FnMut(BucketKey, &BucketSums)) {
     let mut chunks = Vec::with_capacity(sources.iter().map(|source| source.chunk_keys.len()).sum());
@@ -249,13 +247,19 @@ pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket:
     chunks.sort_unstable_by_key(|&(key, _)| u64::from(key.tap) << u32::BITS | u64::from(key.group));
     let mut sums = BucketSums::default();
     for (index, &(key, chunk)) in chunks.iter().enumerate() {
-        if let Some(&(_, later)) = chunks.get(index + PREFETCH_DISTANCE) {
+        // Most chunks miss the TLB, which stalls a prefetch. Those misses overlap only if the prefetches are adjacent.
+        if index.is_multiple_of(PREFETCH_DISTANCE) {
+            let later_chunks = chunks.iter().skip(index + PREFETCH_DISTANCE).take(PREFETCH_DISTANCE);
+            later_chunks.for_each(|&(_, later)| prefetch_element(later, 0));
+        }
+        if let Some(&(_, later)) = chunks.get(index + PREFETCH_DISTANCE / 2) {
             for index in (0..=CHUNK_LENGTH).step_by(CACHE_LINE_BYTES / size_of::<Entry>()) {
                 prefetch_element(later, index);
             }
         }
         sums.add_chunk(chunk);
-        if chunks.get(index + 1).is_none_or(|next| next.0 != key) || sums.by_value.len() >= MAX_VALUE_COUNT {
+        let is_full = sums.by_value.len() >= MAX_VALUE_COUNT || (index + 1).is_multiple_of(MAX_SUMMED_CHUNK_COUNT);
+        if is_full || chunks.get(index + 1).is_none_or(|next| next.0 != key) {
             sums.sort_sums();
             visit_bucket(key, &sums);
         }
@@ -318,6 +322,28 @@ mod tests {
             let entry_bytes: usize = sources.iter().map(ValueBuckets::count_entry_bytes).sum();
             assert!(entry_bytes <= 2 * MIN_ENTRY_BYTES + initial_spare_bytes);
         }
+    }
+
+    #[test]
+    fn largest_additions_never_overflow_a_sum() {
+        let (byte_count, packet_count) = ((1 << 29) - 1, (1 << 18) - 1);
+        let addition = Addition {
+            words: [pack_counters(byte_count, packet_count, true).unwrap(), 0],
+            ..Addition::default()
+        };
+        let (mut buckets, mut actual) = (ValueBuckets::new(1), Cells::new());
+        let addition_count = MAX_SUMMED_CHUNK_COUNT * CHUNK_LENGTH + BURST_LENGTH;
+        for _ in 0..addition_count / BURST_LENGTH {
+            assert!(buckets.reserve_burst(&AtomicUsize::new(usize::MAX)));
+            buckets.add_burst(&[addition; BURST_LENGTH]);
+        }
+        drain_into(&mut [&mut buckets], &mut actual);
+        let [bytes, packets, flows] =
+            [byte_count, packet_count, 1].map(|count| i128::from(count) * addition_count as i128);
+        assert_eq!(
+            Vec::from_iter(actual.into_values()),
+            [Counters { bytes, packets, flows }]
+        );
     }
 
     #[test]
