@@ -11,7 +11,7 @@ use splitpath_record::{Direction, TapId, since_v5};
 use crate::cell::{CellKey, ClassId, ClassName, FlowOutcome, Interval, OutcomeKey};
 use crate::codec::{DecodeError, decode_versioned, encode_versioned};
 use crate::counters::Counters;
-use crate::run::{CellRun, RunAdder, iter_cells};
+use crate::run::{CellRun, RunAdder, TYPICAL_CELL_BYTES, iter_cells};
 use crate::sparse::{SparseCells, SparseDimension};
 use crate::table::{PackedTable, RunKey};
 
@@ -297,6 +297,14 @@ impl Totals {
         let (table, cell_count) = self.to_packed_table(|_| true);
         if cell_count + self.count_sparse_bytes().div_ceil(MAX_CELL_BYTES) <= max_cell_count {
             return vec![encode_versioned(&self.to_encoded(table, |_| true))];
+        }
+        // Cells are usually far smaller than their bound, and dividing them costs more than encoding them.
+        let max_bytes = max_cell_count * MAX_CELL_BYTES / 2;
+        if cell_count * TYPICAL_CELL_BYTES + self.count_sparse_bytes() <= max_bytes {
+            let encoded = encode_versioned(&self.to_encoded(table, |_| true));
+            if encoded.len() <= max_bytes {
+                return vec![encoded];
+            }
         }
         let mut cells = self.iter_traffic();
         let mut outcomes = self.outcomes.clone();

@@ -45,8 +45,9 @@ proptest! {
     fn encoded_parts_sum_to_the_totals(deltas in generate_deltas(), max_cell_count in 1..10usize) {
         let (totals, mut merged) = (sum_deltas(&deltas, 1), Totals::default());
         for part in totals.encode_parts(max_cell_count) {
+            let is_small = part.len() <= max_cell_count * splitpath_report::MAX_CELL_BYTES;
             let part = Totals::decode(&part).unwrap();
-            prop_assert!(part.iter_traffic().count() <= max_cell_count);
+            prop_assert!(is_small || part.iter_traffic().count() <= max_cell_count);
             merged.merge(&part);
         }
         prop_assert_eq!(merged, totals);
@@ -92,4 +93,18 @@ proptest! {
             prop_assert_eq!(Totals::decode(&totals.encode()).unwrap(), totals);
         }
     }
+}
+
+#[test]
+fn many_small_cells_are_one_part_while_their_size_allows_it() {
+    let mut totals = Totals::default();
+    let class = totals.intern_class("video", "video");
+    let counters = Counters {
+        bytes: 1500,
+        packets: 1,
+        flows: 1,
+    };
+    (0..1000).for_each(|tap| totals.add_traffic(0, tap, Direction::In, class, counters));
+    assert_eq!(totals.encode_parts(500), [totals.encode()]);
+    assert_eq!(totals.encode_parts(50).len(), 20);
 }
