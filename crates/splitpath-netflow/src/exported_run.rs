@@ -2,6 +2,7 @@
 
 use crate::link::row_group::{RowBits, RowGroup, collect_row_bits};
 use crate::observation::RouterPath;
+use crate::values::CHUNK_ROW_COUNT;
 use crate::{ExportDomain, Observation};
 use fearless_simd::{Level, dispatch};
 use splitpath_record::{Address, ExportStream, ROW_CAPACITY, Record, RecordColumns, RecordRun, SelectedRow};
@@ -10,6 +11,7 @@ use splitpath_record::{Address, ExportStream, ROW_CAPACITY, Record, RecordColumn
 #[derive(Clone, Copy)]
 pub(crate) struct RunSummary {
     pub min_start_ms: u64,
+    pub max_start_ms: u64,
     pub max_end_ms: u64,
     pub byte_count: u128,
     pub row_bits: RowBits,
@@ -21,6 +23,7 @@ impl RunSummary {
             let group = RowGroup::from_rows(simd, columns, collect_row_bits(rows));
             Self {
                 min_start_ms: group.time_ms.start,
+                max_start_ms: group.max_start_ms,
                 max_end_ms: group.time_ms.end,
                 byte_count: group.byte_count,
                 row_bits: group.bits,
@@ -42,6 +45,8 @@ pub struct ExportedRun<'a> {
     /// By row index. `None` if the template has no interfaces.
     pub(crate) paths: Option<&'a [RouterPath; ROW_CAPACITY]>,
     pub(crate) summary: RunSummary,
+    /// The row indexes that stand for the reverse halves of two-way records.
+    pub(crate) reverse_bits: RowBits,
     /// For assumptions and profiles. A single record has only the exporter's address.
     pub stream: ExportStream,
     /// For a row of another collector, this is its end.
@@ -69,6 +74,7 @@ impl<'a> ExportedRun<'a> {
             process_index: 0,
             paths,
             summary,
+            reverse_bits: RowBits::MAX << CHUNK_ROW_COUNT,
         }
     }
 

@@ -75,7 +75,7 @@ impl MessageRange {
     }
 
     /// Returns whether `next` has the following messages, and both together are a valid range.
-    pub(crate) fn is_continued_by(&self, next: &Self) -> bool {
+    pub fn is_continued_by(&self, next: &Self) -> bool {
         self.sequence.end == next.sequence.start
             && (self.stream, self.is_resent, self.is_live) == (next.stream, next.is_resent, next.is_live)
             && self.has_saved_records == next.has_saved_records
@@ -85,7 +85,7 @@ impl MessageRange {
     }
 
     /// Requires `is_continued_by(next)`.
-    pub(crate) fn append_range(&mut self, next: &Self) {
+    pub fn append_range(&mut self, next: &Self) {
         self.sequence.end = next.sequence.end;
         self.export_time_ms = *self.export_time_ms.start()..=*next.export_time_ms.end();
         self.digests[1] = next.digests[1];

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::SequenceSet;
 use splitpath_record::time::INTERVAL_MS;
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::{Range, RangeInclusive};
 
 /// A tap has no more sessions.
@@ -24,6 +25,15 @@ pub(crate) struct DomainTraffic {
     /// Of records that are not on the link, and have no ingress or no egress interface field.
     #[serde(with = "splitpath_record::since_v4")]
     pub unstated_bytes: [u128; 2],
+}
+
+impl DomainTraffic {
+    /// `other` has no `link_bytes`. It can exceed `self` only for a domain beyond `MAX_DOMAIN_COUNT`.
+    fn subtract_traffic(&mut self, other: Self) {
+        self.total_bytes = self.total_bytes.saturating_sub(other.total_bytes);
+        self.unknown_bytes = self.unknown_bytes.saturating_sub(other.unknown_bytes);
+        self.unstated_bytes = [0, 1].map(|side| self.unstated_bytes[side].saturating_sub(other.unstated_bytes[side]));
+    }
 }
 
 impl std::ops::AddAssign for DomainTraffic {
@@ -106,6 +116,44 @@ impl CoverageFindings {
             }
             for (name, announcements) in added.unmapped_names {
                 findings.add_unmapped_name(name, announcements);
+            }
+        }
+    }
+
+    /// Adds the traffic of `other`, which has no bytes of the link. Only its totals concern a link without an interface
+    /// of their exporter.
+    pub(crate) fn add_other_traffic(&mut self, other: &Self, has_interface: impl Fn(Option<IpAddr>) -> bool) {
+        for (&domain, added) in &other.0 {
+            let Some(findings) = self.open_domain(domain) else {
+                continue;
+            };
+            let has_classes = |traffic: &DomainTraffic| traffic.unknown_bytes > 0 || traffic.unstated_bytes != [0; 2];
+            let has_classes = (added.traffic.values().any(has_classes) || !added.record_spans.is_empty())
+                && has_interface(domain.exporter);
+            for (&interval, &traffic) in &added.traffic {
+                *findings.traffic.entry(interval).or_default() += match has_classes {
+                    true => traffic,
+                    false => DomainTraffic {
+                        total_bytes: traffic.total_bytes,
+                        ..DomainTraffic::default()
+                    },
+                };
+            }
+            findings.has_rows |= added.has_rows;
+            if has_classes {
+                findings.record_spans.merge_with(&added.record_spans);
+            }
+        }
+    }
+
+    /// Undoes `add_other_traffic` for the records of `removed`.
+    pub(crate) fn remove_traffic(&mut self, removed: Self) {
+        for (domain, removed) in removed.0 {
+            let Some(findings) = self.0.get_mut(&domain) else {
+                continue;
+            };
+            for (interval, removed) in removed.traffic {
+                (findings.traffic.entry(interval)).and_modify(|traffic| traffic.subtract_traffic(removed));
             }
         }
     }

@@ -27,6 +27,10 @@ impl RecordSpans {
         );
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn merge_with(&mut self, other: &Self) {
         other.0.iter().for_each(|(&hour, &span)| self.insert_span(hour, span));
     }

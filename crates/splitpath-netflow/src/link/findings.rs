@@ -27,15 +27,41 @@ pub(super) enum RowClass {
 }
 
 impl RowClass {
-    #[inline(always)]
-    fn to_traffic(self, total_bytes: u128) -> DomainTraffic {
-        DomainTraffic {
-            total_bytes,
-            link_bytes: total_bytes * u128::from(self == Self::OnLink),
-            unknown_bytes: total_bytes * u128::from(self == Self::Unknown),
-            unstated_bytes: [Self::WithoutIngress, Self::WithoutEgress]
-                .map(|class| total_bytes * u128::from(self == class)),
+    const COUNT: usize = 5;
+
+    /// Returns the class for a link that has an interface of the exporter, but neither of those of `observation`.
+    /// `is_mapped` says whether the ingress and the egress interface belong to another link.
+    pub fn for_other_link(observation: &Observation, is_mapped: [bool; 2]) -> Self {
+        let indexes = [
+            observation.ingress_interface,
+            observation.egress_interface.filter(|_| !observation.is_dropped),
+        ];
+        if (0..2).any(|side| indexes[side].is_some() && observation.has_unknown_index(side) && !is_mapped[side]) {
+            Self::Unknown
+        } else if indexes[0].is_none() {
+            Self::WithoutIngress
+        } else if indexes[1].is_none() && !observation.is_dropped {
+            Self::WithoutEgress
+        } else {
+            Self::Elsewhere
         }
+    }
+
+    fn to_traffic(self, byte_count: u128) -> DomainTraffic {
+        let mut class_bytes = [0; Self::COUNT];
+        class_bytes[self as usize] = byte_count;
+        to_traffic(class_bytes)
+    }
+}
+
+/// `class_bytes` has the bytes of each `RowClass`.
+#[inline(always)]
+fn to_traffic(class_bytes: [u128; RowClass::COUNT]) -> DomainTraffic {
+    DomainTraffic {
+        total_bytes: class_bytes.iter().sum(),
+        link_bytes: class_bytes[RowClass::OnLink as usize],
+        unknown_bytes: class_bytes[RowClass::Unknown as usize],
+        unstated_bytes: [RowClass::WithoutIngress, RowClass::WithoutEgress].map(|class| class_bytes[class as usize]),
     }
 }
 
@@ -141,45 +167,76 @@ impl LinkFindings {
         self.add_rejected_record(record, NO_INTERFACES_CAUSE);
     }
 
-    /// `classes` has that of each row, or is `None` if all are on the link.
+    /// `classes` has that of each row, or is `None` if all are on the link. The sums do not depend on how records are
+    /// grouped into runs.
     pub(super) fn add_traffic(&mut self, run: &ExportedRun, classes: Option<&[RowClass; ROW_CAPACITY]>) {
         let domain = run.get_domain();
         if run.stream.version == 0 {
             self.coverage.add_rows(domain);
         }
-        let records = RecordRun {
-            text: &[],
-            ..run.records
-        };
-        let first_interval = run.summary.min_start_ms / INTERVAL_MS;
-        let last_interval = first_interval.max((run.summary.max_end_ms - 1) / INTERVAL_MS);
-        if last_interval > first_interval + 1 {
-            for &row in records.rows {
-                let class = classes.map_or(RowClass::OnLink, |classes| classes[row.index()]);
-                let record = records.get_record(row);
-                let intervals = record.start_ms / INTERVAL_MS..=record.end_ms.saturating_sub(1) / INTERVAL_MS;
-                if class != RowClass::Elsewhere && *intervals.end() > intervals.start() + 1 {
-                    self.coverage.add_record_span(domain, intervals);
+        let RecordRun { rows, columns, .. } = run.records;
+        // A record without a duration belongs to the interval of its start.
+        let last_interval = (run.summary.max_end_ms.saturating_sub(1)).max(run.summary.max_start_ms) / INTERVAL_MS;
+        let boundary_ms = last_interval * INTERVAL_MS;
+        if run.summary.min_start_ms >= boundary_ms {
+            let mut class_bytes = [0; RowClass::COUNT];
+            if let Some(classes) = classes {
+                // Most rows have one of the first two classes, whose sums stay in registers.
+                let mut link_bytes = 0;
+                for index in rows.iter().map(|row| row.index()) {
+                    let byte_count = columns.byte_counts[index];
+                    link_bytes += u128::from(byte_count * u64::from(classes[index] == RowClass::OnLink));
+                    if classes[index] as u8 > RowClass::OnLink as u8 {
+                        class_bytes[classes[index] as usize] += u128::from(byte_count);
+                    }
                 }
-                record.cut_at_intervals(|piece| {
-                    self.coverage.add_traffic(
-                        domain,
-                        piece.start_ms / INTERVAL_MS,
-                        class.to_traffic(piece.byte_count.into()),
-                    );
-                });
+                class_bytes[RowClass::OnLink as usize] = link_bytes;
             }
-            return;
+            let common_class = classes.map_or(RowClass::OnLink, |_| RowClass::Elsewhere);
+            class_bytes[common_class as usize] = run.summary.byte_count - class_bytes.iter().sum::<u128>();
+            return self
+                .coverage
+                .add_traffic(domain, last_interval, to_traffic(class_bytes));
         }
-        let mut traffic = RowClass::OnLink.to_traffic(run.summary.byte_count);
-        if let Some(classes) = classes {
-            traffic = DomainTraffic::default();
-            for row in records.rows {
-                traffic += classes[row.index()].to_traffic(records.columns.byte_counts[row.index()].into());
+        // For the interval before `boundary_ms` and that after it.
+        let (mut class_bytes, mut has_rows) = ([[0; RowClass::COUNT]; 2], [false; 2]);
+        for &row in rows {
+            let class = classes.map_or(RowClass::OnLink, |classes| classes[row.index()]);
+            let (start_ms, end_ms) = (columns.start_ms[row.index()], columns.end_ms[row.index()]);
+            if start_ms + INTERVAL_MS < boundary_ms {
+                self.add_record_traffic(domain, &run.records.get_record(row), class);
+                continue;
+            }
+            let is_in_interval = [
+                start_ms < boundary_ms,
+                (start_ms >= boundary_ms) | (end_ms > boundary_ms),
+            ];
+            for side in 0..2 {
+                let byte_count = columns.byte_counts[row.index()] * u64::from(is_in_interval[side]);
+                class_bytes[side][class as usize] += u128::from(byte_count);
+                has_rows[side] |= is_in_interval[side];
             }
         }
-        // Only shares matter, so a run across one boundary counts whole on both sides of it.
-        (first_interval..=last_interval).for_each(|interval| self.coverage.add_traffic(domain, interval, traffic));
+        for side in (0..2).filter(|&side| has_rows[side]) {
+            (self.coverage).add_traffic(domain, last_interval + side as u64 - 1, to_traffic(class_bytes[side]));
+        }
+    }
+
+    #[inline(never)]
+    fn add_record_traffic(&mut self, domain: ExportDomain, record: &Record, class: RowClass) {
+        let intervals =
+            record.start_ms / INTERVAL_MS..=record.end_ms.saturating_sub(1).max(record.start_ms) / INTERVAL_MS;
+        let mut add_bytes = |interval, byte_count: u64| {
+            (self.coverage).add_traffic(domain, interval, class.to_traffic(byte_count.into()))
+        };
+        if *intervals.end() <= intervals.start() + 1 {
+            // Only shares matter, so a record across one boundary counts whole on both sides of it.
+            return intervals.for_each(|interval| add_bytes(interval, record.byte_count));
+        }
+        record.cut_at_intervals(|piece| add_bytes(piece.start_ms / INTERVAL_MS, piece.byte_count));
+        if class != RowClass::Elsewhere {
+            self.coverage.add_record_span(domain, intervals);
+        }
     }
 
     /// Records that `run` has inbound and outbound records of the link, as `has_directions` says.

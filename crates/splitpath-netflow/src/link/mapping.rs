@@ -1,10 +1,11 @@
 //! Which interfaces belong to which link.
 
-use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, Observation, StoredName};
+use crate::{CoverageFindings, CoverageMonitor, CoverageOptions, ExportDomain, ExportedRun, Observation, StoredName};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Address, DatedQuality};
 use splitpath_record::{LinkExporters, LinkInterface, MAX_VLAN_ID, MappingDigest};
+use std::borrow::Cow;
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
@@ -330,6 +331,15 @@ impl LinkOptions {
             .any(|mapping| mapping.exporter == Some(address.into()))
     }
 
+    /// Returns `run` with the exporter that its records state, if a mapping names that.
+    #[inline]
+    pub(super) fn apply_stated_exporter<'a, 'b>(&self, run: &'a ExportedRun<'b>) -> Cow<'a, ExportedRun<'b>> {
+        match run.stated_exporter.filter(|&address| self.names_exporter(address)) {
+            None => Cow::Borrowed(run),
+            exporter => Cow::Owned(ExportedRun { exporter, ..*run }),
+        }
+    }
+
     /// Returns whether the selected link has each of its indexes of `old_address` on `new_address` too.
     pub fn keeps_interfaces(&self, old_address: IpAddr, new_address: IpAddr) -> bool {
         (self.iter_indexes(Some(old_address))).all(|index| self.iter_indexes(Some(new_address)).any(|new| new == index))
@@ -359,6 +369,15 @@ impl LinkOptions {
             [None, None] => Err(NO_INTERFACES_CAUSE),
             [ingress, egress] => Ok([find_mapping(ingress)?, find_mapping(egress)?]),
         }
+    }
+
+    /// Like `find_mappings`, without the egress interface of packets that never left the router.
+    pub(super) fn find_crossed_mappings(
+        &self,
+        observation: &Observation,
+    ) -> Result<[Option<&InterfaceMapping>; 2], &'static str> {
+        let [ingress, egress] = self.find_mappings(observation)?;
+        Ok([ingress, egress.filter(|_| !observation.is_dropped)])
     }
 
     /// Returns the most specific mapping of `interface`, or the cause why the record's fields cannot decide it.

@@ -44,8 +44,8 @@ pub(super) struct Route {
 impl Route {
     #[cold]
     pub fn new(observation: &Observation, options: &LinkOptions) -> Self {
-        let mappings = match options.find_mappings(observation) {
-            Ok([ingress, egress]) => [ingress, egress.filter(|_| !observation.is_dropped)],
+        let mappings = match options.find_crossed_mappings(observation) {
+            Ok(mappings) => mappings,
             Err(cause) => {
                 return Self {
                     rejection_cause: Some(cause),
@@ -54,19 +54,10 @@ impl Route {
             }
         };
         let is_selected = mappings.map(|mapping| mapping.is_some_and(|mapping| options.is_selected(mapping)));
-        let indexes = [
-            observation.ingress_interface,
-            observation.egress_interface.filter(|_| !observation.is_dropped),
-        ];
-        let has_unknown_side = (0..2)
-            .any(|side| indexes[side].is_some() && observation.has_unknown_index(side) && mappings[side].is_none());
         let class = match is_selected {
             [true, _] | [_, true] => RowClass::OnLink,
             _ if !options.has_interface(observation.exporter.map(Into::into)) => RowClass::Elsewhere,
-            _ if has_unknown_side => RowClass::Unknown,
-            _ if indexes[0].is_none() => RowClass::WithoutIngress,
-            _ if indexes[1].is_none() && !observation.is_dropped => RowClass::WithoutEgress,
-            _ => RowClass::Elsewhere,
+            _ => RowClass::for_other_link(observation, mappings.map(|mapping| mapping.is_some())),
         };
         // The link that has the tap's name counts the filtered bytes, so that they are counted once.
         let is_filtered = options.extra_link_name().is_none() && matches!(mappings, [None, None]);
@@ -78,6 +69,11 @@ impl Route {
             may_be_copy: (is_filtered || class == RowClass::OnLink) && observation.metering_point.is_some(),
             ..Self::default()
         }
+    }
+
+    #[inline(always)]
+    pub fn is_on_other_link(&self) -> bool {
+        self.class != RowClass::OnLink && !self.is_filtered && self.rejection_cause.is_none()
     }
 }
 

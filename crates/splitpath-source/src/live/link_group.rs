@@ -18,11 +18,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-/// The records of one step are still in the L2 cache when they are queued.
+/// A step ends once one member has this many records, which fit in a batch.
 const STEP_RECORD_COUNT: usize = 4096;
-const MAX_STEP_FRAME_COUNT: usize = 1024;
+/// The same for the records of all members. Each step has a fixed cost for each member.
+const MAX_STEP_RECORD_COUNT: usize = 1 << 16;
+const MAX_STEP_FRAME_COUNT: usize = 4096;
 /// One thread decodes this many steps in a row, so that the decoder's state does not move between cores.
-const DECODED_STEP_COUNT: usize = 16;
+const DECODED_STEP_COUNT: usize = 32;
+/// The same for their records. The members wait meanwhile, and are then woken once.
+const DECODED_RECORD_COUNT: usize = 1 << 18;
 /// Bounds the time of a read that finds few records.
 const MAX_READ_STEP_COUNT: usize = 64;
 
@@ -31,7 +35,6 @@ pub(super) struct LinkGroup {
     /// Present while there are members.
     cursor: Option<SpoolCursor>,
     output: MemberOutput,
-    last_member_id: u64,
     /// The senders whose saved sessions no member has brought.
     unsaved_senders: BTreeSet<IpAddr>,
 }
@@ -40,7 +43,7 @@ impl LinkGroup {
     /// Takes over the decoder of `cursor` and returns a member id, unless its offset or state differs from the group's.
     fn add_member(&mut self, cursor: &mut SpoolCursor) -> Result<Option<u64>> {
         let end = cursor.get_offset();
-        while !self.output.members.values().any(GroupMember::is_queue_full) && self.decode_step(Some(end))? {}
+        while !self.output.get_members().iter().any(GroupMember::is_queue_full) && self.decode_step(Some(end))? {}
         if self
             .cursor
             .as_mut()
@@ -53,59 +56,52 @@ impl LinkGroup {
         self.unsaved_senders = unsaved_senders;
         let (shared, filter) = cursor.split_decoder()?;
         self.cursor.get_or_insert(shared);
-        self.last_member_id += 1;
-        let member = GroupMember {
-            filter,
-            records: <_>::default(),
-            steps: VecDeque::new(),
-            queued_record_count: 0,
-        };
-        self.output.reset_recipients();
-        self.output.stated_addresses.clear();
-        self.output.members.insert(self.last_member_id, member);
-        Ok(Some(self.last_member_id))
+        Ok(Some(self.output.add_member(filter)))
     }
 
     fn remove_member(&mut self, member_id: u64) {
-        self.output.members.remove(&member_id);
-        self.cursor.take_if(|_| self.output.members.is_empty());
+        self.output.remove_members(|member| member.id == member_id);
+        self.cursor.take_if(|_| self.output.get_members().is_empty());
+    }
+
+    fn remove_all_members(&mut self) {
+        self.output.remove_members(|_| true);
+        self.cursor = None;
     }
 
     /// Returns `None` if the member was dropped.
     pub fn get_member_state(&self, member_id: u64) -> Option<(&SpoolDecoder, &LinkFilter)> {
         Some((
             &self.cursor.as_ref()?.decoder,
-            &self.output.members.get(&member_id)?.filter,
+            &self.output.find_member(member_id)?.filter,
         ))
     }
 
-    /// Returns `None` if there is no more synced input, or the member was dropped.
-    fn take_step(&mut self, member_id: u64, may_omit_senders: bool) -> Result<Option<DecodedStep>> {
+    /// Returns none if there is no more synced input, or the member was dropped.
+    fn take_steps(&mut self, member_id: u64, may_omit_senders: bool) -> Result<VecDeque<DecodedStep>> {
         if let Some(filter) =
-            (self.output.members.get_mut(&member_id)).and_then(|member| member.filter.scope_filter.as_mut())
+            (self.output.find_member_mut(member_id)).and_then(|member| member.filter.scope_filter.as_mut())
             && std::mem::replace(&mut filter.may_omit, may_omit_senders) != may_omit_senders
         {
             self.output.reset_recipients();
         }
-        if self
-            .output
-            .members
-            .get(&member_id)
-            .is_some_and(|member| member.steps.is_empty())
-        {
-            self.output.members.retain(|_, member| !member.is_queue_full());
+        if (self.output.find_member(member_id)).is_some_and(|member| member.steps.is_empty()) {
+            self.output.remove_members(GroupMember::is_queue_full);
+            let mut record_count = 0;
             for _ in 0..DECODED_STEP_COUNT {
-                if !self.decode_step(None)? {
+                if record_count >= DECODED_RECORD_COUNT || !self.decode_step(None)? {
                     break;
                 }
+                record_count += self.output.count_step_records().0;
             }
         }
-        Ok(self.output.members.get_mut(&member_id).and_then(|member| {
-            member
-                .steps
-                .pop_front()
-                .inspect(|step| member.queued_record_count -= step.count_queued_records())
-        }))
+        Ok(self
+            .output
+            .find_member_mut(member_id)
+            .map_or_else(VecDeque::new, |member| {
+                member.queued_record_count = 0;
+                std::mem::take(&mut member.steps)
+            }))
     }
 
     /// Queues a step that ends by `limit` for each member. Returns false if there is no such frame.
@@ -113,10 +109,10 @@ impl LinkGroup {
         let mut defects = Defects::default();
         // A step that has failed is incomplete, so each member must continue with its own cursor.
         let result = self.decode_frames(limit, &mut defects);
-        let Some(progress) = result.inspect_err(|_| (self.cursor, self.output) = <_>::default())? else {
+        let Some(progress) = result.inspect_err(|_| self.remove_all_members())? else {
             return Ok(false);
         };
-        for member in self.output.members.values_mut() {
+        for member in self.output.iter_members_mut() {
             let is_tap_link = member.filter.options.extra_link_name().is_none();
             let defects = Defects {
                 quality: defects.quality,
@@ -151,31 +147,32 @@ impl LinkGroup {
         let (Some(cursor), output, mut frame_count) = (&mut self.cursor, &mut self.output, 0) else {
             return Ok(None);
         };
-        output.record_count = 0;
-        while output.record_count < STEP_RECORD_COUNT
+        output.begin_step();
+        while let (..MAX_STEP_RECORD_COUNT, ..STEP_RECORD_COUNT) = output.count_step_records()
             && frame_count < MAX_STEP_FRAME_COUNT
             && limit.is_none_or(|limit| cursor.get_offset() < limit)
         {
             let mappings_digest = cursor.decoder.filter.options.get_digest();
             if cursor.decode_shared_frames(limit, output, defects)? {
                 frame_count += 1;
+                output.finish_entry();
                 let options = &cursor.decoder.filter.options;
                 if options.get_digest() != mappings_digest {
-                    output.state_applied_mappings();
-                    output.reset_recipients();
-                    output.stated_addresses.clear();
-                    (output.members.values_mut())
-                        .for_each(|member| member.filter.options.set_mappings(options.mappings().to_vec()));
+                    output.set_mappings(options.mappings());
                 }
-            } else if !cursor.find_more_input(
-                false,
-                &Vec::from_iter(output.members.values().map(|member| &member.filter)),
-            )? {
-                break;
+            } else {
+                // A snapshot can follow.
+                output.flush_input();
+                let filters = Vec::from_iter(output.get_members().iter().map(|member| &member.filter));
+                if !cursor.find_more_input(false, &filters)? {
+                    break;
+                }
             }
         }
-        output.state_applied_mappings();
-        Ok((frame_count > 0).then(|| cursor.get_shared_progress()))
+        Ok((frame_count > 0).then(|| {
+            output.flush_input();
+            cursor.get_shared_progress()
+        }))
     }
 }
 
@@ -183,8 +180,8 @@ impl LinkGroup {
 pub(super) struct GroupMembership {
     group: Arc<Mutex<LinkGroup>>,
     pub member_id: u64,
-    /// A step that did not fit in the previous batch.
-    next_step: Option<DecodedStep>,
+    /// Those that are in no batch yet. The link reads them while another one decodes.
+    steps: VecDeque<DecodedStep>,
 }
 
 impl Drop for GroupMembership {
@@ -200,7 +197,7 @@ impl GroupMembership {
         Ok(member_id.map(|member_id| Self {
             group: group.clone(),
             member_id,
-            next_step: None,
+            steps: VecDeque::new(),
         }))
     }
 
@@ -219,11 +216,11 @@ impl GroupMembership {
         let mut may_wait = true;
         let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
-            if self.next_step.is_none() {
-                self.next_step = group.lock().take_step(self.member_id, cursor.may_omit_senders())?;
+            if self.steps.is_empty() {
+                self.steps = group.lock().take_steps(self.member_id, cursor.may_omit_senders())?;
             }
-            let count = self.next_step.as_ref().map_or(0, |step| step.records.len() as u64);
-            if let Some(mut step) = self.next_step.take_if(|step| step.records.move_into_batch(builder)) {
+            let count = self.steps.front().map_or(0, |step| step.records.len() as u64);
+            if let Some(mut step) = self.steps.pop_front_if(|step| step.records.move_into_batch(builder)) {
                 cursor.position.scope = step.scope;
                 cursor.apply_shared_progress(step.progress);
                 cursor.position.counted_points = step.counted_points;
@@ -233,7 +230,7 @@ impl GroupMembership {
                 defects.dated_quality.append(&mut step.defects.dated_quality);
                 defects.descriptions.append(&mut step.defects.descriptions);
                 (record_count, step_count, may_wait) = (record_count + count, step_count + 1, false);
-            } else if self.next_step.is_some() || group.lock().get_member_state(self.member_id).is_none() {
+            } else if !self.steps.is_empty() || group.lock().get_member_state(self.member_id).is_none() {
                 if step_count == 0 && !builder.is_full(piece_limit) {
                     return Ok(None);
                 }

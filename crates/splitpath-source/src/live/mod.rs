@@ -16,6 +16,7 @@ mod intake_threads;
 mod late_batches;
 mod link_group;
 mod link_runs;
+mod message_chain;
 mod receiver;
 mod recent_frames;
 mod reject_file;

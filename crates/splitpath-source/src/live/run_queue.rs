@@ -32,7 +32,7 @@ pub(super) struct RunQueue {
 
 impl RunQueue {
     pub fn len(&self) -> usize {
-        self.runs.iter().map(|run| run.len()).sum()
+        (self.runs.split_last()).map_or(0, |(last, full)| full.len() * ROW_CAPACITY + last.len())
     }
 
     /// Pushes all records into `builder`, or returns false and pushes none if they may not fit.
