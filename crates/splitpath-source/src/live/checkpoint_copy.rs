@@ -39,7 +39,7 @@ pub(super) fn write_omitted_sessions(
 
 fn write_copy(directory: &SpoolDirectory, end: SpoolOffset, name: &str, mut content: Vec<u8>) -> io::Result<()> {
     if content.is_empty() {
-        return directory.delete_snapshot(end.segment, Some(name));
+        return directory.delete_snapshot_file(end.segment, Some(name));
     }
     match directory.write_snapshot(end.segment, Some(name), &mut content) {
         Err(error) if is_disk_full(&error) => {
@@ -72,7 +72,7 @@ pub(super) fn read_omitted_sessions(
 }
 
 fn read_copy(directory: &SpoolDirectory, end: SpoolOffset, name: &str) -> io::Result<Vec<u8>> {
-    match directory.read_snapshot(end.segment, Some(name)) {
+    match directory.read_snapshot_file(end.segment, Some(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => result.map(Option::unwrap_or_default),
     }

@@ -31,6 +31,7 @@ mod spool_directory;
 mod spool_entry;
 pub(crate) mod spool_position;
 mod spool_reader;
+mod spool_snapshots;
 mod spool_source;
 mod spool_writer;
 mod standby_cursor;

@@ -144,7 +144,7 @@ impl SpoolDecoder {
     pub fn encode_snapshot_header(&self, filter: &LinkFilter) -> Vec<u8> {
         let header = SnapshotHeader {
             mappings: filter.options.mappings().to_vec(),
-            selector: filter.selector.clone(),
+            selector: filter.selector.clone_stored_state(),
             handover: self.handover.clone(),
             drained_ms: self.drained_ms,
             pipe: self.pipe.clone(),

@@ -1,6 +1,7 @@
 //! The files of a spool: segments of entries, and snapshots of each link's decoder at the start of some segments.
 
 use super::recent_frames::{PlacedGroup, RecentFrames};
+use super::spool_snapshots::MemberCache;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,7 @@ pub(super) struct SpoolDirectory {
     /// The snapshots of deferred segments, which are not synced. Its lock excludes changes of a segment while it is written.
     unsynced_snapshots: Mutex<BTreeSet<PathBuf>>,
     lock: Option<std::fs::File>,
+    pub member_cache: MemberCache,
     snapshot_count: AtomicU64,
 }
 
@@ -102,6 +104,7 @@ impl SpoolDirectory {
             recent_frames: Arc::default(),
             unsynced_snapshots: Mutex::default(),
             lock: None,
+            member_cache: MemberCache::default(),
             snapshot_count: AtomicU64::new(0),
         }
     }
@@ -269,11 +272,12 @@ impl SpoolDirectory {
                 self.disk.remove_file(&self.path.join(name))?;
             }
         }
+        self.member_cache.remove_segment(segment);
         self.sync_deletion(segment)
     }
 
     /// A deferred segment does not survive a power loss, so its snapshots may.
-    fn sync_deletion(&self, segment: SpoolSegmentId) -> io::Result<()> {
+    pub fn sync_deletion(&self, segment: SpoolSegmentId) -> io::Result<()> {
         let is_deferred = self.recent_frames.lock().is_segment_deferred(segment);
         if is_deferred {
             Ok(())
@@ -282,27 +286,9 @@ impl SpoolDirectory {
         }
     }
 
-    pub fn delete_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<()> {
+    pub fn delete_snapshot_file(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<()> {
         let result = self.disk.remove_file(&self.get_snapshot_path(segment, link));
         ignore_not_found(result.and_then(|()| self.sync_deletion(segment)))
-    }
-
-    /// Returns the first of `segments` at which `link` has a snapshot.
-    pub fn find_snapshot(
-        &self,
-        segments: impl IntoIterator<Item = SpoolSegmentId>,
-        link: Option<&str>,
-    ) -> io::Result<Option<SpoolSegmentId>> {
-        for segment in segments {
-            match self
-                .disk
-                .open_file(&self.get_snapshot_path(segment, link), OpenMode::Existing)
-            {
-                Ok(_) => return Ok(Some(segment)),
-                Err(error) => ignore_not_found(Err(error))?,
-            }
-        }
-        Ok(None)
     }
 
     /// Leaves `content` unchanged. After a failure, `link` has no snapshot at `segment`, and no partial file.
@@ -323,6 +309,7 @@ impl SpoolDirectory {
             ignore_not_found(self.disk.remove_file(&path.with_added_extension("tmp")))?;
             self.delete_snapshot(segment, link)?;
         }
+        self.member_cache.remove_segment(segment);
         self.snapshot_count.fetch_add(1, Ordering::Release);
         result
     }
@@ -333,7 +320,7 @@ impl SpoolDirectory {
     }
 
     /// Returns `None` if the file is damaged.
-    pub fn read_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<Option<Vec<u8>>> {
+    pub fn read_snapshot_file(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<Option<Vec<u8>>> {
         let mut content = self.disk.read_file(&self.get_snapshot_path(segment, link))?;
         let checksum = content.split_off(content.len().saturating_sub(4));
         Ok((checksum == compute_checksum(segment.run_id, &content)).then_some(content))
