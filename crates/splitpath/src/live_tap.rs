@@ -45,9 +45,12 @@ pub fn list_links(config: &TapConfig, options: &LinkOptions) -> Vec<TapLink> {
     let first_link_name = (links.len() > 1).then(|| config.name.clone());
     let create_link = |options: LinkOptions| {
         let name = options.extra_link_name().unwrap_or(&config.name).to_owned();
+        // A shared timer would wake every link at each save of any link.
+        let poll_timer = (options.extra_link_name()).map_or(config.poll_timer.clone(), |_| <_>::default());
         TapLink {
             config: TapConfig {
                 name,
+                poll_timer,
                 first_link_name: first_link_name.clone(),
                 ..config.clone()
             },

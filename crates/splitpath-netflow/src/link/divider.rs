@@ -154,8 +154,8 @@ impl RunDivider {
     /// Calls `emit_run` with the sorted rows of `link_index`, in their order.
     pub fn emit_rows(&mut self, link_index: usize, mut emit_run: impl FnMut(&ExportedRun)) {
         let start = (link_index.checked_sub(1)).map_or(0, |index| self.sorted_ends[index]);
-        let indexes = &self.sorted_indexes[start as usize..self.sorted_ends[link_index] as usize];
-        self.store.emit_rows(indexes, |run, other_classes| {
+        let range = start as usize..self.sorted_ends[link_index] as usize;
+        self.store.emit_rows(&self.sorted_indexes, range, |run, other_classes| {
             emit_run(run);
             (self.own_traffic[link_index]).add_traffic(&self.options.apply_stated_exporter(run), Some(other_classes));
         });

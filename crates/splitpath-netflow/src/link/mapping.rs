@@ -164,7 +164,8 @@ pub struct LinkOptions {
     mappings: Vec<InterfaceMapping>,
     /// `None` is the link that has the tap's name.
     selected_link: Option<String>,
-
+    /// The exporter and the index of each mapping of that link.
+    selected_interfaces: Vec<(Option<IpAddr>, u32)>,
     /// Identifies `mappings` and `selected_link`.
     pub(super) digest: u64,
     /// A bit for each index modulo 64 that can concern the selected link.
@@ -239,6 +240,9 @@ impl LinkOptions {
                 true => MappingDigest::default(),
                 false => MappingDigest::new(&iter_keys(true).collect(), iter_keys(false)),
             },
+            selected_interfaces: (mappings.iter().filter(|mapping| mapping.link == selected_link))
+                .map(|mapping| (mapping.exporter, mapping.index))
+                .collect(),
             mappings,
             selected_link,
             digest: xxhash_rust::xxh3::xxh3_64(&encoded),
@@ -295,7 +299,7 @@ impl LinkOptions {
 
     /// Returns whether the selected link can get any record.
     pub fn has_input(&self) -> bool {
-        self.selected_link.is_none() || self.mappings.iter().any(|mapping| self.is_selected(mapping))
+        self.selected_link.is_none() || !self.selected_interfaces.is_empty()
     }
 
     #[inline]
@@ -305,10 +309,9 @@ impl LinkOptions {
 
     /// Returns the interface indexes that the selected link has on `exporter`.
     fn iter_indexes(&self, exporter: Option<IpAddr>) -> impl Iterator<Item = u32> {
-        let mappings = self.mappings.iter().filter(move |mapping| {
-            self.is_selected(mapping) && mapping.exporter.is_none_or(|address| Some(address) == exporter)
-        });
-        mappings.map(|mapping| mapping.index)
+        (self.selected_interfaces.iter())
+            .filter(move |(mapped, _)| mapped.is_none() || *mapped == exporter)
+            .map(|&(_, index)| index)
     }
 
     pub(super) fn is_mapped(&self, domain: ExportDomain, index: u32) -> bool {

@@ -8,6 +8,10 @@ use splitpath_record::{
     Address, Direction, Endpoint, ExportStream, ROW_CAPACITY, Record, RecordColumns, RecordRun, Role, SelectedRow,
     prefetch_element,
 };
+use std::ops::Range;
+
+/// In rows. The processor drops the prefetches of a whole run if they come at once.
+const PREFETCH_DISTANCE: usize = 10;
 
 /// What the rows of one run have in common.
 #[derive(Clone, Copy, PartialEq)]
@@ -103,6 +107,7 @@ impl RowStore {
                 self.text.len() as u32
             });
         }
+        prefetch_element(&self.rows, self.rows.len() + PREFETCH_DISTANCE);
         self.rows.push(StoredRow {
             times_ms: [record.start_ms, record.end_ms],
             byte_count: record.byte_count,
@@ -124,44 +129,51 @@ impl RowStore {
         self.rows.len() as u32 - 1
     }
 
-    /// Calls `emit_run` with runs that have the rows `indexes` in this order, and with the classes of their rows.
-    pub fn emit_rows(&mut self, indexes: &[u32], mut emit_run: impl FnMut(&ExportedRun, &[RowClass; ROW_CAPACITY])) {
+    /// Calls `emit_run` with runs that have the rows at `indexes[range]` in this order, and with the classes of their rows.
+    /// The later rows of `indexes` are prefetched.
+    pub fn emit_rows(
+        &mut self,
+        indexes: &[u32],
+        mut range: Range<usize>,
+        mut emit_run: impl FnMut(&ExportedRun, &[RowClass; ROW_CAPACITY]),
+    ) {
         let output = &mut *self.output;
-        for mut indexes in indexes.chunks(ROW_CAPACITY) {
-            for stored in indexes.iter().map(|&index| &self.rows[index as usize]) {
-                prefetch_element(&stored.times_ms, 0);
-                prefetch_element(&stored.text_offsets, 0);
-            }
-            while let Some(&first_index) = indexes.first() {
-                let source_index = self.rows[first_index as usize].source_index;
-                let rows = indexes.iter().map(|&index| &self.rows[index as usize]);
-                let (mut row_count, mut reverse_bits) = (0, 0);
-                output.text.clear();
-                for stored in rows.take_while(|stored| stored.source_index == source_index) {
-                    let (index, record) = (row_count % ROW_CAPACITY, stored.to_record(&self.text));
-                    output.rows[index] = output.columns.set_record(index, &record, &mut output.text);
-                    (output.paths[index], output.classes[index]) = (stored.path, stored.class);
-                    if stored.is_reverse {
-                        reverse_bits |= 1 << index;
-                    }
-                    row_count += 1;
+        while !range.is_empty() {
+            let source_index = self.rows[indexes[range.start] as usize].source_index;
+            let (mut row_count, mut reverse_bits) = (0, 0);
+            output.text.clear();
+            while row_count < ROW_CAPACITY.min(range.len()) {
+                if let Some(&later_index) = indexes.get(range.start + row_count + PREFETCH_DISTANCE) {
+                    prefetch_element(&self.rows[later_index as usize].times_ms, 0);
+                    prefetch_element(&self.rows[later_index as usize].text_offsets, 0);
                 }
-                indexes = &indexes[row_count..];
-                let source = self.sources[source_index as usize];
-                let records = RecordRun {
-                    columns: &output.columns,
-                    rows: &output.rows[..row_count],
-                    text: &output.text,
-                };
-                let run = ExportedRun {
-                    stated_exporter: source.stated_exporter,
-                    process_index: source.process_index,
-                    stream: source.stream,
-                    reverse_bits,
-                    ..ExportedRun::new(records, source.exporter, source.domain_id, Some(&output.paths))
-                };
-                emit_run(&run, &output.classes);
+                let stored = &self.rows[indexes[range.start + row_count] as usize];
+                if stored.source_index != source_index {
+                    break;
+                }
+                output.rows[row_count] =
+                    (output.columns).set_record(row_count, &stored.to_record(&self.text), &mut output.text);
+                (output.paths[row_count], output.classes[row_count]) = (stored.path, stored.class);
+                if stored.is_reverse {
+                    reverse_bits |= 1 << row_count;
+                }
+                row_count += 1;
             }
+            range.start += row_count;
+            let source = self.sources[source_index as usize];
+            let records = RecordRun {
+                columns: &output.columns,
+                rows: &output.rows[..row_count],
+                text: &output.text,
+            };
+            let run = ExportedRun {
+                stated_exporter: source.stated_exporter,
+                process_index: source.process_index,
+                stream: source.stream,
+                reverse_bits,
+                ..ExportedRun::new(records, source.exporter, source.domain_id, Some(&output.paths))
+            };
+            emit_run(&run, &output.classes);
         }
     }
 

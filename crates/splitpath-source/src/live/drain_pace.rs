@@ -41,13 +41,14 @@ impl DrainPace {
         self.received_bytes += length + DATAGRAM_OVERHEAD_BYTES;
     }
 
-    /// Returns the pause after a drain that has ended `elapsed` after the previous one.
-    pub fn finish_drain(&mut self, elapsed: Duration) -> Duration {
+    /// Returns the pause after a drain that has ended `elapsed` after the previous one. The socket was known to be empty
+    /// for `idle_duration` of that time.
+    pub fn finish_drain(&mut self, elapsed: Duration, idle_duration: Duration) -> Duration {
         let fill_ratio = std::mem::take(&mut self.received_bytes) as f64 / self.target_bytes.max(1) as f64;
         self.hold_duration = self.hold_duration.saturating_sub(elapsed);
         if fill_ratio > MAX_GROWING_FILL_RATIO {
-            // After a wait for input, most of `elapsed` was idle.
-            let filling_duration = elapsed.min(2 * self.pause);
+            // A late wake-up finds more input too, but is no burst.
+            let filling_duration = elapsed.saturating_sub(idle_duration);
             self.pause = self.pause.min(filling_duration.div_f64(fill_ratio)).max(MIN_PAUSE);
             self.hold_duration = BURST_MEMORY;
         } else if self.hold_duration.is_zero() {
@@ -71,7 +72,7 @@ mod tests {
             let pause = pace.pause;
             let count = (pause.as_secs_f64() * datagrams_per_second) as usize;
             (0..count).for_each(|_| pace.add_datagram(1400));
-            pace.finish_drain(pause);
+            pace.finish_drain(pause, Duration::ZERO);
             (remaining, max_count) = (remaining.saturating_sub(pause), max_count.max(count));
         }
         (pace.pause, max_count)
@@ -86,6 +87,19 @@ mod tests {
         receive_steadily(&mut pace, 7000.0, BURST_MEMORY / 2);
         assert!(receive_steadily(&mut pace, 500_000.0, second).1 * 2304 <= BUFFER_BYTES / 4);
         assert_eq!(receive_steadily(&mut pace, 7000.0, BURST_MEMORY + second).0, MAX_PAUSE);
+    }
+
+    #[test]
+    fn late_wake_up_keeps_the_pause_and_a_burst_after_a_wait_shortens_it() {
+        let elapsed = Duration::from_millis(300);
+        let drain_late = |idle_duration| {
+            let mut pace = DrainPace::new(BUFFER_BYTES, MAX_PAUSE);
+            receive_steadily(&mut pace, 7000.0, Duration::from_secs(1));
+            (0..2100).for_each(|_| pace.add_datagram(1400));
+            pace.finish_drain(elapsed, idle_duration)
+        };
+        assert_eq!(drain_late(Duration::ZERO), MAX_PAUSE);
+        assert!(drain_late(elapsed - Duration::from_millis(5)) < Duration::from_millis(2));
     }
 
     #[test]

@@ -26,13 +26,16 @@ use staging_recovery::recover_staged_frames;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 const MIN_SPOOL_BYTES: u64 = 64 << 10;
 pub(super) const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// A delivery becomes one batch, whose fixed cost is then about 2% of its total.
 const DEFERRED_DELIVERY_GROUP_COUNT: usize = 3;
+/// With more links than this, each of which has a batch, a delivery is twice as large. A still larger one could not be
+/// saved before it has to be written.
+const MAX_SMALL_DELIVERY_LINK_COUNT: usize = 16;
 /// A receiver that waits this long for buffer space is overrun: its socket will soon drop datagrams.
 const OVERRUN_TIMEOUT_MS: u64 = 250;
 /// An overrun interrupts saving, which must go on if the standby is missing or overrun too.
@@ -144,6 +147,8 @@ pub(super) struct Intake {
     pub is_spool_full: AtomicBool,
     /// Input that is saved in time is not written to a segment.
     pub defers_writes: AtomicBool,
+    /// The number of groups that then make a delivery.
+    deferred_group_count: AtomicUsize,
     /// By how much the longest pause of any receiver has exceeded the usual limit.
     pub extra_pause_ms: AtomicU64,
     /// Overrides a longer `LiveInputs::sync_interval`.
@@ -222,6 +227,7 @@ impl Intake {
             synced_changed: Condvar::new(),
             is_spool_full: AtomicBool::new(false),
             defers_writes: AtomicBool::new(false),
+            deferred_group_count: AtomicUsize::new(DEFERRED_DELIVERY_GROUP_COUNT),
             extra_pause_ms: AtomicU64::new(0),
             max_sync_interval: OnceLock::new(),
             stopped_ms: OnceLock::new(),
@@ -241,10 +247,15 @@ impl Intake {
         self.buffer.lock().staging_file.delete_file(&self.directory)
     }
 
+    pub fn set_link_count(&self, link_count: usize) {
+        let factor = 1 + usize::from(link_count > MAX_SMALL_DELIVERY_LINK_COUNT);
+        (self.deferred_group_count).store(factor * DEFERRED_DELIVERY_GROUP_COUNT, Ordering::Relaxed);
+    }
+
     /// Returns whether `buffer` must be delivered without waiting for the end of the sync interval.
     pub fn is_group_full(&self, buffer: &IntakeBuffer) -> bool {
         let group_count = if self.defers_writes.load(Ordering::Relaxed) {
-            DEFERRED_DELIVERY_GROUP_COUNT
+            self.deferred_group_count.load(Ordering::Relaxed)
         } else {
             1
         };

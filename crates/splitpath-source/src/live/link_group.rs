@@ -5,6 +5,7 @@
 //! member's records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
 
 use super::group_members::{DecodedStep, GroupMember, MemberOutput};
+use super::run_queue::SpareRuns;
 use super::spool_cursor::{SharedProgress, SpoolCursor, add_live_evidence};
 use super::spool_decoder::SpoolDecoder;
 use super::spool_position::SpoolOffset;
@@ -16,6 +17,7 @@ use splitpath_netflow::CoverageFindings;
 use splitpath_record::{BatchBuilder, SourceProgress};
 use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// A step ends once one member has this many records, which fit in a batch.
@@ -25,8 +27,9 @@ const MAX_STEP_RECORD_COUNT: usize = 1 << 16;
 const MAX_STEP_FRAME_COUNT: usize = 4096;
 /// One thread decodes this many steps in a row, so that the decoder's state does not move between cores.
 const DECODED_STEP_COUNT: usize = 32;
-/// The same for their records. The members wait meanwhile, and are then woken once.
-const DECODED_RECORD_COUNT: usize = 1 << 18;
+/// The limits for their records, which grow with the number of members. Those wait meanwhile, and are then woken once.
+const DECODED_RECORD_COUNTS: RangeInclusive<usize> = 1 << 16..=1 << 19;
+const DECODED_RECORDS_PER_MEMBER: usize = 1 << 13;
 /// Bounds the time of a read that finds few records.
 const MAX_READ_STEP_COUNT: usize = 64;
 
@@ -78,7 +81,14 @@ impl LinkGroup {
     }
 
     /// Returns none if there is no more synced input, or the member was dropped.
-    fn take_steps(&mut self, member_id: u64, may_omit_senders: bool) -> Result<VecDeque<DecodedStep>> {
+    fn take_steps(
+        &mut self,
+        member_id: u64,
+        may_omit_senders: bool,
+        spare_runs: &mut SpareRuns,
+    ) -> Result<VecDeque<DecodedStep>> {
+        (self.output.find_member_mut(member_id).into_iter())
+            .for_each(|member| member.records.add_spare_runs(spare_runs));
         if let Some(filter) =
             (self.output.find_member_mut(member_id)).and_then(|member| member.filter.scope_filter.as_mut())
             && std::mem::replace(&mut filter.may_omit, may_omit_senders) != may_omit_senders
@@ -87,9 +97,11 @@ impl LinkGroup {
         }
         if (self.output.find_member(member_id)).is_some_and(|member| member.steps.is_empty()) {
             self.output.remove_members(GroupMember::is_queue_full);
+            let max_record_count = (DECODED_RECORDS_PER_MEMBER * self.output.get_members().len())
+                .clamp(*DECODED_RECORD_COUNTS.start(), *DECODED_RECORD_COUNTS.end());
             let mut record_count = 0;
             for _ in 0..DECODED_STEP_COUNT {
-                if record_count >= DECODED_RECORD_COUNT || !self.decode_step(None)? {
+                if record_count >= max_record_count || !self.decode_step(None)? {
                     break;
                 }
                 record_count += self.output.count_step_records().0;
@@ -129,7 +141,7 @@ impl LinkGroup {
                 },
             };
             let step = DecodedStep {
-                records: std::mem::take(&mut member.records),
+                records: member.records.take_records(),
                 defects,
                 coverage: std::mem::take(&mut member.filter.findings.coverage),
                 evidence: member.filter.findings.evidence.finished.take_joined(),
@@ -182,6 +194,7 @@ pub(super) struct GroupMembership {
     pub member_id: u64,
     /// Those that are in no batch yet. The link reads them while another one decodes.
     steps: VecDeque<DecodedStep>,
+    spare_runs: SpareRuns,
 }
 
 impl Drop for GroupMembership {
@@ -198,6 +211,7 @@ impl GroupMembership {
             group: group.clone(),
             member_id,
             steps: VecDeque::new(),
+            spare_runs: SpareRuns::default(),
         }))
     }
 
@@ -217,10 +231,16 @@ impl GroupMembership {
         let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
             if self.steps.is_empty() {
-                self.steps = group.lock().take_steps(self.member_id, cursor.may_omit_senders())?;
+                self.steps =
+                    group
+                        .lock()
+                        .take_steps(self.member_id, cursor.may_omit_senders(), &mut self.spare_runs)?;
             }
             let count = self.steps.front().map_or(0, |step| step.records.len() as u64);
-            if let Some(mut step) = self.steps.pop_front_if(|step| step.records.move_into_batch(builder)) {
+            if let Some(mut step) = self
+                .steps
+                .pop_front_if(|step| step.records.move_into_batch(builder, &mut self.spare_runs))
+            {
                 cursor.position.scope = step.scope;
                 cursor.apply_shared_progress(step.progress);
                 cursor.position.counted_points = step.counted_points;

@@ -3,6 +3,9 @@
 use splitpath_netflow::RecordOutput;
 use splitpath_record::{BatchBuilder, ROW_CAPACITY, Record, RecordColumns, RecordRun, RowSelection, SelectedRow};
 
+/// About 1.7 MB for each link.
+const MAX_SPARE_RUN_COUNT: usize = 128;
+
 #[derive(Default)]
 struct OwnedRun {
     columns: RecordColumns,
@@ -24,10 +27,16 @@ impl OwnedRun {
     }
 }
 
+/// Emptied runs. A new one costs more to allocate and to zero than to fill.
+#[derive(Default)]
+#[allow(clippy::vec_box, reason = "they move between threads")]
+pub(super) struct SpareRuns(Vec<Box<OwnedRun>>);
+
 #[derive(Default)]
 pub(super) struct RunQueue {
     /// All but the last are full.
     runs: Vec<Box<OwnedRun>>,
+    spare_runs: SpareRuns,
 }
 
 impl RunQueue {
@@ -35,8 +44,22 @@ impl RunQueue {
         (self.runs.split_last()).map_or(0, |(last, full)| full.len() * ROW_CAPACITY + last.len())
     }
 
+    /// Removes the records, and keeps the spare runs.
+    pub fn take_records(&mut self) -> Self {
+        Self {
+            runs: std::mem::take(&mut self.runs),
+            spare_runs: SpareRuns::default(),
+        }
+    }
+
+    /// Moves runs from `added` here, up to a limit, and frees the others.
+    pub fn add_spare_runs(&mut self, added: &mut SpareRuns) {
+        let free_count = MAX_SPARE_RUN_COUNT.saturating_sub(self.spare_runs.0.len());
+        self.spare_runs.0.extend(added.0.drain(..).take(free_count));
+    }
+
     /// Pushes all records into `builder`, or returns false and pushes none if they may not fit.
-    pub fn move_into_batch(&mut self, builder: &mut BatchBuilder) -> bool {
+    pub fn move_into_batch(&mut self, builder: &mut BatchBuilder, spare_runs: &mut SpareRuns) -> bool {
         let sizes = self
             .runs
             .iter()
@@ -47,8 +70,11 @@ impl RunQueue {
             });
         let has_space = builder.reserve_space(sizes);
         if has_space {
-            for run in self.runs.drain(..) {
+            for mut run in self.runs.drain(..) {
                 assert_eq!(builder.push_run(run.as_run()), run.len(), "the space was reserved");
+                run.rows.set_rows(std::iter::empty(), 0);
+                run.text.clear();
+                spare_runs.0.push(run);
             }
         }
         has_space
@@ -57,7 +83,7 @@ impl RunQueue {
     /// Returns the last run, which has space for a record.
     fn open_run(&mut self) -> &mut OwnedRun {
         if self.runs.last().is_none_or(|run| run.len() == ROW_CAPACITY) {
-            self.runs.push(Box::default());
+            self.runs.push(self.spare_runs.0.pop().unwrap_or_default());
         }
         self.runs.last_mut().expect("a run was just added")
     }

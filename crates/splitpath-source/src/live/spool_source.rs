@@ -38,7 +38,8 @@ struct SharedSpool {
     intake: Arc<Intake>,
     /// The oldest segment that each link needs, by `LiveOptions::get_extra_link_name`.
     needed_segments: Mutex<BTreeMap<Option<String>, SpoolSegmentId>>,
-    /// How far each link has saved this run, and its part of `UnsavedDeliveries::is_state_saved`.
+    /// How far each link has saved this run, and its part of `UnsavedDeliveries::is_state_saved`. Its links are among
+    /// those of `needed_segments`.
     saved_ends: Mutex<BTreeMap<Option<String>, (SpoolOffset, bool)>>,
     group: Arc<Mutex<LinkGroup>>,
     sibling_sessions: SiblingSessions,
@@ -85,6 +86,8 @@ pub struct SpoolSource {
     /// That of the link's stream.
     epoch: u32,
     has_pipe: bool,
+    /// That of `SharedSpool::link_options` at the last `update_mappings`.
+    mappings_digest: Option<u64>,
 }
 
 impl SpoolSource {
@@ -128,6 +131,7 @@ impl SpoolSource {
         let links = options.decode.link.split_by_link().into_iter();
         let needed_segments = links.map(|link| (link.extra_link_name().map(str::to_owned), SpoolSegmentId::default()));
         let needed_segments = BTreeMap::from_iter(needed_segments);
+        intake.set_link_count(needed_segments.len());
         let stored_run_ids = BTreeSet::from_iter(intake.list_segments().into_keys().map(|segment| segment.run_id));
         let extra_links = needed_segments.keys().flatten().cloned().collect();
         let spool = SharedSpool {
@@ -164,6 +168,7 @@ impl SpoolSource {
             last_messages: Vec::new(),
             epoch: 0,
             has_pipe: false,
+            mappings_digest: None,
         }
     }
 
@@ -192,6 +197,7 @@ impl SpoolSource {
             for link in links {
                 self.spool.needed_segments.lock().entry(Some(link)).or_default();
             }
+            intake.set_link_count(self.spool.needed_segments.lock().len());
             intake.append_entry(&SpoolEntry::Mappings(options.mappings().to_vec()), &[]);
             *current = options.clone();
         }
@@ -203,6 +209,7 @@ impl SpoolSource {
     pub fn remove_link(&self, link: &str) -> Result<()> {
         let (intake, key) = (&self.spool.intake, Some(link.to_owned()));
         self.spool.needed_segments.lock().remove(&key);
+        self.spool.saved_ends.lock().remove(&key);
         self.spool.withdrawals.lock().remove(&key);
         self.publish_withdrawals();
         (self.spool.link_runs.lock()).remove_link(&intake.directory, intake.run_id, link)
@@ -235,9 +242,10 @@ impl SpoolSource {
     /// Gives the checks of interface names and addresses the run's latest mappings.
     fn update_mappings(&mut self) {
         let current = self.spool.link_options.lock();
+        let has_changed = self.mappings_digest.replace(current.get_digest()) != Some(current.get_digest());
         let cursor_options = self.cursor.as_mut().map(|cursor| &mut cursor.options);
         for options in cursor_options.into_iter().chain([&mut self.options]) {
-            if options.decode.link.mappings() != current.mappings() {
+            if has_changed && options.decode.link.mappings() != current.mappings() {
                 options.decode.link.set_mappings(current.mappings().to_vec());
             }
             options.decode.link.stored_names = current.stored_names.clone();
@@ -371,14 +379,16 @@ impl SpoolSource {
         let is_state_saved = self.inspect_decoder(has_own_state) == Some(false);
         let needed_segments = self.spool.needed_segments.lock();
         let mut saved_ends = self.spool.saved_ends.lock();
-        saved_ends.insert(
-            self.options.get_extra_link_name().map(str::to_owned),
-            (end, is_state_saved),
-        );
-        if let Some(Some(&(end, _))) = needed_segments.keys().map(|link| saved_ends.get(link)).min() {
+        let link = self.options.get_extra_link_name().map(str::to_owned);
+        if needed_segments.contains_key(&link) {
+            saved_ends.insert(link, (end, is_state_saved));
+        }
+        if saved_ends.len() == needed_segments.len()
+            && let Some(end) = saved_ends.values().map(|&(end, _)| end).min()
+        {
             let unsaved = &mut intake.synced.lock().unsaved;
             unsaved.remove_saved(end);
-            unsaved.is_state_saved = needed_segments.keys().all(|link| saved_ends[link].1);
+            unsaved.is_state_saved = saved_ends.values().all(|&(_, is_state_saved)| is_state_saved);
         }
     }
 

@@ -9,6 +9,7 @@ mod directory;
 mod exporter_state;
 mod fixture;
 mod inputs;
+mod link_groups;
 mod message_ranges;
 mod message_runs;
 mod recovery;

@@ -136,7 +136,7 @@ fn list_proven_numbers(fixture: &LiveFixture) -> BTreeMap<ExportStream, [Sequenc
     streams
 }
 
-fn assert_same_result(actual: &LiveFixture, expected: &LiveFixture, description: &str) {
+pub fn assert_same_result(actual: &LiveFixture, expected: &LiveFixture, description: &str) {
     assert!(actual.saved_byte_counts == expected.saved_byte_counts, "{description}");
     assert_eq!(
         list_proven_numbers(actual),
