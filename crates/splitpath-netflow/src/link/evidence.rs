@@ -39,9 +39,14 @@ impl LinkEvidence {
     /// Takes the `selected` records of `run`.
     #[inline]
     pub fn add_records(&mut self, run: &ExportedRun, RecordRun { columns, rows, .. }: RecordRun) {
+        // A record that enters and leaves by the link is selected twice in a row.
+        let has_hairpin =
+            || (rows.array_windows()).fold(false, |found, [left, right]| found | (left.index() == right.index()));
         let (start_ms, end_ms) = match rows.len() {
             0 => return,
-            count if count == run.records.rows.len() => (run.summary.min_start_ms, run.summary.max_end_ms),
+            count if count == run.records.rows.len() && !has_hairpin() => {
+                (run.summary.min_start_ms, run.summary.max_end_ms)
+            }
             _ => rows.iter().fold((u64::MAX, 0), |(start_ms, end_ms), row| {
                 (
                     start_ms.min(columns.start_ms[row.index()]),

@@ -8,7 +8,7 @@ use std::time::Duration;
 const BUFFER_PART_COUNT: usize = 8;
 /// About what the kernel counts for a datagram besides its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 1024;
-/// Below this share of that part, the pause may grow by a quarter.
+/// Below this share of that part, a pause that grows by a quarter still fits.
 const MAX_GROWING_FILL_RATIO: f64 = 0.8;
 const MIN_PAUSE: Duration = Duration::from_micros(250);
 /// Routers export in bursts, so a pause stays short for this long after the last one that needed it.
@@ -20,7 +20,8 @@ pub(super) struct DrainPace {
     pause: Duration,
     /// Since the previous drain.
     received_bytes: usize,
-    /// The time that must pass before `pause` grows.
+    /// The pause that the fastest recent input needs, and the time for which it remains the limit.
+    burst_pause: Duration,
     hold_duration: Duration,
 }
 
@@ -32,6 +33,7 @@ impl DrainPace {
             max_pause,
             pause: MIN_PAUSE,
             received_bytes: 0,
+            burst_pause: max_pause,
             hold_duration: Duration::ZERO,
         }
     }
@@ -46,15 +48,18 @@ impl DrainPace {
     pub fn finish_drain(&mut self, elapsed: Duration, idle_duration: Duration) -> Duration {
         let fill_ratio = std::mem::take(&mut self.received_bytes) as f64 / self.target_bytes.max(1) as f64;
         self.hold_duration = self.hold_duration.saturating_sub(elapsed);
+        if self.hold_duration.is_zero() {
+            self.burst_pause = Duration::MAX;
+        }
         if fill_ratio > MAX_GROWING_FILL_RATIO {
             // A late wake-up finds more input too, but is no burst.
-            let filling_duration = elapsed.saturating_sub(idle_duration);
-            self.pause = self.pause.min(filling_duration.div_f64(fill_ratio)).max(MIN_PAUSE);
-            self.hold_duration = BURST_MEMORY;
-        } else if self.hold_duration.is_zero() {
-            self.pause = (self.pause * 5 / 4).min(self.max_pause);
+            let needed_pause = (elapsed.saturating_sub(idle_duration).div_f64(fill_ratio)).max(MIN_PAUSE);
+            if needed_pause.mul_f64(MAX_GROWING_FILL_RATIO) <= self.burst_pause {
+                (self.burst_pause, self.hold_duration) = (needed_pause.min(self.burst_pause), BURST_MEMORY);
+            }
         }
-        self.pause.min(self.max_pause)
+        self.pause = (self.pause * 5 / 4).min(self.burst_pause).min(self.max_pause);
+        self.pause
     }
 }
 
@@ -100,6 +105,14 @@ mod tests {
         };
         assert_eq!(drain_late(Duration::ZERO), MAX_PAUSE);
         assert!(drain_late(elapsed - Duration::from_millis(5)) < Duration::from_millis(2));
+    }
+
+    #[test]
+    fn late_wake_up_lets_a_short_pause_grow() {
+        let mut pace = DrainPace::new(BUFFER_BYTES, MAX_PAUSE);
+        (0..2100).for_each(|_| pace.add_datagram(1400));
+        pace.finish_drain(Duration::from_millis(300), Duration::ZERO);
+        assert_eq!(receive_steadily(&mut pace, 7000.0, Duration::from_secs(1)).0, MAX_PAUSE);
     }
 
     #[test]

@@ -47,6 +47,8 @@ pub(super) struct GroupMember {
     pub records: RunQueue,
     pub steps: VecDeque<DecodedStep>,
     pub queued_record_count: usize,
+    /// The monotonic time at which its link has last asked for steps.
+    pub read_ms: u64,
 }
 
 impl GroupMember {
@@ -148,7 +150,7 @@ impl MemberOutput {
     }
 
     /// Returns the id of the new member, which replaces any other of the same link.
-    pub fn add_member(&mut self, filter: LinkFilter) -> u64 {
+    pub fn add_member(&mut self, filter: LinkFilter, now_ms: u64) -> u64 {
         self.last_member_id += 1;
         let member = GroupMember {
             id: self.last_member_id,
@@ -156,6 +158,7 @@ impl MemberOutput {
             records: RunQueue::default(),
             steps: VecDeque::new(),
             queued_record_count: 0,
+            read_ms: now_ms,
         };
         self.change_members(|members| {
             members.retain(|other| other.filter.options.extra_link_name() != member.filter.options.extra_link_name());
@@ -345,7 +348,16 @@ impl RecordOutput for MemberOutput {
                 content: std::mem::take(content),
             };
             if let Some(previous) = self.chains.insert(stream, chain) {
+                let is_new_second = previous.range.export_time_ms != range.export_time_ms;
                 self.deliver_chain(stream.exporter, previous);
+                // The copies of a record are in another domain, and must not pass it by more than this.
+                let is_sibling = |other: &ExportStream| other.exporter == stream.exporter && *other != stream;
+                let siblings = self
+                    .chains
+                    .extract_if(.., |other, _| is_new_second && is_sibling(other));
+                for (_, sibling) in Vec::from_iter(siblings) {
+                    self.deliver_chain(stream.exporter, sibling);
+                }
             }
         }
         if is_due && let Some(chain) = self.chains.remove(&stream) {

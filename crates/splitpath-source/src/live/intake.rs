@@ -9,6 +9,7 @@ use super::clock::LiveClock;
 use super::reject_file::RejectFile;
 use super::spool_directory::{RUN_ID_RANDOM_BITS, SpoolDirectory, SpoolSegmentId};
 use super::spool_entry::SpoolEntry;
+use super::spool_position::SpoolOffset;
 use super::unsaved_deliveries::UnsavedDeliveries;
 use super::{LiveOptions, POLL_TIMEOUT};
 use anyhow::{Result, ensure};
@@ -115,6 +116,11 @@ impl IntakeBuffer {
 
 fn compute_segment_bytes(options: &LiveOptions) -> u64 {
     (options.max_spool_bytes / 16).min(MAX_SEGMENT_BYTES)
+}
+
+/// About 5 MB.
+pub(super) fn get_min_backlog_bytes() -> u64 {
+    splitpath_limits::get_limits().target_batch_bytes as u64 / 4
 }
 
 fn compute_group_bytes(options: &LiveOptions) -> usize {
@@ -281,6 +287,15 @@ impl Intake {
     /// Returns the delivered length of each segment.
     pub fn list_segments(&self) -> BTreeMap<SpoolSegmentId, u64> {
         self.synced.lock().segment_lengths.clone()
+    }
+
+    /// Returns whether so much delivered input follows `offset` that each link should not decode it for itself.
+    pub fn has_backlog(&self, offset: SpoolOffset) -> bool {
+        let synced = self.synced.lock();
+        let end_bytes: u64 = (synced.segment_lengths.range(offset.segment..))
+            .map(|(_, length)| length)
+            .sum();
+        end_bytes.saturating_sub(offset.offset) > get_min_backlog_bytes()
     }
 
     pub fn list_arrival_times_ms(&self) -> BTreeMap<IpAddr, u64> {

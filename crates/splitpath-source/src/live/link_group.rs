@@ -1,10 +1,14 @@
-//! Decodes the spool once for all links that are at its end with the same exporter state.
+//! Decodes the spool once for all links that are at one offset with the same exporter state.
 //!
 //! Each link starts with its own cursor, because its saved position, handover and state resets are its own. It joins
-//! the group once none of those matters any more. Whichever member needs input then decodes it, and queues every
-//! member's records. A member that falls far behind is dropped, and continues from its snapshot as after a restart.
+//! the group once none of those matters any more, at the end of the input or in a backlog. Whichever member needs input
+//! then decodes it, and queues every member's records. A member that falls far behind is dropped, and continues from its
+//! snapshot as after a restart.
 
+use super::POLL_TIMEOUT;
+use super::catch_up::{ACTIVITY_TIMEOUT_MS, CatchUpTracker};
 use super::group_members::{DecodedStep, GroupMember, MemberOutput};
+use super::intake::get_min_backlog_bytes;
 use super::run_queue::SpareRuns;
 use super::spool_cursor::{SharedProgress, SpoolCursor, add_live_evidence};
 use super::spool_decoder::SpoolDecoder;
@@ -40,13 +44,68 @@ pub(super) struct LinkGroup {
     output: MemberOutput,
     /// The senders whose saved sessions no member has brought.
     unsaved_senders: BTreeSet<IpAddr>,
+    catch_up: CatchUpTracker,
+}
+
+/// Why a member has got no steps.
+#[derive(PartialEq)]
+enum Shortage {
+    NoInput,
+    /// The group waits for other links.
+    Waiting,
+    Dropped,
 }
 
 impl LinkGroup {
+    /// Precedes a read of the own `cursor` of one of `link_count` links. Returns the offset at which that read should end,
+    /// so that the link can join the group in a backlog.
+    pub fn begin_own_read(&mut self, cursor: &SpoolCursor, link_count: usize) -> Option<SpoolOffset> {
+        self.catch_up.link_count = link_count;
+        self.record_own_read(cursor, true);
+        let start = cursor.get_offset();
+        let group_offset = self.cursor.as_ref().map(SpoolCursor::get_offset);
+        let later_offset = SpoolOffset {
+            offset: start.offset + get_min_backlog_bytes() / 4,
+            ..start
+        };
+        (cursor.intake.has_backlog(cursor.reader.end))
+            .then(|| group_offset.filter(|&offset| offset > start).unwrap_or(later_offset))
+    }
+
+    pub fn record_own_read(&mut self, cursor: &SpoolCursor, is_reading: bool) {
+        let (link, now_ms) = (
+            cursor.options.get_extra_link_name(),
+            cursor.intake.clock.get_monotonic_ms(),
+        );
+        self.catch_up.record_read(link, cursor.get_offset(), is_reading, now_ms);
+    }
+
+    /// Returns whether the group has a backlog, and lets other links join it or read their steps first.
+    fn must_wait(&mut self) -> bool {
+        let Some(cursor) = &self.cursor else {
+            return false;
+        };
+        let (intake, now_ms) = (&cursor.intake, cursor.intake.clock.get_monotonic_ms());
+        let active = (self.output.get_members().iter()).filter(|member| now_ms < member.read_ms + ACTIVITY_TIMEOUT_MS);
+        let has_busy_members = active.clone().any(GroupMember::is_queue_full)
+            || active.map(|member| member.queued_record_count).sum::<usize>() > *DECODED_RECORD_COUNTS.end();
+        // Without threads, no other link reads meanwhile.
+        let has_threads = intake.synced.lock().has_writer_thread;
+        has_threads
+            && intake.has_backlog(cursor.reader.end)
+            && self.catch_up.must_wait(cursor.get_offset(), has_busy_members, now_ms)
+    }
+
     /// Takes over the decoder of `cursor` and returns a member id, unless its offset or state differs from the group's.
     fn add_member(&mut self, cursor: &mut SpoolCursor) -> Result<Option<u64>> {
-        let end = cursor.get_offset();
-        while !self.output.get_members().iter().any(GroupMember::is_queue_full) && self.decode_step(Some(end))? {}
+        let (end, is_at_end) = (cursor.get_offset(), cursor.is_at_end());
+        // In a backlog, a group that is far behind soon passes the link, and then waits for it.
+        let has_space = |members: &[GroupMember]| {
+            let queued_count: usize = members.iter().map(|member| member.queued_record_count).sum();
+            !members.iter().any(GroupMember::is_queue_full)
+                && (is_at_end || queued_count < *DECODED_RECORD_COUNTS.end())
+        };
+        while has_space(self.output.get_members()) && self.decode_step(Some(end))? {}
         if self
             .cursor
             .as_mut()
@@ -59,7 +118,10 @@ impl LinkGroup {
         self.unsaved_senders = unsaved_senders;
         let (shared, filter) = cursor.split_decoder()?;
         self.cursor.get_or_insert(shared);
-        Ok(Some(self.output.add_member(filter)))
+        self.catch_up.record_join(cursor.options.get_extra_link_name());
+        Ok(Some(
+            self.output.add_member(filter, cursor.intake.clock.get_monotonic_ms()),
+        ))
     }
 
     fn remove_member(&mut self, member_id: u64) {
@@ -80,40 +142,52 @@ impl LinkGroup {
         ))
     }
 
-    /// Returns none if there is no more synced input, or the member was dropped.
     fn take_steps(
         &mut self,
         member_id: u64,
-        may_omit_senders: bool,
+        cursor: &SpoolCursor,
         spare_runs: &mut SpareRuns,
-    ) -> Result<VecDeque<DecodedStep>> {
-        (self.output.find_member_mut(member_id).into_iter())
-            .for_each(|member| member.records.add_spare_runs(spare_runs));
-        if let Some(filter) =
-            (self.output.find_member_mut(member_id)).and_then(|member| member.filter.scope_filter.as_mut())
-            && std::mem::replace(&mut filter.may_omit, may_omit_senders) != may_omit_senders
+    ) -> Result<Result<VecDeque<DecodedStep>, Shortage>> {
+        let Some(member) = self.output.find_member_mut(member_id) else {
+            return Ok(Err(Shortage::Dropped));
+        };
+        member.records.add_spare_runs(spare_runs);
+        let (needs_steps, may_omit) = (member.steps.is_empty(), cursor.may_omit_senders());
+        if (member.filter.scope_filter.as_mut())
+            .is_some_and(|filter| std::mem::replace(&mut filter.may_omit, may_omit) != may_omit)
         {
             self.output.reset_recipients();
         }
-        if (self.output.find_member(member_id)).is_some_and(|member| member.steps.is_empty()) {
-            self.output.remove_members(GroupMember::is_queue_full);
-            let max_record_count = (DECODED_RECORDS_PER_MEMBER * self.output.get_members().len())
-                .clamp(*DECODED_RECORD_COUNTS.start(), *DECODED_RECORD_COUNTS.end());
-            let mut record_count = 0;
-            for _ in 0..DECODED_STEP_COUNT {
-                if record_count >= max_record_count || !self.decode_step(None)? {
-                    break;
-                }
-                record_count += self.output.count_step_records().0;
-            }
+        let is_waiting = needs_steps && self.must_wait();
+        if needs_steps && !is_waiting {
+            self.decode_steps()?;
         }
-        Ok(self
-            .output
-            .find_member_mut(member_id)
-            .map_or_else(VecDeque::new, |member| {
-                member.queued_record_count = 0;
-                std::mem::take(&mut member.steps)
-            }))
+        let Some(member) = self.output.find_member_mut(member_id) else {
+            return Ok(Err(Shortage::Dropped));
+        };
+        (member.queued_record_count, member.read_ms) = (0, cursor.intake.clock.get_monotonic_ms());
+        let shortage = if is_waiting {
+            Shortage::Waiting
+        } else {
+            Shortage::NoInput
+        };
+        Ok(Some(std::mem::take(&mut member.steps))
+            .filter(|steps| !steps.is_empty())
+            .ok_or(shortage))
+    }
+
+    fn decode_steps(&mut self) -> Result<()> {
+        self.output.remove_members(GroupMember::is_queue_full);
+        let max_record_count = (DECODED_RECORDS_PER_MEMBER * self.output.get_members().len())
+            .clamp(*DECODED_RECORD_COUNTS.start(), *DECODED_RECORD_COUNTS.end());
+        let mut record_count = 0;
+        for _ in 0..DECODED_STEP_COUNT {
+            if record_count >= max_record_count || !self.decode_step(None)? {
+                break;
+            }
+            record_count += self.output.count_step_records().0;
+        }
+        Ok(())
     }
 
     /// Queues a step that ends by `limit` for each member. Returns false if there is no such frame.
@@ -164,6 +238,11 @@ impl LinkGroup {
             && frame_count < MAX_STEP_FRAME_COUNT
             && limit.is_none_or(|limit| cursor.get_offset() < limit)
         {
+            let is_new_run = cursor.get_read_segment().run_id != cursor.get_offset().segment.run_id;
+            // A position lists the end of each run.
+            if is_new_run && frame_count > 0 {
+                break;
+            }
             let mappings_digest = cursor.decoder.filter.options.get_digest();
             if cursor.decode_shared_frames(limit, output, defects)? {
                 frame_count += 1;
@@ -171,6 +250,15 @@ impl LinkGroup {
                 let options = &cursor.decoder.filter.options;
                 if options.get_digest() != mappings_digest {
                     output.set_mappings(options.mappings());
+                }
+                if is_new_run {
+                    // Only its own cursor can skip a run without the link.
+                    output.remove_members(|member| !member.filter.options.has_input());
+                    (output.iter_members_mut()).for_each(|member| member.filter.selector.begin_run());
+                    if output.get_members().is_empty() {
+                        self.cursor = None;
+                        return Ok(None);
+                    }
                 }
             } else {
                 // A snapshot can follow.
@@ -227,19 +315,25 @@ impl GroupMembership {
         let mut record_count = 0;
         let mut step_count = 0;
         let mut defects = Defects::default();
-        let mut may_wait = true;
+        let (mut may_wait, mut is_at_restart) = (true, false);
         let mut coverage = CoverageFindings::default();
         while !builder.is_full(piece_limit) && step_count < MAX_READ_STEP_COUNT {
+            let mut shortage = None;
             if self.steps.is_empty() {
-                self.steps =
-                    group
-                        .lock()
-                        .take_steps(self.member_id, cursor.may_omit_senders(), &mut self.spare_runs)?;
+                match group.lock().take_steps(self.member_id, cursor, &mut self.spare_runs)? {
+                    Ok(steps) => self.steps = steps,
+                    Err(cause) => shortage = Some(cause),
+                }
+            }
+            let run_id = cursor.get_offset().segment.run_id;
+            is_at_restart = (cursor.has_run_records || record_count > 0)
+                && (self.steps.front()).is_some_and(|step| step.progress.end.segment.run_id != run_id);
+            if is_at_restart {
+                break;
             }
             let count = self.steps.front().map_or(0, |step| step.records.len() as u64);
-            if let Some(mut step) = self
-                .steps
-                .pop_front_if(|step| step.records.move_into_batch(builder, &mut self.spare_runs))
+            if let Some(mut step) =
+                (self.steps).pop_front_if(|step| step.records.move_into_batch(builder, &mut self.spare_runs))
             {
                 cursor.position.scope = step.scope;
                 cursor.apply_shared_progress(step.progress);
@@ -250,7 +344,12 @@ impl GroupMembership {
                 defects.dated_quality.append(&mut step.defects.dated_quality);
                 defects.descriptions.append(&mut step.defects.descriptions);
                 (record_count, step_count, may_wait) = (record_count + count, step_count + 1, false);
-            } else if !self.steps.is_empty() || group.lock().get_member_state(self.member_id).is_none() {
+            } else if shortage == Some(Shortage::Waiting) {
+                if may_wait {
+                    std::thread::sleep(POLL_TIMEOUT);
+                }
+                break;
+            } else if shortage != Some(Shortage::NoInput) {
                 if step_count == 0 && !builder.is_full(piece_limit) {
                     return Ok(None);
                 }
@@ -263,6 +362,10 @@ impl GroupMembership {
             }
         }
         cursor.apply_coverage(coverage, &mut defects);
-        cursor.finish_read(builder, record_count, defects).map(Some)
+        cursor.has_run_records = !is_at_restart && (cursor.has_run_records || record_count > 0);
+        Ok(Some(SourceProgress {
+            is_at_restart,
+            ..cursor.finish_read(builder, record_count, defects)?
+        }))
     }
 }

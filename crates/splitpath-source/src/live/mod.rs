@@ -4,6 +4,7 @@
 //! the synced part of the spool, and deletes what is saved. Each link of a tap has its own position in the
 //! spool. The simulator runs the spool without the threads, through [`SpoolWriter`].
 
+mod catch_up;
 mod checkpoint_copy;
 mod clock;
 mod declared_delay;

@@ -40,6 +40,10 @@ impl SpoolDirectory {
         }
     }
 
+    pub fn has_member_file(&self, segment: SpoolSegmentId) -> io::Result<bool> {
+        self.has_file(self.get_snapshot_path(segment, MEMBERS_NAME))
+    }
+
     /// Returns `None` if the file is damaged, and no entries if there is none.
     fn read_member_file(&self, segment: SpoolSegmentId) -> io::Result<Option<MemberSnapshots>> {
         match self.read_snapshot_file(segment, MEMBERS_NAME) {
@@ -99,8 +103,16 @@ impl SpoolDirectory {
         segment: SpoolSegmentId,
         members: MemberSnapshots,
     ) -> io::Result<Vec<(Option<String>, Vec<u8>)>> {
-        // Other links can depend on an existing member file.
-        if self.has_file(self.get_snapshot_path(segment, MEMBERS_NAME))? {
+        // Other links can depend on an existing member file, and the files of a member can supersede its entry there.
+        let mut is_needed = (self.read_member_file(segment)?)
+            .is_some_and(|earlier| earlier.keys().any(|link| !members.contains_key(link)));
+        if self.has_member_file(segment)? {
+            for link in members.keys().map(Option::as_deref) {
+                is_needed |= self.has_file(self.get_tombstone_path(segment, link))?
+                    || self.has_file(self.get_snapshot_path(segment, link))?;
+            }
+        }
+        if is_needed {
             return Ok(members
                 .into_iter()
                 .map(|(link, content)| (link, content.into()))

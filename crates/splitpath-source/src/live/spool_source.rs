@@ -312,10 +312,16 @@ impl SpoolSource {
             .as_mut()
             .context("read_records was called before resume_from")?;
         let Some(membership) = &mut self.membership else {
-            let progress = cursor.read_records(builder, max_record_count)?;
-            let has_other_links = self.spool.needed_segments.lock().len() > 1;
-            if has_other_links && cursor.can_share_decoder() {
-                self.membership = GroupMembership::join_group(&self.spool.group, cursor)?;
+            let (group, link_count) = (&self.spool.group, self.spool.needed_segments.lock().len());
+            if link_count == 1 {
+                return cursor.read_records(builder, max_record_count, None);
+            }
+            let stop_offset = group.lock().begin_own_read(cursor, link_count);
+            let result = cursor.read_records(builder, max_record_count, stop_offset);
+            group.lock().record_own_read(cursor, false);
+            let progress = result?;
+            if (stop_offset.is_some() || cursor.is_at_end()) && cursor.can_share_decoder() {
+                self.membership = GroupMembership::join_group(group, cursor)?;
             }
             return Ok(progress);
         };
@@ -325,7 +331,9 @@ impl SpoolSource {
             return Ok(progress);
         }
         let progress = cursor.finish_read(builder, 0, Defects::default())?;
+        let has_run_records = cursor.has_run_records;
         self.restart_cursor(&progress.position, progress.watermark_ms)?;
+        (self.cursor.iter_mut()).for_each(|cursor| cursor.has_run_records = has_run_records);
         self.read_link_records(builder, max_record_count)
     }
 
@@ -672,8 +680,11 @@ impl Source for SpoolSource {
     }
 
     fn is_in_earlier_run(&self) -> bool {
-        let own_cursor = self.cursor.as_ref().filter(|_| self.membership.is_none());
-        own_cursor.is_some_and(|cursor| cursor.get_read_segment().run_id != self.spool.intake.run_id)
+        let get_segment = |cursor: &SpoolCursor| match self.membership {
+            Some(_) => cursor.get_offset().segment,
+            None => cursor.get_read_segment(),
+        };
+        (self.cursor.as_ref()).is_some_and(|cursor| get_segment(cursor).run_id != self.spool.intake.run_id)
     }
 
     fn release_saved(&mut self, position: &[u8]) -> Result<()> {

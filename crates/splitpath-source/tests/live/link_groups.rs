@@ -1,13 +1,14 @@
 //! Each link of a link group gets what its own decoder would give it.
 
 use crate::fixture::{LiveFixture, START_MS};
-use crate::message_runs::assert_same_result;
+use crate::message_runs::{assert_same_result, list_proven_numbers};
 use crate::simulated_host::ManualClockHost;
 use fastrand::Rng;
 use splitpath_netflow::testing::{TestExporter, encode_set};
 use splitpath_netflow::{Exporter, InterfaceMapping, LinkOptions};
 use splitpath_record::time::INTERVAL_MS;
-use splitpath_record::{SequenceSet, Source};
+use splitpath_record::{Assumption, SequenceSet, Source};
+use splitpath_runtime::{Limits, set_thread_limits};
 use splitpath_source::live::{LiveOptions, SpoolSource};
 use std::collections::BTreeMap;
 
@@ -78,7 +79,7 @@ fn generate_export(seed: u64) -> Vec<Datagram> {
             let end_ms = START_MS + elapsed_ms - random.u64(..2000);
             let start_ms = end_ms - [random.u64(..60_000), 2 * INTERVAL_MS][usize::from(random.u8(..100) == 0)];
             let key = [random.u32(..), random.u32(..), random.u32(..)].map(u32::to_be_bytes);
-            let values = [start_ms, end_ms, random.u64(1000..1_000_000), 1000].map(u64::to_be_bytes);
+            let values = [start_ms, end_ms, random.u64(1000..100_000), 20].map(u64::to_be_bytes);
             let rest = [key.as_flattened(), &[17], values.as_flattened()].concat();
             (interfaces.map(u32::to_be_bytes).concat(), rest)
         }));
@@ -131,15 +132,13 @@ fn save_export(
     (fixtures, shared_count)
 }
 
-/// Returns the intervals to which each assumption applies.
-fn list_assumed_intervals(fixture: &LiveFixture) -> BTreeMap<String, SequenceSet> {
+/// Returns the intervals to which each assumption applies. Of two meters, the later one states it for its stream.
+fn list_assumed_intervals(fixture: &LiveFixture) -> BTreeMap<Assumption, SequenceSet> {
     let mut assumed = BTreeMap::<_, SequenceSet>::new();
     for stated in &fixture.evidence.assumptions {
         let time_ms = &stated.record_time_ms;
-        (assumed
-            .entry(format!("{:?} {:?}", stated.stream, stated.value))
-            .or_default())
-        .insert_range(time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS));
+        (assumed.entry(stated.value).or_default())
+            .insert_range(time_ms.start / INTERVAL_MS..time_ms.end.div_ceil(INTERVAL_MS));
     }
     assumed
 }
@@ -154,12 +153,7 @@ fn shared_decoder_gives_each_link_the_records_ranges_and_marks_of_its_own() {
         // Unknown interfaces mark the first router's links, except the one that has their other interface.
         if let fault @ (1 | 2) = seed % 4 {
             let is_marked = |index: usize| expected[index].quality.loss_marks > 0;
-            assert_eq!(
-                [1, 2].map(is_marked),
-                [fault == 2, true],
-                "seed {seed}: {:?}",
-                expected[1].intervals
-            );
+            assert_eq!([1, 2].map(is_marked), [fault == 2, true], "seed {seed}");
         }
         for restart_period in [u32::MAX, 8] {
             let (actual, shared_count) = save_export(&datagrams, delivery_length, || random.u32(..restart_period) == 0);
@@ -177,6 +171,51 @@ fn shared_decoder_gives_each_link_the_records_ranges_and_marks_of_its_own() {
                     "{description}"
                 );
             }
+        }
+    }
+}
+
+#[test]
+fn links_share_one_decoder_in_the_backlog_of_earlier_runs() {
+    for seed in [3, 5, 7] {
+        let datagrams = generate_export(seed);
+        set_thread_limits(Limits::DEFAULT);
+        let (expected, _) = save_export(&datagrams, 400, || true);
+        set_thread_limits(Limits::DEFAULT.scale_down(64));
+        let mut fixtures = [(); LINK_COUNT].map(|()| LiveFixture::new());
+        let options = create_options(&fixtures[0]);
+        let (host, mut random) = (ManualClockHost::new(0), Rng::with_seed(seed));
+        let mut shared_count = 0;
+        // The first run saves nothing, and the second only a part of its backlog.
+        for (run_datagrams, round_count) in datagrams.chunks(datagrams.len().div_ceil(3)).zip([0, 3, usize::MAX]) {
+            let (source, mut writer) = host.open_spool(&options);
+            for delivery in run_datagrams.chunks(50) {
+                (delivery.iter()).for_each(|(sender, message)| writer.append_message(*sender, message));
+                assert!(writer.sync_group().unwrap());
+            }
+            writer.finish_input().unwrap();
+            let links = options.decode.link.split_by_link().into_iter().zip(&fixtures);
+            let mut sources =
+                Vec::from_iter(links.map(|(link, fixture)| fixture.resume_source(source.create_link_source(link))));
+            for _ in 0..round_count {
+                let mut is_finished = true;
+                for (fixture, source) in fixtures.iter_mut().zip(&mut sources) {
+                    shared_count += usize::from(source.is_decoder_shared() && source.is_in_earlier_run());
+                    is_finished &= fixture.save_batch(source, random.usize(500..1000));
+                    source.release_saved(&fixture.position).unwrap();
+                }
+                if is_finished {
+                    break;
+                }
+            }
+        }
+        assert!(shared_count >= LINK_COUNT, "seed {seed}: {shared_count}");
+        for (actual, expected) in fixtures.iter().zip(&expected) {
+            assert!(actual.saved_byte_counts == expected.saved_byte_counts, "seed {seed}");
+            // Other deliveries can make another meter the counted one, whose messages then have the records.
+            let list_numbers =
+                |fixture| Vec::from_iter(list_proven_numbers(fixture).into_values().map(|[numbers, _]| numbers));
+            assert_eq!(list_numbers(actual), list_numbers(expected), "seed {seed}");
         }
     }
 }

@@ -125,7 +125,7 @@ async fn save_export(messages: &[Vec<u8>], drain_length: usize, max_record_count
 }
 
 /// Returns the saved sequence numbers of each stream, and the intervals of their records.
-fn list_proven_numbers(fixture: &LiveFixture) -> BTreeMap<ExportStream, [SequenceSet; 2]> {
+pub fn list_proven_numbers(fixture: &LiveFixture) -> BTreeMap<ExportStream, [SequenceSet; 2]> {
     let mut streams = BTreeMap::<_, [SequenceSet; 2]>::new();
     for range in &fixture.evidence.ranges {
         let [numbers, intervals] = streams.entry(range.stream).or_default();
