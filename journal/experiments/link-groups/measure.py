@@ -37,7 +37,15 @@ def main() -> None:
         load = LiveLoad(cluster, router_count=1, domain_count=1)
         load.start_tap(["taskset", "--cpu-list", f"{cores[-2]},{cores[-1]}"])
         try:
-            values = load.port, arguments.rate, arguments.seconds, arguments.links, arguments.domains, 24, arguments.seed
+            values = (
+                load.port,
+                arguments.rate,
+                arguments.seconds,
+                arguments.links,
+                arguments.domains,
+                24,
+                arguments.seed,
+            )
             sender = subprocess.Popen([os.environ["SENDER"], *map(str, values)], stdout=subprocess.PIPE)
             time.sleep(arguments.warmup)
             first_times, duration = read_thread_times(load.tap.pid), arguments.seconds - arguments.warmup - 1

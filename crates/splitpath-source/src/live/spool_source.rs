@@ -56,6 +56,14 @@ struct SharedSpool {
     configuration_alarms: Mutex<Vec<String>>,
 }
 
+impl SharedSpool {
+    fn remove_needed_link(&self, link: &Option<String>) {
+        let mut needed_segments = self.needed_segments.lock();
+        needed_segments.remove(link);
+        self.saved_ends.lock().remove(link);
+    }
+}
+
 impl Drop for SharedSpool {
     fn drop(&mut self) {
         // The intake has logged any failure.
@@ -208,8 +216,7 @@ impl SpoolSource {
     /// Stops keeping this run's input for the extra link `link`, which has no source any more.
     pub fn remove_link(&self, link: &str) -> Result<()> {
         let (intake, key) = (&self.spool.intake, Some(link.to_owned()));
-        self.spool.needed_segments.lock().remove(&key);
-        self.spool.saved_ends.lock().remove(&key);
+        self.spool.remove_needed_link(&key);
         self.spool.withdrawals.lock().remove(&key);
         self.publish_withdrawals();
         (self.spool.link_runs.lock()).remove_link(&intake.directory, intake.run_id, link)
