@@ -4,6 +4,7 @@ use super::spool_directory::{SpoolDirectory, SpoolSegmentId, ignore_not_found};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::OpenMode;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -55,11 +56,13 @@ impl SpoolDirectory {
     /// A damaged member file has a damaged entry for every link.
     fn has_member_entry(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<bool> {
         let mut cache = self.member_cache.0.lock();
-        if !cache.contains_key(&segment) {
-            let links = (self.read_member_file(segment)?).map(|members| members.into_keys().collect());
-            cache.insert(segment, links);
-        }
-        let is_listed = (cache[&segment].as_ref()).is_none_or(|links| links.contains(&link.map(str::to_owned)));
+        let links = match cache.entry(segment) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert((self.read_member_file(segment)?).map(|members| members.into_keys().collect()))
+            }
+        };
+        let is_listed = (links.as_ref()).is_none_or(|links| links.contains(&link.map(str::to_owned)));
         drop(cache);
         Ok(is_listed && !self.has_file(self.get_tombstone_path(segment, link))?)
     }

@@ -92,7 +92,7 @@ fn generate_export(seed: u64) -> Vec<Datagram> {
             let direction = [u8::from(domain == 2)];
             let content = Vec::from_iter((rows.iter()).flat_map(|(path, rest)| [path, &direction[..], rest].concat()));
             let message = exporter.encode_message(&encode_set(TEMPLATE_ID, &content), rows.len());
-            if seed % 4 != 0 || random.u8(..100) > 0 {
+            if !seed.is_multiple_of(4) || random.u8(..100) > 0 {
                 datagrams.push((get_sender(router_index), message));
             }
         }
