@@ -18,7 +18,7 @@ differs in each attempt: with a plain cut every 8 MiB, a new leader would share 
 The last part has the names of the sum, and cells of other names do not count. That lets a network leave the list without a cancelling
 part, and lets a reader copy every unchanged run. Its price is the class names in each addend, about 70 kB with 3,500 applications.
 
-Work that moves ahead of the close can store each interval as a part and needs no other format, but must still produce the canonical table
+[Work that moves ahead of the close](early-parts.md) needs no other format, but must still produce the canonical table
 for its digest. The column encoding with bit lengths (6.3 instead of 10.3 bytes per cell) is not built: today's readers skip runs without
 decoding them, and it would cost each of them 21 to 29 ns per cell. A part starts with its own format version, so it can be added.
 

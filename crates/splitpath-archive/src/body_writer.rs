@@ -20,9 +20,9 @@ pub fn get_max_pack_bytes() -> usize {
 /// How one section is stored: as the sum of parts of earlier publications and of new bytes.
 #[derive(Default)]
 pub struct SectionPlan {
-    kept_parts: Vec<Part>,
+    pub kept_parts: Vec<Part>,
     /// Empty if `kept_parts` are the section. Without `kept_parts`, the whole section is added instead.
-    addend: Bytes,
+    pub addend: Bytes,
 }
 
 fn is_reusable(section: &Section) -> bool {
@@ -34,7 +34,7 @@ pub fn may_reuse_sections(previous: &ArchivedVersion) -> bool {
 }
 
 /// Returns a plan for each of the `sections` in the `body` of a new version, which reuses what `previous` stores.
-pub fn plan_sections(sections: &[Section], body: &[u8], previous: &ArchivedVersion) -> Result<Vec<SectionPlan>> {
+pub fn plan_sections(sections: &[Section], body: &Bytes, previous: &ArchivedVersion) -> Result<Vec<SectionPlan>> {
     let mut plans = Vec::new();
     for section in sections {
         let old_section = (previous.get_header().sections.iter())
@@ -46,13 +46,13 @@ pub fn plan_sections(sections: &[Section], body: &[u8], previous: &ArchivedVersi
                 addend: Bytes::new(),
             },
             Some(_) if section.kind.has_parts() => {
-                let target = &body[section.offset as usize..][..section.length as usize];
-                let addend = encode_addend(section.kind, target, previous.read_parts(&kept_parts)?)?;
+                let parts = previous.read_parts(&kept_parts)?.into_iter().map(Bytes::from);
+                let addend = encode_addend(section.kind, &body.slice(section.get_range()), parts.collect())?;
                 addend.map_or_else(SectionPlan::default, |Addend { kept_count, content }| {
                     kept_parts.truncate(kept_count);
                     SectionPlan {
                         kept_parts,
-                        addend: content.into(),
+                        addend: content,
                     }
                 })
             }
@@ -91,7 +91,7 @@ impl BodyWriter {
         for section in sections {
             let SectionPlan { mut kept_parts, addend } = plans.next().unwrap_or_default();
             if kept_parts.is_empty() {
-                let content = body.slice(section.offset as usize..(section.offset + section.length) as usize);
+                let content = body.slice(section.get_range());
                 kept_parts.push(self.append_part(content, section.digest));
             } else if !addend.is_empty() {
                 let digest = Digest::from_content(&addend);
@@ -105,14 +105,20 @@ impl BodyWriter {
         }
     }
 
-    fn append_part(&mut self, mut content: Bytes, digest: Digest) -> Part {
-        let part = Part {
+    /// Returns the next part, whose bytes the caller stores in packs of their own. It must precede all other parts.
+    pub fn skip_part(&mut self, length: usize, digest: Digest) -> Part {
+        let (offset, length) = (self.length, length as u64);
+        self.length += length;
+        Part {
             sequence: None,
-            offset: self.length,
-            length: content.len() as u64,
+            offset,
+            length,
             digest,
-        };
-        self.length += part.length;
+        }
+    }
+
+    fn append_part(&mut self, mut content: Bytes, digest: Digest) -> Part {
+        let part = self.skip_part(content.len(), digest);
         if self.tail.len() + content.len() > self.max_pack_bytes && !self.tail.is_empty() {
             self.full_packs.push(std::mem::take(&mut self.tail).into());
         }

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use splitpath_record::time::{HOUR_MS, format_time};
 use splitpath_runtime::WorkClass;
 use splitpath_state::processing::Revision;
 use splitpath_state::{ClusterState, PublicationId};
@@ -11,6 +12,7 @@ use crate::Archive;
 use crate::body::Extent;
 use crate::publication::encode_pack;
 
+const FIRST_OPEN_HOUR_SEQUENCE: u64 = PublicationId::FIRST_PACK_SEQUENCE + (1 << 61);
 const FIRST_CORRECTION_SEQUENCE: u64 = PublicationId::FIRST_PACK_SEQUENCE + (1 << 62);
 pub(crate) const CONCURRENT_PACK_COUNT: usize = 4;
 /// The most packs that one request for a publication downloads, so that a spare node does not start to copy all of them.
@@ -23,6 +25,8 @@ const RESERVE_BYTES: u64 = 256 << 20;
 pub enum PackPurpose {
     /// The publication of this sequence.
     Publication(u64),
+    /// The first version of the hour with this start, before which others can be published.
+    OpenHour(u64),
     /// The correction with this `id`, during which others can be published.
     Correction(Revision),
 }
@@ -30,14 +34,19 @@ pub enum PackPurpose {
 impl PackPurpose {
     /// Returns `None` unless `sequence` is that of a pack.
     pub fn from_sequence(sequence: u64) -> Option<Self> {
-        (sequence.checked_sub(FIRST_CORRECTION_SEQUENCE).map(Self::Correction)).or(sequence
-            .checked_sub(PublicationId::FIRST_PACK_SEQUENCE)
-            .map(Self::Publication))
+        match sequence {
+            FIRST_CORRECTION_SEQUENCE.. => Some(Self::Correction(sequence - FIRST_CORRECTION_SEQUENCE)),
+            FIRST_OPEN_HOUR_SEQUENCE.. => Some(Self::OpenHour(
+                (sequence - FIRST_OPEN_HOUR_SEQUENCE).saturating_mul(HOUR_MS),
+            )),
+            _ => (sequence.checked_sub(PublicationId::FIRST_PACK_SEQUENCE)).map(Self::Publication),
+        }
     }
 
     fn to_sequence(self) -> u64 {
         match self {
             Self::Publication(sequence) => PublicationId::FIRST_PACK_SEQUENCE + sequence,
+            Self::OpenHour(start_ms) => FIRST_OPEN_HOUR_SEQUENCE + start_ms / HOUR_MS,
             Self::Correction(id) => FIRST_CORRECTION_SEQUENCE + id,
         }
     }
@@ -46,6 +55,7 @@ impl PackPurpose {
     pub fn has_ended(self, state: &ClusterState) -> bool {
         match self {
             Self::Publication(sequence) => state.archive.latest_id.is_some_and(|id| sequence <= id.sequence),
+            Self::OpenHour(start_ms) => start_ms < state.archive.published_until_ms,
             Self::Correction(id) => state.processing.has_correction_ended(id),
         }
     }
@@ -56,6 +66,9 @@ pub fn describe_file(id: PublicationId) -> String {
     match PackPurpose::from_sequence(id.sequence) {
         None => format!("publication {}", id.sequence),
         Some(PackPurpose::Publication(sequence)) => format!("pack {:.16} of publication {sequence}", id.digest),
+        Some(PackPurpose::OpenHour(start_ms)) => {
+            format!("pack {:.16} of the hour {}", id.digest, format_time(start_ms))
+        }
         Some(PackPurpose::Correction(correction_id)) => format!("pack {:.16} of correction {correction_id}", id.digest),
     }
 }

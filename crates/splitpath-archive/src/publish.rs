@@ -16,6 +16,7 @@ use crate::Archive;
 use crate::body::{Extent, VersionLayout};
 use crate::body_writer::{BodyWriter, get_max_pack_bytes, may_reuse_sections, plan_sections};
 use crate::catalog::ArchivedVersion;
+use crate::early_parts::EarlyParts;
 use crate::interface_counters::{merge_counters, select_counters};
 use crate::packs::PackPurpose;
 use crate::publication::encode_publication;
@@ -34,6 +35,8 @@ pub struct PublicationDraft<'a> {
     /// The packs that are stored. `None` before cluster version 6, where `body` holds all sections.
     packs: Option<Vec<Extent>>,
     purpose: PackPurpose,
+    /// Used if the first version of this publication is the first of their hour.
+    pub early_parts: Option<EarlyParts>,
     tap_names: BTreeMap<TapId, String>,
     links: Arc<LinkSettings>,
     /// The interface counters that the versions get in addition to those of their predecessors.
@@ -158,13 +161,24 @@ impl PublicationDraft<'_> {
     async fn store_version(&mut self, version: ReportVersion, previous: Option<Arc<ArchivedVersion>>) -> Result<()> {
         let ReportVersion { header, body } = version;
         let body = bytes::Bytes::from(body);
+        let early_parts = (self.early_parts.take())
+            .filter(|parts| parts.hour_start_ms == header.hour_start_ms && previous.is_none() && self.packs.is_some());
         let plans = match previous.filter(|previous| self.packs.is_some() && may_reuse_sections(previous)) {
             Some(previous) => {
                 let (sections, body) = (header.sections.clone(), body.clone());
                 let plan = move |previous: &ArchivedVersion| plan_sections(&sections, &body, previous);
                 self.archive.read_hedged(previous, plan).await?
             }
-            None => Vec::new(),
+            None => match early_parts.filter(|_| self.versions.is_empty()) {
+                Some(parts) => {
+                    let (sections, body) = (header.sections.clone(), body.clone());
+                    let plan = move || parts.plan_sections(&sections, &body);
+                    let (plans, body, packs) = self.archive.environment.run_blocking(WorkClass::Urgent, plan).await?;
+                    (self.body, self.packs) = (body, Some(packs));
+                    plans
+                }
+                None => Vec::new(),
+            },
         };
         let layout = self.body.append_version(&header.sections, body, plans);
         self.versions.push((layout, header));
@@ -238,6 +252,7 @@ impl Archive {
             body: BodyWriter::new(if has_packs { get_max_pack_bytes() } else { usize::MAX }),
             packs: has_packs.then(Vec::new),
             purpose: PackPurpose::Publication(expected.latest_id.map_or(0, |id| id.sequence + 1)),
+            early_parts: None,
             unlisted_hours_ms: Vec::new(),
             tap_names: (state.streams.taps.iter())
                 .map(|(&id, tap)| (id, tap.name.clone()))

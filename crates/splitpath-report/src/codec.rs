@@ -1,7 +1,7 @@
 //! Versioned binary encoding of everything that this crate stores: a format version byte, then postcard.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use splitpath_record::with_schema_version;
 
 /// Stored report data cannot be decoded.
@@ -31,9 +31,29 @@ pub trait Versioned: Serialize + DeserializeOwned {
 }
 
 pub fn encode_versioned<T: Versioned>(value: &T) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    append_versioned(value, &mut encoded);
+    encoded
+}
+
+/// Appends the result of [`encode_versioned`] to `output`.
+pub(crate) fn append_versioned<T: Versioned>(value: &T, output: &mut Vec<u8>) {
     match T::PREVIOUS_FORMAT_VERSION.filter(|_| !value.needs_current_format()) {
-        Some(version) => with_schema_version(4, || encode_with_version(version, value)),
-        None => encode_with_version(T::FORMAT_VERSION, value),
+        Some(version) => with_schema_version(4, || append_value(&(version, value), output)),
+        None => append_value(&(T::FORMAT_VERSION, value), output),
+    }
+}
+
+pub(crate) fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_extend(value, output).expect("report types serialize to memory without errors");
+}
+
+/// Decodes the current format of `T` as `B`, a variant of `T` that borrows from `encoded`.
+pub(crate) fn decode_borrowed<'a, T: Versioned, B: Deserialize<'a>>(encoded: &'a [u8]) -> Result<B, DecodeError> {
+    match encoded.split_first() {
+        Some((&version, body)) if version == T::FORMAT_VERSION => decode_body(body),
+        Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
+        None => Err(DecodeError::Malformed("the input is empty".to_owned())),
     }
 }
 
@@ -75,6 +95,6 @@ pub(crate) fn encode_with_version(version: u8, value: &impl Serialize) -> Vec<u8
 }
 
 /// Decodes what follows the format version.
-pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, DecodeError> {
+pub fn decode_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(body).map_err(|error| DecodeError::Malformed(error.to_string()))
 }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::format_time;
 use splitpath_record::{Digest, Direction, SourceQuality, StreamId, TapCounters, TapId};
 
-use crate::{ClassName, Counters, FlowOutcome, Interval, PublishedNetworks, Totals};
+use crate::table::RunKey;
+use crate::{Counters, EndedIntervals, FlowOutcome, Interval, PublishedNetworks, Totals};
 
 /// The batches of one stream that a version covers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,9 @@ pub struct HourContent {
     /// Set if `totals` are from a version that sums some networks. Their cells are then only changes of that sum.
     #[serde(skip)]
     pub published_networks: Option<Arc<PublishedNetworks>>,
+    /// Traffic and networks that the hour has in addition to `totals`. See [`Self::add_ended_intervals`].
+    #[serde(skip)]
+    pub ended_intervals: Option<Arc<EndedIntervals>>,
 }
 
 /// Why an hour must not be published.
@@ -94,6 +98,7 @@ impl HourContent {
     /// `withdrawn`.
     pub fn withdraw_records(&mut self, tap: TapId, time_ms: &Range<u64>) {
         let is_withdrawn = |key: &(Interval, TapId)| key.1 == tap && time_ms.contains(&key.0.start_ms());
+        self.merge_ended_intervals();
         self.totals.remove_cells(is_withdrawn);
         self.source_quality.retain(|key, _| !is_withdrawn(key));
         for (key, counters) in self.tap_counters.extract_if(.., |key, _| is_withdrawn(key)) {
@@ -103,11 +108,15 @@ impl HourContent {
 
     /// Checks that, for each tap and interval, the rows are non-negative and sum to the tap's own counters.
     pub fn check_tap_counters(&self) -> Result<(), CheckError> {
-        if let Some(tap) = self
-            .list_referenced_taps()
-            .into_iter()
-            .find(|tap| !self.tap_names.contains_key(tap))
-        {
+        self.list_checked_taps().map(drop)
+    }
+
+    /// Like `check_tap_counters`, and returns the taps with records, withdrawn records or a non-zero quality counter.
+    pub(crate) fn list_checked_taps(&self) -> Result<BTreeSet<TapId>, CheckError> {
+        let run_sums = self.sum_checked_runs()?;
+        let active_taps = self.list_active_taps(&run_sums);
+        let batch_taps = self.batches.iter().map(|range| &range.stream.tap);
+        if let Some(&tap) = (active_taps.iter().chain(batch_taps)).find(|tap| !self.tap_names.contains_key(tap)) {
             return Err(CheckError::UnnamedTap(tap));
         }
         let mut row_sums: FxHashMap<_, _> = self
@@ -115,12 +124,7 @@ impl HourContent {
             .keys()
             .map(|key| (*key, Counters::default()))
             .collect();
-        let create_error = |(interval, class, counters): (_, &ClassName, _)| CheckError::NegativeCell {
-            label: class.label.clone(),
-            interval,
-            counters,
-        };
-        for ((interval, tap, _), sum) in self.totals.sum_runs().map_err(create_error)? {
+        for ((interval, tap, _), sum) in run_sums {
             *row_sums.entry((interval, tap)).or_default() += sum;
         }
         for ((interval, tap), rows) in row_sums {
@@ -140,7 +144,7 @@ impl HourContent {
                 });
             }
         }
-        Ok(())
+        Ok(active_taps)
     }
 
     /// Adds to `label` what the rows lack of the tap counters, in the intervals that overlap `time_ms`.
@@ -193,19 +197,12 @@ impl HourContent {
             .collect()
     }
 
-    /// The taps with records, withdrawn records or a non-zero quality counter.
-    pub(crate) fn list_active_taps(&self) -> BTreeSet<TapId> {
-        let mut taps = self.totals.list_traffic_taps();
+    fn list_active_taps(&self, run_sums: &BTreeMap<RunKey, Counters>) -> BTreeSet<TapId> {
+        let mut taps = BTreeSet::from_iter(run_sums.keys().map(|key| key.1));
         taps.extend(self.totals.iter_outcomes().map(|(key, _)| key.tap));
         taps.extend(self.tap_counters.keys().map(|(_, tap)| tap));
         taps.extend(self.list_defects().keys().map(|(_, tap)| tap));
         taps.extend(drop_defaults(&self.withdrawn).keys().map(|(_, tap)| tap));
-        taps
-    }
-
-    fn list_referenced_taps(&self) -> BTreeSet<TapId> {
-        let mut taps = self.list_active_taps();
-        taps.extend(self.batches.iter().map(|range| range.stream.tap));
         taps
     }
 }

@@ -66,15 +66,16 @@ impl CounterCheck {
 impl HourContent {
     fn sum_flow_samples(&self, counters: &LinkCounters) -> BTreeMap<TapId, BTreeMap<u64, FlowSample>> {
         let mut flows = BTreeMap::from_iter(counters.keys().map(|&tap| (tap, BTreeMap::<_, FlowSample>::new())));
-        for (key, _, cell) in self.totals.iter_traffic().take_while(|_| !counters.is_empty()) {
-            let Some(samples) = flows.get_mut(&key.tap) else {
+        let sums = (!counters.is_empty()).then(|| self.sum_runs());
+        for ((interval, tap, direction), cell) in sums.unwrap_or_default() {
+            let Some(samples) = flows.get_mut(&tap) else {
                 continue;
             };
-            let sample = samples.entry(key.interval.start_ms()).or_default();
-            sample.bytes[key.direction as usize] += cell.bytes;
-            sample.packets[key.direction as usize] += cell.packets;
+            let sample = samples.entry(interval.start_ms()).or_default();
+            sample.bytes[direction as usize] += cell.bytes;
+            sample.packets[direction as usize] += cell.packets;
             sample.flow_count += cell.flows;
-            let quality = self.source_quality.get(&(key.interval, key.tap));
+            let quality = self.source_quality.get(&(interval, tap));
             sample.is_estimate = quality.is_some_and(|quality| quality.estimated_bytes > 0);
         }
         flows

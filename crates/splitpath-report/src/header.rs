@@ -41,13 +41,23 @@ pub struct Section {
 }
 
 impl Section {
+    pub fn get_range(&self) -> std::ops::Range<usize> {
+        self.offset as usize..(self.offset + self.length) as usize
+    }
+
     /// Appends `encoded` to `body`, and returns its section.
     pub(crate) fn append_to(body: &mut Vec<u8>, kind: SectionKind, encoded: &[u8]) -> Self {
-        let offset = body.len() as u64;
+        let offset = body.len();
         body.extend_from_slice(encoded);
+        Self::from_suffix(body, offset, kind)
+    }
+
+    /// Returns the section that has all of `body` from `offset` on.
+    pub(crate) fn from_suffix(body: &[u8], offset: usize, kind: SectionKind) -> Self {
+        let encoded = &body[offset..];
         Self {
             kind,
-            offset,
+            offset: offset as u64,
             length: encoded.len() as u64,
             digest: Digest::from_content(encoded),
         }

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, format_time};
 use splitpath_record::{AlarmKind, LinkSettings, TapId, Timeline};
 
+use crate::table::RunKey;
 use crate::units::{compute_rate, format_bytes, format_quantity, format_rate};
 use crate::version::{CellSection, decode_section, read_tap_counters};
-use crate::{CellKey, ClassDetail, Dimensions, HourContent, SectionKind, SectionReader};
+use crate::{ClassDetail, Counters, Dimensions, HourContent, SectionKind, SectionReader};
 use splitpath_record::quote_argument;
 
 pub(crate) const NOTE_PREFIX: &str = "Implausible traffic: ";
@@ -109,18 +110,23 @@ impl PlausibilityCheck {
             source_quality,
             ..HourContent::default()
         };
-        self.add_hour(&hour, cells.into_iter().map(|(key, counters)| (key, counters.bytes)));
+        self.add_hour(
+            &hour,
+            cells
+                .into_iter()
+                .map(|(key, counters)| ((key.interval, key.tap, key.direction), counters)),
+        );
         Ok(())
     }
 
-    fn add_hour(&mut self, hour: &HourContent, cells: impl Iterator<Item = (CellKey, i128)>) {
+    fn add_hour(&mut self, hour: &HourContent, cells: impl Iterator<Item = (RunKey, Counters)>) {
         self.tap_names.extend(hour.tap_names.clone());
-        for (key, bytes) in cells {
+        for ((interval, tap, direction), counters) in cells {
             self.bytes
-                .entry(key.tap)
+                .entry(tap)
                 .or_default()
-                .entry(key.interval.start_ms())
-                .or_default()[key.direction as usize] += bytes;
+                .entry(interval.start_ms())
+                .or_default()[direction as usize] += counters.bytes;
         }
         for ((interval, tap), quality) in hour
             .source_quality
@@ -158,8 +164,8 @@ impl HourContent {
     /// Replaces the notes about implausible traffic with those that hold for this content and `links`.
     pub fn update_plausibility_notes(&mut self, links: &LinkSettings) {
         let mut check = PlausibilityCheck::default();
-        let cells = self.totals.iter_traffic().take_while(|_| !links.capacities.is_empty());
-        check.add_hour(self, cells.map(|(key, _, counters)| (key, counters.bytes)));
+        let sums = (!links.capacities.is_empty()).then(|| self.sum_runs());
+        check.add_hour(self, sums.into_iter().flatten());
         self.notes.retain(|note| !note.starts_with(NOTE_PREFIX));
         self.notes
             .extend(check.finish(links).iter().map(ImplausibleTraffic::to_note));

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use splitpath_record::Direction;
 
 use crate::Interval;
-use crate::table::{PackedTable, RunKey};
+use crate::table::{CellTable, CountedTable, RunKey};
 
 /// A table with at most this many cells is cheap enough to scan, and gets no rollup.
 const MIN_ROLLUP_SOURCE_CELLS: usize = 256;
@@ -57,28 +57,28 @@ impl Dimensions {
 /// One of the tables of a version.
 pub(crate) struct Rollup {
     pub dimensions: Dimensions,
-    pub table: PackedTable,
-    cell_count: usize,
+    pub cells: CountedTable,
 }
 
-/// Returns the full `table` followed by each rollup that has at most half the cells of its smallest source.
-pub(crate) fn build_rollups((table, cell_count): (PackedTable, usize)) -> Vec<Rollup> {
+/// Returns the full table followed by each rollup that has at most half the cells of its smallest source.
+///
+/// The full table is `added` plus that of `base`, which is empty or an earlier result.
+pub(crate) fn build_rollups(base: &[Rollup], added: &CountedTable) -> Vec<Rollup> {
     let mut rollups = vec![Rollup {
         dimensions: Dimensions::ALL,
-        table,
-        cell_count,
+        cells: (base.first()).map_or_else(|| added.clone(), |base| base.cells.add_table(added)),
     }];
     for dimensions in Dimensions::ROLLUPS {
-        let source = find_smallest_rollup(&rollups, dimensions);
-        if source.cell_count > MIN_ROLLUP_SOURCE_CELLS {
-            let (table, cell_count) = project_table(&source.table, dimensions);
-            if cell_count * 2 <= source.cell_count {
-                rollups.push(Rollup {
-                    dimensions,
-                    table,
-                    cell_count,
-                });
-            }
+        let source = &find_smallest_rollup(&rollups, dimensions).cells;
+        let source_count = source.count_cells();
+        if source_count > MIN_ROLLUP_SOURCE_CELLS {
+            let cells = match base.iter().find(|base| base.dimensions == dimensions) {
+                Some(base) if base.cells.count_cells() + added.count_cells() < source_count => {
+                    base.cells.add_table(&project_table(added, dimensions))
+                }
+                _ => project_table(source, dimensions),
+            };
+            rollups.extend((cells.count_cells() * 2 <= source_count).then_some(Rollup { dimensions, cells }));
         }
     }
     rollups
@@ -87,23 +87,25 @@ pub(crate) fn build_rollups((table, cell_count): (PackedTable, usize)) -> Vec<Ro
 pub(crate) fn find_smallest_rollup(rollups: &[Rollup], required: Dimensions) -> &Rollup {
     let sources = rollups.iter().filter(|rollup| rollup.dimensions.covers(required));
     sources
-        .min_by_key(|rollup| rollup.cell_count)
+        .min_by_key(|rollup| rollup.cells.count_cells())
         .expect("the full table covers all")
 }
 
+/// Decodes the smallest of `rollups` that has the `required` dimensions.
+pub(crate) fn unpack_rollup(rollups: &[Rollup], required: Dimensions) -> CellTable {
+    let table = find_smallest_rollup(rollups, required).cells.table.clone();
+    table.unpack_runs(|_| true).expect("the table was just built")
+}
+
 /// Sums `source` over the dimensions that `dimensions` lacks, whose key fields take a fixed value.
-fn project_table(source: &PackedTable, dimensions: Dimensions) -> (PackedTable, usize) {
-    let names = source.classes().iter().map(|name| match dimensions.class {
+fn project_table(source: &CountedTable, dimensions: Dimensions) -> CountedTable {
+    let names = source.table.classes().iter().map(|name| match dimensions.class {
         ClassDetail::None => ("", ""),
         ClassDetail::Label => (&*name.label, ""),
         ClassDetail::Application => (&*name.label, &*name.application),
     });
-    let runs = source.list_runs().expect("the table was just built").into_iter();
-    PackedTable::from_addends(
-        &Vec::from_iter(names),
-        runs.map(|(key, cells)| (project_run_key(key, dimensions), cells))
-            .collect(),
-    )
+    let runs = (source.iter_runs()).map(|(key, cells)| (project_run_key(key, dimensions), cells));
+    CountedTable::from_addends(&Vec::from_iter(names), runs.collect(), true)
 }
 
 /// Gives the fields of a key that `dimensions` lacks their fixed value.

@@ -1,9 +1,13 @@
 //! The canonical form of traffic cells, and its stored encoding.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{Direction, TapId};
 
+use crate::parallel::{create_states, map_in_parallel};
 use crate::run::{CellRun, RunAdder, iter_cells, push_cell, renumber_cells, take_cell};
 use crate::{CellKey, ClassId, ClassName, Counters, DecodeError, Interval};
 
@@ -18,84 +22,198 @@ pub(crate) type RunKey = (Interval, TapId, Direction);
 
 /// A [`CellTable`] as runs of cells that differ only in their class. A reader can skip a run without decoding it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PackedTable {
+pub(crate) struct PackedTable<B = Bytes> {
     classes: Vec<ClassName>,
     /// Each run's key and its length in `cells`.
     runs: Vec<(RunKey, usize)>,
     /// The postcard encodings of each cell's class and counters, concatenated.
-    cells: Bytes,
+    cells: B,
+}
+
+/// A [`PackedTable`] that has been built or validated, so its runs are canonical.
+#[derive(Clone)]
+pub(crate) struct CountedTable {
+    pub table: PackedTable,
+    /// The number of cells of each class.
+    cell_counts: Vec<isize>,
+}
+
+/// Sums runs on one thread.
+#[derive(Default)]
+struct RunWriter {
+    adder: RunAdder,
+    /// By class, the cells that were written less those that they replace.
+    cell_counts: Vec<isize>,
+}
+
+impl RunWriter {
+    fn drain_run(&mut self, output: &mut Vec<u8>) {
+        self.adder.drain_cells(|class, counters| {
+            push_cell(output, class, counters);
+            self.cell_counts[class.index()] += 1;
+        });
+    }
+}
+
+/// Returns the distinct `names` in ascending order, and the index that each of `names` has among them.
+fn rank_names(names: &[(&str, &str)]) -> (Vec<ClassName>, Vec<ClassId>) {
+    let mut name_indexes = Vec::from_iter(0..names.len());
+    name_indexes.sort_by_key(|&index| names[index]);
+    let mut classes = Vec::new();
+    let mut ranks = vec![ClassId::from_index(0); names.len()];
+    for equal_indexes in name_indexes.chunk_by(|&left, &right| names[left] == names[right]) {
+        (equal_indexes.iter()).for_each(|&index| ranks[index] = ClassId::from_index(classes.len()));
+        let (label, application) = names[equal_indexes[0]];
+        classes.push(ClassName {
+            label: label.into(),
+            application: application.into(),
+        });
+    }
+    (classes, ranks)
+}
+
+fn is_identity(ranks: &[ClassId]) -> bool {
+    ranks.iter().map(|rank| rank.index()).eq(0..ranks.len())
+}
+
+impl CountedTable {
+    /// Returns the canonical sum of the encoded `addends`. Keys and `names` may repeat.
+    pub fn from_addends(names: &[(&str, &str)], mut addends: Vec<(RunKey, &[u8])>, is_parallel: bool) -> Self {
+        const CHUNKS_PER_THREAD: usize = 4;
+
+        let (classes, ranks) = rank_names(names);
+        let keeps_classes = is_identity(&ranks);
+        addends.sort_unstable_by_key(|&(key, _)| key);
+        let size_bytes = addends.iter().map(|(_, encoded)| encoded.len()).sum();
+        let mut writers = create_states::<RunWriter>(if is_parallel { size_bytes } else { 0 });
+        let groups = Vec::from_iter(addends.chunk_by(|left, right| left.0 == right.0));
+        let chunk_count = CHUNKS_PER_THREAD * (writers.len() - 1) + 1;
+        let chunks = groups.chunks(groups.len().div_ceil(chunk_count).max(1));
+        let sum_chunk = |writer: &mut RunWriter, groups: &[&[(RunKey, &[u8])]]| {
+            writer.cell_counts.resize(classes.len(), 0);
+            let (mut runs, mut cells) = (Vec::new(), Vec::new());
+            for &group in groups {
+                let offset = cells.len();
+                if keeps_classes
+                    && let &[(_, encoded)] = group
+                    && let Some(classes) = list_canonical_classes(encoded)
+                {
+                    classes.iter().for_each(|class| writer.cell_counts[class.index()] += 1);
+                    cells.extend_from_slice(encoded);
+                } else {
+                    for &(_, encoded) in group {
+                        for (class, counters) in iter_cells(encoded) {
+                            writer.adder.add_cell(ranks[class.index()], counters);
+                        }
+                    }
+                    writer.drain_run(&mut cells);
+                }
+                runs.extend((cells.len() > offset).then_some((group[0].0, cells.len() - offset)));
+            }
+            (runs, cells)
+        };
+        let (runs, mut cells): (Vec<_>, Vec<_>) = map_in_parallel(&mut writers, chunks, sum_chunk).into_iter().unzip();
+        let cells = if cells.len() == 1 {
+            cells.remove(0)
+        } else {
+            cells.concat()
+        };
+        let table = PackedTable {
+            classes,
+            runs: runs.concat(),
+            cells: cells.into(),
+        };
+        Self::from_counts(table, writers.iter().map(|writer| &writer.cell_counts))
+    }
+
+    /// Returns the canonical sum of both tables. Unless its classes differ from this table's, only the runs that `other`
+    /// has are decoded.
+    pub fn add_table(&self, other: &Self) -> Self {
+        let both_classes = self.table.classes.iter().chain(&other.table.classes);
+        let names = Vec::from_iter(both_classes.map(|name| (&*name.label, &*name.application)));
+        let (classes, ranks) = rank_names(&names);
+        let (own_ranks, other_ranks) = ranks.split_at(self.table.classes.len());
+        let [own, added] = [(self, own_ranks), (other, other_ranks)].map(|(counted, ranks)| {
+            let mut cell_counts = vec![0; classes.len()];
+            (ranks.iter().zip(&counted.cell_counts)).for_each(|(rank, &count)| cell_counts[rank.index()] = count);
+            let table = counted.table.clone().renumber_classes(ranks);
+            Self { table, cell_counts }
+        });
+        let mut runs = BTreeMap::from_iter(own.iter_runs().map(|(key, encoded)| (key, Cow::Borrowed(encoded))));
+        let mut writers = create_states::<RunWriter>(added.table.cells.len());
+        let sums = map_in_parallel(&mut writers, added.iter_runs(), |writer, (key, encoded)| {
+            let Some(own_run) = runs.get(&key) else {
+                return (key, Cow::Borrowed(encoded));
+            };
+            writer.cell_counts.resize(classes.len(), 0);
+            for addend in [own_run, encoded] {
+                for (class, counters) in iter_cells(addend) {
+                    writer.adder.add_cell(class, counters);
+                    writer.cell_counts[class.index()] -= 1;
+                }
+            }
+            let mut sum = Vec::with_capacity(own_run.len() + encoded.len());
+            writer.drain_run(&mut sum);
+            (key, Cow::Owned(sum))
+        });
+        runs.extend(sums);
+        runs.retain(|_, encoded| !encoded.is_empty());
+        let table = PackedTable {
+            classes,
+            runs: runs.iter().map(|(&key, encoded)| (key, encoded.len())).collect(),
+            cells: Vec::from_iter(runs.into_values()).concat().into(),
+        };
+        let changes = writers.iter().map(|writer| &writer.cell_counts);
+        Self::from_counts(table, changes.chain([&own.cell_counts, &added.cell_counts]))
+    }
+
+    /// Removes the classes that have no cell. The sum of `addends` is the number of cells of each class.
+    fn from_counts<'a>(mut table: PackedTable, addends: impl Iterator<Item = &'a Vec<isize>>) -> Self {
+        let mut cell_counts = vec![0; table.classes.len()];
+        for counts in addends {
+            (cell_counts.iter_mut().zip(counts)).for_each(|(sum, count)| *sum += count);
+        }
+        let mut class_ids = Vec::new();
+        for (name, &count) in std::mem::take(&mut table.classes).into_iter().zip(&cell_counts) {
+            class_ids.push(ClassId::from_index(table.classes.len()));
+            table.classes.extend((count > 0).then_some(name));
+        }
+        cell_counts.retain(|&count| count > 0);
+        let table = table.renumber_classes(&class_ids);
+        Self { table, cell_counts }
+    }
+
+    pub fn count_cells(&self) -> usize {
+        self.cell_counts.iter().sum::<isize>().cast_unsigned()
+    }
+
+    /// Yields each run's key and encoded cells, in ascending order.
+    pub fn iter_runs(&self) -> impl Iterator<Item = (RunKey, &[u8])> + Send {
+        self.table.list_runs().expect("the table was just built").into_iter()
+    }
+}
+
+impl PackedTable<&[u8]> {
+    /// `source` is the buffer that this table borrows from.
+    pub fn into_shared(self, source: &Bytes) -> PackedTable {
+        PackedTable {
+            classes: self.classes,
+            runs: self.runs,
+            cells: source.slice_ref(self.cells),
+        }
+    }
 }
 
 impl PackedTable {
-    /// Returns the canonical sum of the encoded `addends`, and its cell count. Keys and `names` may repeat.
-    pub fn from_addends(names: &[(&str, &str)], mut addends: Vec<(RunKey, &[u8])>) -> (Self, usize) {
-        let mut name_indexes = Vec::from_iter(0..names.len());
-        name_indexes.sort_by_key(|&index| names[index]);
-        let mut sorted_names = Vec::new();
-        let mut ranks = vec![ClassId::from_index(0); names.len()];
-        for equal_indexes in name_indexes.chunk_by(|&left, &right| names[left] == names[right]) {
-            equal_indexes
-                .iter()
-                .for_each(|&index| ranks[index] = ClassId::from_index(sorted_names.len()));
-            sorted_names.push(names[equal_indexes[0]]);
-        }
-
-        addends.sort_unstable_by_key(|&(key, _)| key);
-        let mut runs = Vec::new();
-        let mut cells = Vec::new();
-        let mut cell_count = 0;
-        let mut adder = RunAdder::default();
-        let mut is_used = vec![false; sorted_names.len()];
-        let keeps_classes = ranks.iter().map(|rank| rank.index()).eq(0..ranks.len());
-        for run_addends in addends.chunk_by(|left, right| left.0 == right.0) {
-            if keeps_classes
-                && let &[(key, encoded)] = run_addends
-                && let Some(classes) = list_canonical_classes(encoded)
-            {
-                classes.iter().for_each(|class| is_used[class.index()] = true);
-                cell_count += classes.len();
-                cells.extend_from_slice(encoded);
-                runs.push((key, encoded.len()));
-                continue;
-            }
-            for &(_, encoded) in run_addends {
-                for (class, counters) in iter_cells(encoded) {
-                    adder.add_cell(ranks[class.index()], counters);
-                }
-            }
-            let offset = cells.len();
-            adder.drain_cells(|class, counters| {
-                push_cell(&mut cells, class, counters);
-                is_used[class.index()] = true;
-                cell_count += 1;
-            });
-            runs.extend((cells.len() > offset).then_some((run_addends[0].0, cells.len() - offset)));
-        }
-
-        let mut table = Self {
-            classes: Vec::new(),
-            runs,
-            cells: cells.into(),
-        };
-        let mut class_ids = Vec::new();
-        for ((label, application), is_used) in sorted_names.into_iter().zip(is_used) {
-            class_ids.push(ClassId::from_index(table.classes.len()));
-            table.classes.extend(is_used.then(|| ClassName {
-                label: label.into(),
-                application: application.into(),
-            }));
-        }
-        (
-            if table.classes.len() < class_ids.len() {
-                table.renumber_classes(&class_ids)
-            } else {
-                table
-            },
-            cell_count,
-        )
+    pub fn count_bytes(&self) -> usize {
+        self.cells.len()
     }
 
+    /// Replaces class `i` of each cell by `class_ids[i]`, and keeps the names.
     fn renumber_classes(self, class_ids: &[ClassId]) -> Self {
+        if is_identity(class_ids) {
+            return self;
+        }
         let mut runs = Vec::new();
         let mut cells = Vec::with_capacity(self.cells.len());
         for (key, encoded) in self.list_runs().expect("the table was just built") {

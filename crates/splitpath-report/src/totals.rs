@@ -1,6 +1,6 @@
 //! Signed, exact and mergeable traffic totals.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use indexmap::IndexSet;
@@ -13,10 +13,9 @@ use crate::codec::{DecodeError, decode_versioned, encode_versioned};
 use crate::counters::Counters;
 use crate::run::{CellRun, RunAdder, TYPICAL_CELL_BYTES, iter_cells};
 use crate::sparse::{SparseCells, SparseDimension};
-use crate::table::{PackedTable, RunKey};
+use crate::table::{CountedTable, PackedTable, RunKey};
 
 type Runs = FxHashMap<RunKey, CellRun>;
-type RunSums = Vec<(RunKey, Counters)>;
 
 /// An upper bound of an encoded cell, whatever its counters are, and of the key of a run.
 pub const MAX_CELL_BYTES: usize = 128;
@@ -176,32 +175,17 @@ impl Totals {
         }
     }
 
-    /// The taps that have a non-zero traffic cell.
-    pub(crate) fn list_traffic_taps(&self) -> BTreeSet<TapId> {
-        let mut taps = BTreeSet::new();
-        let mut adder = RunAdder::default();
-        for (&(_, tap, _), run) in &self.runs {
-            if !taps.contains(&tap) && !run.sum_cells(&mut adder).is_empty() {
-                taps.insert(tap);
-            }
-        }
-        taps
+    /// The runs of traffic cells, in unspecified order.
+    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = (RunKey, &CellRun)> + Send {
+        self.runs.iter().map(|(&key, run)| (key, run))
     }
 
-    /// Returns the sum of the traffic cells of each run. Fails with the first cell that has a negative counter.
-    pub(crate) fn sum_runs(&self) -> Result<RunSums, (Interval, &ClassName, Counters)> {
-        let mut adder = RunAdder::default();
-        let sum_run = |(&key, run): (&RunKey, &CellRun)| {
-            let mut sum = Counters::default();
-            for (class, counters) in iter_cells(&*run.sum_cells(&mut adder)) {
-                if counters.is_negative() {
-                    return Err((key.0, &self.classes[class.index()], counters));
-                }
-                sum += counters;
-            }
-            Ok((key, sum))
-        };
-        self.runs.iter().map(sum_run).collect()
+    pub(crate) fn get_class(&self, class: ClassId) -> &ClassName {
+        &self.classes[class.index()]
+    }
+
+    pub(crate) fn clear_traffic(&mut self) {
+        (self.classes, self.runs) = Default::default();
     }
 
     /// The non-zero traffic cells, in unspecified order.
@@ -278,7 +262,7 @@ impl Totals {
 
     /// Like [`Totals::encode`], with only the cells of the taps for which `is_selected` holds.
     pub fn encode_taps(&self, is_selected: impl Fn(TapId) -> bool) -> Vec<u8> {
-        encode_versioned(&self.to_encoded(self.to_packed_table(&is_selected).0, is_selected))
+        encode_versioned(&self.to_encoded(self.to_packed_table(&is_selected), is_selected))
     }
 
     /// `table` has the traffic of the taps for which `is_selected` holds.
@@ -294,7 +278,8 @@ impl Totals {
 
     /// Returns at least one encoding, each no larger than `max_cell_count` cells of [`MAX_CELL_BYTES`]. They sum to these totals.
     pub fn encode_parts(&self, max_cell_count: usize) -> Vec<Vec<u8>> {
-        let (table, cell_count) = self.to_packed_table(|_| true);
+        let counted = self.to_counted_table(|_| true, false);
+        let (cell_count, table) = (counted.count_cells(), counted.table);
         if cell_count + self.count_sparse_bytes().div_ceil(MAX_CELL_BYTES) <= max_cell_count {
             return vec![encode_versioned(&self.to_encoded(table, |_| true))];
         }
@@ -335,11 +320,20 @@ impl Totals {
         decode_versioned(encoded)
     }
 
-    /// Returns the traffic of the taps for which `is_selected` holds, and its cell count.
-    pub(crate) fn to_packed_table(&self, is_selected: impl Fn(TapId) -> bool) -> (PackedTable, usize) {
+    /// Returns the traffic of the taps for which `is_selected` holds.
+    fn to_packed_table(&self, is_selected: impl Fn(TapId) -> bool) -> PackedTable {
+        self.to_counted_table(is_selected, false).table
+    }
+
+    /// Like `to_packed_table`. With `is_parallel`, it uses all threads of the caller's pool.
+    pub(crate) fn to_counted_table(&self, is_selected: impl Fn(TapId) -> bool, is_parallel: bool) -> CountedTable {
         let names = Vec::from_iter(self.classes.iter().map(|name| (&*name.label, &*name.application)));
         let runs = self.runs.iter().filter(|(key, _)| is_selected(key.1));
-        PackedTable::from_addends(&names, runs.map(|(&key, run)| (key, run.as_addends())).collect())
+        CountedTable::from_addends(
+            &names,
+            runs.map(|(&key, run)| (key, run.as_addends())).collect(),
+            is_parallel,
+        )
     }
 
     pub(crate) fn to_outcome_table(&self) -> Vec<(OutcomeKey, Counters)> {
@@ -376,7 +370,7 @@ impl Eq for Totals {}
 
 impl Serialize for Totals {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.to_encoded(self.to_packed_table(|_| true).0, |_| true)
+        self.to_encoded(self.to_packed_table(|_| true), |_| true)
             .serialize(serializer)
     }
 }

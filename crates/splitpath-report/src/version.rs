@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use splitpath_record::{SourceQuality, TapCounters, TapId};
 
-use crate::codec::decode_body;
+use crate::codec::{append_versioned, decode_body};
 use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
 use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_counter_digest, encode_empty_version};
-use crate::rollup::{Rollup, build_rollups, find_smallest_rollup};
-use crate::sparse::{SparseSection, build_sparse_sections, read_sparse_cells, read_sparse_table};
+use crate::rollup::{Rollup, build_rollups, unpack_rollup};
+use crate::sparse::{SparseSection, TRAFFIC_DIMENSIONS, build_sparse_sections, read_sparse_cells, read_sparse_table};
 use crate::table::PackedTable;
 use crate::{
     CheckError, ClassDetail, CounterChecks, Counters, DecodeError, Dimensions, HourContent, HourReport, Interval,
     OutcomeKey, Section, SectionKind, SparseDimension, Totals, VersionHeader, Versioned, decode_versioned,
-    encode_versioned,
 };
 
 pub(crate) type TapNames = BTreeMap<TapId, String>;
@@ -95,6 +94,7 @@ pub trait SectionReader {
         let (sparse, published_networks) = read_sparse_cells(self)?;
         let mut content = HourContent {
             published_networks,
+            ended_intervals: None,
             hour_start_ms: header.hour_start_ms,
             totals: Totals::from_tables(table, outcomes, sparse)?,
             tap_names,
@@ -144,7 +144,7 @@ pub struct ReportVersion {
 impl ReportVersion {
     /// Checks `content` against its tap counters and encodes it as version 1.
     pub fn new(content: &HourContent, reason: &str, published_at_ms: Option<u64>) -> Result<Self, CheckError> {
-        content.check_tap_counters()?;
+        let active_taps = content.list_checked_taps()?;
         let source_quality = content.list_defects().into_values().sum();
         let header = VersionHeader {
             hour_start_ms: content.hour_start_ms,
@@ -162,17 +162,14 @@ impl ReportVersion {
             header,
             body: Vec::new(),
         };
-        let tap_names: TapNames = content
-            .list_active_taps()
+        let tap_names: TapNames = active_taps
             .into_iter()
             .map(|tap| (tap, content.tap_names[&tap].clone()))
             .collect();
-        let rollups = build_rollups(content.totals.to_packed_table(|_| true));
-        let label_table = &find_smallest_rollup(&rollups, Dimensions::new(false, true, ClassDetail::Label)).table;
-        let label_table = label_table
-            .clone()
-            .unpack_runs(|_| true)
-            .expect("the table was just built");
+        let ended = content.ended_intervals.as_deref();
+        let added = content.totals.to_counted_table(|_| true, true);
+        let rollups = build_rollups(ended.map_or(&[], |ended| &ended.rollups), &{ added });
+        let label_table = unpack_rollup(&rollups, Dimensions::new(false, true, ClassDetail::Label));
         version.append_section(
             SectionKind::Summary,
             &HourSummary::new(content, &tap_names, &label_table),
@@ -193,18 +190,18 @@ impl ReportVersion {
             SectionKind::Outcomes,
             &(tap_names.clone(), content.totals.to_outcome_table()),
         );
-        let has_sparse_cells = content.totals.sparse.run_count() > 0;
-        let by_label = find_smallest_rollup(&rollups, Dimensions::new(true, true, ClassDetail::Label));
-        let by_label = has_sparse_cells.then(|| by_label.table.clone().unpack_runs(|_| true));
+        let has_sparse_cells = content.totals.sparse.run_count() > 0 || ended.is_some();
+        let by_label = has_sparse_cells.then(|| unpack_rollup(&rollups, TRAFFIC_DIMENSIONS));
         let cells_offset = version.body.len();
-        for Rollup { dimensions, table, .. } in rollups.into_iter().rev() {
-            version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), table));
+        // The sparse sections take about as much again at most. Pages that stay unused cost nothing.
+        (version.body).reserve(rollups.iter().map(|rollup| 2 * rollup.cells.table.count_bytes()).sum());
+        for Rollup { dimensions, cells } in rollups.into_iter().rev() {
+            version.append_section(SectionKind::Cells(dimensions), &(tap_names.clone(), cells.table));
         }
         if let Some(by_label) = by_label {
             let traffic_digest = version.header.sections.last().expect("the full table is last").digest;
             // Only the cells are sure to be equal in all versions with the same totals.
             let budget_bytes = version.body.len() - cells_offset;
-            let by_label = by_label.expect("the table was just built");
             for (kind, encoded) in build_sparse_sections(content, &by_label, traffic_digest, budget_bytes) {
                 let section = Section::append_to(&mut version.body, kind, &encoded);
                 version.header.sections.push(section);
@@ -265,9 +262,11 @@ impl ReportVersion {
     }
 
     fn append_section(&mut self, kind: SectionKind, value: &impl Versioned) {
+        let offset = self.body.len();
+        append_versioned(value, &mut self.body);
         self.header
             .sections
-            .push(Section::append_to(&mut self.body, kind, &encode_versioned(value)));
+            .push(Section::from_suffix(&self.body, offset, kind));
     }
 }
 

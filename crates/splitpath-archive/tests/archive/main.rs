@@ -4,6 +4,7 @@ mod cluster;
 mod counting_network;
 mod distribution;
 mod documents;
+mod early_parts;
 mod history;
 mod hung_disk;
 mod packs;

@@ -8,6 +8,7 @@ mod corrections;
 mod derived_marks;
 mod digest_secret;
 mod early_sum;
+mod early_version;
 mod hour_builder;
 mod interface_counters;
 mod inventories;

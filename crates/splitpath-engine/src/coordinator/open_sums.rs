@@ -1,12 +1,13 @@
 //! Stores the sums of the open hours without rewriting the intervals that have ended (journal/design/totals.md).
 
-use super::sums::{HourSums, SUM_WORK_CLASS};
+use super::sums::{HourSums, split_last_addend};
 use crate::services::Services;
 use anyhow::Result;
 use futures::future::{try_join_all, try_join3};
 use splitpath_record::JoinSettings;
 use splitpath_report::{HourContent, Interval};
 use splitpath_runtime::get_limits;
+use splitpath_state::ClusterState;
 use splitpath_state::processing::{BlobPurpose, SpanSum, StoredSums, get_closed_until_ms};
 use std::collections::BTreeMap;
 
@@ -23,49 +24,27 @@ pub(super) struct OpenSums {
 }
 
 impl OpenSums {
-    /// Returns the sums in `stored`. It reads what differs from these: everything after an election, and `recent` after
-    /// a correction.
-    pub async fn update_to(mut self, services: &Services, stored: &StoredSums) -> Result<Self> {
-        if self.stored == *stored {
+    /// Returns the sums of the live track of `state`. After an election or a correction, it reads their last addend.
+    pub async fn update_to(self, services: &Services, state: &ClusterState) -> Result<Self> {
+        let track = &state.processing.live;
+        if self.stored == track.open_hours {
             return Ok(self);
         }
-        let ended_blobs = Vec::from_iter(self.ended_parts.values().flatten().cloned());
-        let recent_blobs = stored.strip_prefix(&ended_blobs[..]).unwrap_or_else(|| {
-            self.ended_parts.clear();
-            stored
-        });
+        let (ended_blobs, recent_blobs) = split_last_addend(&track.open_hours);
+        // Only the first open hour can have ended intervals.
+        let hour_start_ms = get_closed_until_ms(track.summed_until_ms, &state.settings.join);
         Ok(Self {
-            stored: stored.clone(),
-            ended_parts: self.ended_parts,
+            stored: track.open_hours.clone(),
+            ended_parts: [(hour_start_ms, ended_blobs.to_vec())].into(),
             recent: HourSums::load_blobs(services, recent_blobs).await?,
         })
     }
 
-    /// Returns a future for the complete sums of the hours before `until_ms`, which does not wait until they are stored.
-    pub fn read_hours<'a>(
-        &self,
-        services: &'a Services,
-        until_ms: u64,
-    ) -> impl Future<Output = Result<HourSums>> + use<'a> {
-        let blobs = Vec::from_iter(self.ended_parts.range(..until_ms).flat_map(|(_, blobs)| blobs).cloned());
-        let recent = self
-            .recent
-            .0
-            .range(..until_ms)
-            .map(|(&hour_start_ms, hour)| (hour_start_ms, hour.clone()));
-        let mut hours = HourSums(recent.collect());
-        async move {
-            let ended = HourSums::load_blobs(services, &blobs).await?;
-            let add_ended = move || {
-                for (hour_start_ms, mut part) in ended.0 {
-                    let totals = &mut hours.get_hour_mut(hour_start_ms).totals;
-                    part.totals.merge(totals);
-                    *totals = part.totals;
-                }
-                hours
-            };
-            Ok(services.environment.run_blocking(SUM_WORK_CLASS, add_ended).await)
-        }
+    /// Returns the addends of the hours before `until_ms`: those that are stored, and a copy of the last one.
+    pub fn split_hours(&self, until_ms: u64) -> (StoredSums, HourSums) {
+        let blobs = self.ended_parts.range(..until_ms).flat_map(|(_, blobs)| blobs);
+        let recent = (self.recent.0.range(..until_ms)).map(|(&hour_start_ms, hour)| (hour_start_ms, hour.clone()));
+        (blobs.cloned().collect(), HourSums(recent.collect()))
     }
 
     /// Stores the sums of the input before `purpose.time_ms`. Also returns the hours that are still open.

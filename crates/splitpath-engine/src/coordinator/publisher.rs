@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use super::derived_marks::DerivedMarks;
+use super::early_version::{EarlyVersion, load_closing_sums};
 use super::hour_builder::HourInputs;
 use super::open_sums::OpenSums;
 use super::publication_plan::{CLOSING_REASON, PublicationStep, plan_publication};
@@ -25,10 +26,11 @@ impl Coordinator {
         let mut states = self.services.control.subscribe();
         let mut retry = Retry::new(&self.services, format!("publishing revision {revision}"));
         let mut open_sums = OpenSums::default();
+        let mut early = None;
         loop {
             states.mark_unchanged();
             let is_successful = retry
-                .check_result(self.advance_publication(revision, &mut open_sums).await)
+                .check_result(self.advance_publication(revision, &mut open_sums, &mut early).await)
                 .await
                 .is_some();
             if is_successful && states.changed().await.is_err() {
@@ -38,16 +40,26 @@ impl Coordinator {
     }
 
     /// Proposes the next publication or sum of `revision`, if one is possible.
-    async fn advance_publication(&self, revision: Revision, open_sums: &mut OpenSums) -> Result<()> {
+    async fn advance_publication(
+        &self,
+        revision: Revision,
+        open_sums: &mut OpenSums,
+        early: &mut Option<EarlyVersion>,
+    ) -> Result<()> {
         let _publication_guard = self.publication_lock.lock().await;
         let state = self.services.control.get_state();
         state
             .processing
             .find_track(revision)
             .context("the revision has been replaced")?;
+        EarlyVersion::start_if_due(early, &self.services, &state);
         match plan_publication(&state) {
-            Some(PublicationStep::Publish { parts_ms, reason }) => self.publish_hours(&state, parts_ms, reason).await,
-            Some(PublicationStep::Sum { span, closing_ms }) => self.sum_span(&state, span, closing_ms, open_sums).await,
+            Some(PublicationStep::Publish { parts_ms, reason }) => {
+                self.publish_hours(&state, parts_ms, reason, early).await
+            }
+            Some(PublicationStep::Sum { span, closing_ms }) => {
+                self.sum_span(&state, span, closing_ms, open_sums, early).await
+            }
             None => Ok(()),
         }
     }
@@ -58,6 +70,7 @@ impl Coordinator {
         span: &Span,
         closing_ms: Option<Range<u64>>,
         open_sums: &mut OpenSums,
+        early: &mut Option<EarlyVersion>,
     ) -> Result<()> {
         let track = &state.processing.live;
         let services = &*self.services;
@@ -69,7 +82,7 @@ impl Coordinator {
         let blobs = span.totals.parts.iter().map(|part| part.blob.clone()).collect();
         let (totals, mut sums) = try_join(
             self.sum_commits(purpose, blobs),
-            std::mem::take(open_sums).update_to(services, &track.open_hours),
+            std::mem::take(open_sums).update_to(services, state),
         )
         .await?;
         let reduced_at = Instant::now();
@@ -93,16 +106,26 @@ impl Coordinator {
             .iter()
             .for_each(|(&stream, position)| sums.recent.add_batches(stream, position.batch_count));
         // The publication is built and copied while the sums are stored. If it fails, it is built again from those.
-        let closing = closing_ms.map(|hours_ms| (sums.read_hours(services, hours_ms.end), hours_ms));
+        let closing = closing_ms.map(|hours_ms| (sums.split_hours(hours_ms.end), hours_ms));
         let prepare_publication = async {
-            let (closed_sums, hours_ms) = closing?;
-            let (marks, closed_sums) = join(self.save_proofs(Default::default()), closed_sums).await;
+            let ((ended_blobs, recent), hours_ms) = closing?;
+            let load_sums = async {
+                let (ended, early_parts) = load_closing_sums(services, &ended_blobs, early).await.ok()?;
+                let add_ended = || recent.with_totals_of(ended);
+                Some((
+                    services.environment.run_blocking(SUM_WORK_CLASS, add_ended).await,
+                    early_parts,
+                ))
+            };
+            let (marks, loaded) = join(self.save_proofs(Default::default()), load_sums).await;
+            let (closed_sums, early_parts) = loaded?;
             let mut draft = services
                 .archive
                 .begin_publication(state, CLOSING_REASON, hours_ms.end)
                 .await
                 .ok()?;
-            let hours = complete_hours(services, state, &marks, closed_sums.ok()?, hours_ms)
+            draft.early_parts = early_parts;
+            let hours = complete_hours(services, state, &marks, closed_sums, hours_ms)
                 .await
                 .ok()?;
             draft.add_hours(hours).await.ok()?;
@@ -139,14 +162,25 @@ impl Coordinator {
         }
     }
 
-    async fn publish_hours(&self, state: &ClusterState, parts_ms: Vec<Range<u64>>, reason: &str) -> Result<()> {
+    async fn publish_hours(
+        &self,
+        state: &ClusterState,
+        parts_ms: Vec<Range<u64>>,
+        reason: &str,
+        early: &mut Option<EarlyVersion>,
+    ) -> Result<()> {
         let started_at = Instant::now();
         let marks = self.save_proofs(Default::default()).await;
         let until_ms = parts_ms.last().map_or(0, |hours_ms| hours_ms.end);
         let mut draft = self.services.archive.begin_publication(state, reason, until_ms).await?;
         for hours_ms in parts_ms {
+            // One span has closed `hours_ms`.
+            let closed = (state.processing.live.closed_hours.iter()).find(|closed| closed.until_ms >= hours_ms.end);
+            let sums;
+            (sums, draft.early_parts) =
+                load_closing_sums(&self.services, closed.map_or(&[], |closed| &closed.sums), early).await?;
             draft
-                .add_hours(load_closed_hours(&self.services, state, &marks, hours_ms).await?)
+                .add_hours(complete_hours(&self.services, state, &marks, sums, hours_ms).await?)
                 .await?;
         }
         let built_at = Instant::now();
@@ -178,19 +212,6 @@ impl Coordinator {
         tracing::info!(until, reason, ?build, ?replicate, commit = ?replicated_at.elapsed(), "published");
         Ok(())
     }
-}
-
-/// Returns the content of the hours that have records in `hours_ms`, which one span has closed.
-async fn load_closed_hours(
-    services: &Services,
-    state: &ClusterState,
-    marks: &DerivedMarks,
-    hours_ms: Range<u64>,
-) -> Result<Vec<HourContent>> {
-    let track = &state.processing.live;
-    let closed = track.closed_hours.iter().find(|closed| closed.until_ms >= hours_ms.end);
-    let sums = HourSums::load_blobs(services, closed.map_or(&[], |closed| &closed.sums)).await?;
-    complete_hours(services, state, marks, sums, hours_ms).await
 }
 
 /// Whether `hour` got [`NEIGHBOUR_NOTE`] while it was open, and has closed without input.

@@ -4,6 +4,7 @@ use crate::services::Services;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use splitpath_record::time::{HOUR_MS, align_down};
 use splitpath_record::{BlobRef, JoinSettings, StreamId};
 use splitpath_report::{BatchRange, HourContent, Interval, Totals, decode_concatenated, encode_versioned};
@@ -23,21 +24,44 @@ pub(super) struct HourSums(pub BTreeMap<u64, HourContent>);
 impl HourSums {
     /// Reads consecutive results of [`store_blobs`](Self::store_blobs). All but the last contribute only their totals.
     pub async fn load_blobs(services: &Services, blobs: &[BlobRef]) -> Result<Self> {
-        if blobs.is_empty() {
-            return Ok(Self::default());
+        let loads = split_addends(blobs).map(|addend| Self::load_addend(services, addend).boxed());
+        let thread_count = services.environment.host.get_compute_thread_count();
+        let mut addends = stream::iter(Vec::from_iter(loads)).buffered(thread_count.max(2));
+        let mut sums = Self::default();
+        while let Some(next) = addends.try_next().await? {
+            sums = match sums.0.is_empty() {
+                true => next,
+                false => {
+                    (services
+                        .environment
+                        .run_blocking(SUM_WORK_CLASS, || next.with_totals_of(sums)))
+                    .await
+                }
+            };
         }
+        Ok(sums)
+    }
+
+    /// Reads an element of `split_addends`.
+    async fn load_addend(services: &Services, blobs: &[BlobRef]) -> Result<Self> {
         let pieces = try_join_all(blobs.iter().map(|blob| services.storage.get_blob(blob))).await?;
         let add_parts = move || {
             // Each copy of the sums is freed before the next is made.
             let content = { pieces }.concat();
-            let mut parts = decode_concatenated(&{ content })?;
-            let mut sums = Self(parts.pop().unwrap_or_default());
-            for (hour_start_ms, part) in parts.into_iter().flatten() {
-                sums.get_hour_mut(hour_start_ms).totals.merge(&part.totals);
-            }
-            Ok(sums)
+            let parts = decode_concatenated(&{ content })?.into_iter().map(Self);
+            Ok(parts.fold(Self::default(), |sums, next| next.with_totals_of(sums)))
         };
         services.environment.run_blocking(SUM_WORK_CLASS, add_parts).await
+    }
+
+    /// Adds only the totals of `earlier`, and its prepared intervals. They are not copied, so they may be large.
+    pub fn with_totals_of(mut self, earlier: Self) -> Self {
+        for (hour_start_ms, mut earlier) in earlier.0 {
+            let hour = self.get_hour_mut(hour_start_ms);
+            earlier.totals.merge(&hour.totals);
+            (hour.totals, hour.ended_intervals) = (earlier.totals, earlier.ended_intervals);
+        }
+        self
     }
 
     pub async fn store_blobs(self, services: &Services, purpose: BlobPurpose) -> Result<StoredSums> {
@@ -170,14 +194,13 @@ impl HourSums {
 
 /// Divides stored sums into addends that contribute only their totals, and a rest that can be loaded by itself.
 pub(super) fn split_last_addend(blobs: &[BlobRef]) -> (&[BlobRef], &[BlobRef]) {
-    let ends_addend = |blob: &BlobRef| blob.length < get_limits().target_page_bytes as u64;
-    let last_index = blobs.len().saturating_sub(1);
-    blobs.split_at(
-        blobs[..last_index]
-            .iter()
-            .rposition(ends_addend)
-            .map_or(0, |index| index + 1),
-    )
+    blobs.split_at(blobs.len() - split_addends(blobs).last().map_or(0, <[_]>::len))
+}
+
+/// Divides stored sums into ranges that can be loaded by themselves. An addend that fills its last page joins the next.
+pub(super) fn split_addends(blobs: &[BlobRef]) -> impl Iterator<Item = &[BlobRef]> {
+    let page_bytes = get_limits().target_page_bytes as u64;
+    blobs.split_inclusive(move |blob| blob.length < page_bytes)
 }
 
 fn cover_batches(hour: &mut HourContent, added: BatchRange) {

@@ -7,7 +7,7 @@ use splitpath_record::time::HOUR_MS;
 
 use super::*;
 use crate::testing::{START_MS, add_flow};
-use crate::{Counters, Dimensions, HourContent, ReportVersion, SectionReader, SparseDimension};
+use crate::{Counters, Dimensions, HourContent, ReportVersion, SectionReader, SparseDimension, decode_versioned};
 
 const SEEDS: Range<u64> = 0..20;
 
@@ -52,13 +52,16 @@ fn list_tables(hour: &HourContent) -> Vec<(SectionKind, Vec<u8>)> {
 
 /// Returns `others`, which have any frames and signs, followed by the part that completes them to `target`.
 fn split_table<T: PartTable>(target: &[u8], others: Vec<Vec<u8>>, random: &mut Rng) -> Vec<Vec<u8>> {
+    let subtract_tables = |frame: &T, added: &[T], subtracted: &[T]| {
+        let runs = combine_tables(frame, added, subtracted, usize::MAX).unwrap().unwrap();
+        decode_versioned::<T>(&encode_table(frame, &runs)).unwrap()
+    };
     let mut parts = decode_parts::<T>(others).unwrap();
     for part in parts.iter_mut().filter(|_| random.bool()) {
-        let negated = combine_tables(part, &[], std::slice::from_ref(part), usize::MAX);
-        *part = negated.unwrap().unwrap();
+        *part = subtract_tables(part, &[], std::slice::from_ref(part));
     }
     let target = [decode_versioned::<T>(target).unwrap()];
-    parts.extend(combine_tables(&target[0], &target, &parts, usize::MAX).unwrap());
+    parts.push(subtract_tables(&target[0], &target, &parts));
     parts.iter().map(encode_versioned).collect()
 }
 
@@ -121,15 +124,20 @@ fn repeated_corrections_store_little_and_leave_few_parts() {
                 let Some((_, parts)) = stored.iter_mut().find(|(other_kind, _)| *other_kind == kind) else {
                     continue;
                 };
-                let addend = encode_addend(kind, &target, parts.clone()).unwrap();
+                let addend = encode_addend(
+                    kind,
+                    &target.clone().into(),
+                    parts.iter().cloned().map(Bytes::from).collect(),
+                )
+                .unwrap();
                 let Addend { kept_count, content } = addend.unwrap_or_else(|| Addend {
                     kept_count: 0,
-                    content: target.clone(),
+                    content: target.clone().into(),
                 });
                 added_bytes += content.len();
                 whole_bytes += target.len();
                 parts.truncate(kept_count);
-                parts.push(content);
+                parts.push(content.into());
                 assert!(parts.is_sorted_by(|left, right| left.len() >= MIN_SIZE_RATIO * right.len()));
                 assert!(
                     sum_parts(kind, parts.clone()).unwrap() == target,

@@ -4,6 +4,8 @@
 //! has the same total, also in a version without these sections.
 
 mod cells;
+mod ended;
+mod indexed;
 mod listing;
 mod section;
 mod value_run;
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClassDetail, Dimensions};
 
 pub(crate) use cells::SparseCells;
+pub(crate) use ended::EndedNetworks;
 pub use listing::PublishedNetworks;
 pub(crate) use listing::{build_sparse_sections, read_sparse_cells};
 pub(crate) use section::{SparseSection, list_sparse_sections};
@@ -21,6 +24,9 @@ pub use section::{SparseTable, read_sparse_table};
 pub const UNKNOWN_VALUE: u32 = 0;
 /// Stands for all values that a section does not list.
 pub const UNLISTED_VALUE: u32 = u32::MAX;
+
+/// Those of the traffic cells that the sparse sections divide.
+pub(crate) const TRAFFIC_DIMENSIONS: Dimensions = Dimensions::new(true, true, ClassDetail::Label);
 
 /// A dimension whose values are 32-bit numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,7 +52,7 @@ impl SparseDimension {
     const ALL: [Self; 3] = [Self::Evidence, Self::ReverseLink, Self::RemoteAs];
 
     fn get_definition(self) -> Definition {
-        const BY_LABEL: Dimensions = Dimensions::new(true, true, ClassDetail::Label);
+        const BY_LABEL: Dimensions = TRAFFIC_DIMENSIONS;
         const BY_INTERVAL: Dimensions = Dimensions::new(true, true, ClassDetail::None);
         const BY_LINK_AND_LABEL: Dimensions = Dimensions::new(false, true, ClassDetail::Label);
         const BY_LINK: Dimensions = Dimensions::new(false, true, ClassDetail::None);
