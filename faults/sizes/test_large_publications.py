@@ -215,3 +215,37 @@ def test_vote_only_node_keeps_packs_that_only_one_site_has(cluster):
     wait_for_success(cluster, "nodes", "remove", "--force", "node-1", "node-2")
     wait_for_success(cluster, "versions", "verify")
     assert query_rows(cluster) == rows
+
+
+def test_next_hour_is_published_while_many_dense_hours_get_counters(cluster):
+    """CR2. An hour that closes during an import, or a change of the tolerance, must precede the last new version."""
+    hours = [START - index * HOUR for index in reversed(range(40, 64))]
+    period = {"start": hours[0], "end": hours[-1] + HOUR}
+    start_links(cluster, 1, 2 * LABEL_COUNT)
+    publish_wide_hours(cluster, hours, 2 * LABEL_COUNT)
+    rows = "".join(f"{format_time(start)},1000,1000\n" for start in range(period["start"], period["end"], 300))
+    path = cluster.write_file("counters.csv", f"time,in_bps,out_bps\n{rows}".encode())
+
+    def close_hours_during(command, version_number, watermarks):
+        def list_publications():
+            versions = cluster.query_json("versions", "list")
+            return sorted(version["publication"] for version in versions if version["version"] == version_number)
+
+        def close_next_hour():
+            if watermark := next(watermarks, None):
+                cluster.run_tap("--until", watermark + 30, name="link0", timeout=300)
+            return len(list_publications()) == len(hours)
+
+        process = cluster.start_process(*command)
+        cluster.wait_until(close_next_hour, "the new versions", timeout=300)
+        assert process.wait(60) == 0
+        publications = list_publications()
+        # An hour without records takes a publication's number, but has no stored version.
+        assert set(range(publications[0], publications[-1])) - set(publications), publications
+
+    later_hours = range(hours[-1] + 2 * HOUR, START, HOUR)
+    close_hours_during(["counters", "import", "--link", "link0", path], 2, iter(later_hours[:19]))
+    assert not cluster.is_complete("link0", **period)
+    command = ["links", "set-counter-tolerance", 100, "link0", "--from", hours[0]]
+    close_hours_during(command, 3, iter(later_hours[19:]))
+    assert cluster.is_complete("link0", **period)

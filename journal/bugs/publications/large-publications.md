@@ -24,3 +24,11 @@ correction has added or removed a class. A correction reads the previous version
 The model tester of these changes found it. A node refused a correction's pack that would leave less than 256 MiB free, to keep that space for new hours. But the last
 stage of a correction pauses the live track, so those hours waited for ever on disks that had room for both. The check is removed: as in 0.5.0, a correction's files are written while they fit.
 A reclassification of many dense hours can therefore still fill a disk (LM12). Test: `test_reports_continue_beside_correction_with_packs`.
+
+## CR2: marks and counters for many dense hours delayed the next report
+
+The model review of the code found it. Imported counters, a new tolerance, derived marks and losses built the versions of up to 73, 168 or any number of hours under the
+publication lock. Each now commits what it has built once it has held the lock for 250 ms and the live track waits, and continues afterwards. So a report waits for at most one such
+version at a time. The cost is that one import, or one loss, can take several publications. Test: `test_next_hour_is_published_while_many_dense_hours_get_counters`.
+
+Still open: while the versions of a long correction are built, marks, counters and other corrections wait, and so does the first version of an hour with late records.

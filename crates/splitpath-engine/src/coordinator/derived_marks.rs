@@ -95,7 +95,7 @@ impl Coordinator {
     }
 
     async fn update_stale_hours(&self) -> Result<()> {
-        let _publication_guard = self.lock_published_hours().await;
+        let (_hours_guard, publication_guard) = self.lock_published_hours().await;
         let marks = self.save_proofs(BTreeMap::new()).await;
         let state = self.services.control.get_state();
         let archive = &self.services.archive;
@@ -104,15 +104,11 @@ impl Coordinator {
         let stale_ms = SequenceSet::from_iter(updated_ms.values().flat_map(|hours_ms| hours_ms.ranges()).cloned());
         let mut hours_ms = BTreeSet::from_iter(archive.list_stored_hours(stale_ms.get_bounds()).await?);
         hours_ms.retain(|&hour_ms| stale_ms.contains(hour_ms));
-        let end_ms = hours_ms
-            .iter()
-            .nth(MAX_PUBLICATION_HOUR_COUNT)
-            .copied()
-            .unwrap_or(u64::MAX);
-        updated_ms
-            .values_mut()
-            .for_each(|hours_ms| *hours_ms = hours_ms.take_before(end_ms));
-        for &hour_start_ms in hours_ms.range(..end_ms) {
+        for (index, hour_start_ms) in hours_ms.into_iter().enumerate() {
+            if index == MAX_PUBLICATION_HOUR_COUNT || index > 0 && publication_guard.must_release() {
+                (updated_ms.values_mut()).for_each(|hours_ms| *hours_ms = hours_ms.take_before(hour_start_ms));
+                break;
+            }
             if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
                 let is_updated = |tap| (updated_ms.get(&tap)).is_some_and(|hours_ms| hours_ms.contains(hour_start_ms));
                 let mut kept = hour.derived_marks.clone();

@@ -1,6 +1,7 @@
 //! Saves interface counters, and checks hours against them. See journal/design/interface-counters.md.
 
 use super::Coordinator;
+use super::publication_lock::PublicationGuard;
 use super::sums::HourSums;
 use crate::interface_counters::{COUNTERS_TIMEOUT, ImportCounters, MAX_COUNTER_HOUR_COUNT, ReportPolls};
 use anyhow::{Context, Result, ensure};
@@ -133,8 +134,9 @@ impl Coordinator {
             request_id,
         }: ImportCounters,
     ) -> Result<Result<(), Rejection>> {
-        let _publication_guard = self.lock_published_hours().await;
-        let state = self.services.archive.synchronize_catalog().await?;
+        let _hours_guard = self.published_hours_lock.lock().await;
+        let mut publication_guard = self.lock_publication().await;
+        let mut state = self.services.archive.synchronize_catalog().await?;
         let tap = match check_samples(&state, &link, &samples) {
             Ok(tap) => tap,
             Err(rejection) => return Ok(Err(rejection)),
@@ -143,19 +145,30 @@ impl Coordinator {
         if let Some(response) = state.requests.find_response(request_id).transpose() {
             return Ok(response);
         }
-        let unpublished = samples.split_off(&state.archive.published_until_ms);
-        let mut command = state.create_empty_command();
-        if !unpublished.is_empty() {
-            let mut document = self.services.archive.read_counter_document(&state).await?;
-            merge_counters(&mut document.imported, [(tap, unpublished)].into());
-            command = match create_write_command(&state, document) {
-                Ok(command) => command,
-                Err(rejection) => return Ok(Err(rejection)),
+        loop {
+            let mut unpublished = samples.split_off(&state.archive.published_until_ms);
+            let mut command = state.create_empty_command();
+            if !unpublished.is_empty() {
+                let mut document = self.services.archive.read_counter_document(&state).await?;
+                merge_counters(&mut document.imported, [(tap, unpublished.clone())].into());
+                command = match create_write_command(&state, document) {
+                    Ok(command) => command,
+                    Err(rejection) => return Ok(Err(rejection)),
+                };
+            }
+            let (mut hours_ms, added) = (list_hours(&samples), [(tap, samples.clone())].into());
+            self.publish_checks(&state, &publication_guard, &mut hours_ms, added)
+                .await?;
+            let Some(from_ms) = hours_ms.first() else {
+                return self.commit_request(&state, request_id, command).await.map(Ok);
             };
+            // Further hours can close before the lock is taken again.
+            samples = samples.split_off(from_ms);
+            samples.append(&mut unpublished);
+            drop(publication_guard);
+            publication_guard = self.lock_publication().await;
+            state = self.services.archive.synchronize_catalog().await?;
         }
-        self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
-            .await?;
-        self.commit_request(&state, request_id, command).await.map(Ok)
     }
 
     async fn add_polls(
@@ -189,12 +202,8 @@ impl Coordinator {
                 .remove(&tap);
             samples.retain(|start_ms, _| stored.as_ref().is_none_or(|stored| !stored.contains_key(start_ms)));
         }
-        if !samples.is_empty() {
-            let _publication_guard = self.lock_published_hours().await;
-            let state = self.services.control.get_state();
-            self.publish_checks(&state, list_hours(&samples), [(tap, samples)].into())
-                .await?;
-        }
+        self.check_published_hours(list_hours(&samples), [(tap, samples)].into())
+            .await?;
         Ok(Ok(published_until_ms))
     }
 
@@ -207,14 +216,33 @@ impl Coordinator {
         Ok(self.services.control.propose(command).await?)
     }
 
-    /// Checks the published `hours_ms` again, with the `added` samples. The caller holds the publication lock.
-    async fn publish_checks(&self, state: &ClusterState, hours_ms: BTreeSet<u64>, added: LinkCounters) -> Result<()> {
+    /// Checks the published `hours_ms` again, with the `added` samples. Other publications can take place meanwhile.
+    async fn check_published_hours(&self, mut hours_ms: BTreeSet<u64>, added: LinkCounters) -> Result<()> {
+        while !hours_ms.is_empty() {
+            let (_hours_guard, publication_guard) = self.lock_published_hours().await;
+            let state = self.services.control.get_state();
+            (self.publish_checks(&state, &publication_guard, &mut hours_ms, added.clone())).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the first of `hours_ms`, and checks them in one publication.
+    async fn publish_checks(
+        &self,
+        state: &ClusterState,
+        publication_guard: &PublicationGuard<'_>,
+        hours_ms: &mut BTreeSet<u64>,
+        added: LinkCounters,
+    ) -> Result<()> {
         let archive = &self.services.archive;
         let mut draft = archive.begin_publication(state, "interface counters", 0).await?;
         draft.add_counters(added);
-        for hour_start_ms in hours_ms {
+        for hour_start_ms in std::iter::from_fn(|| hours_ms.pop_first()).take(MAX_COUNTER_HOUR_COUNT) {
             let hour = archive.read_latest_content(hour_start_ms).await?;
             draft.add_hours(Vec::from_iter(hour)).await?;
+            if publication_guard.must_release() {
+                break;
+            }
         }
         if draft.has_versions() {
             self.services
@@ -265,13 +293,8 @@ impl Coordinator {
         if self.counter_status.lock().checked_links_version == 0 {
             hours_ms.extend(archive.list_false_outages(&state).await?);
         }
-        // Other publications can take place between these.
-        for hours_ms in hours_ms.chunks(MAX_COUNTER_HOUR_COUNT) {
-            let _publication_guard = self.lock_published_hours().await;
-            let state = self.services.control.get_state();
-            self.publish_checks(&state, hours_ms.iter().copied().collect(), LinkCounters::new())
-                .await?;
-        }
+        self.check_published_hours(hours_ms.iter().copied().collect(), LinkCounters::new())
+            .await?;
         if !hours_ms.is_empty() {
             let _publication_guard = self.lock_published_hours().await;
             let state = self.services.control.get_state();

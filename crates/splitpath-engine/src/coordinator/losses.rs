@@ -7,8 +7,8 @@ use splitpath_archive::Archive;
 use splitpath_record::TapId;
 use splitpath_record::time::{HOUR_MS, INTERVAL_MS, align_down};
 use splitpath_report::{HourContent, Interval};
-use splitpath_state::ClusterState;
 use splitpath_state::processing::{InputCounters, ProcessingCommand};
+use splitpath_state::{ClusterState, Command};
 use std::collections::BTreeSet;
 
 /// What the reported losses add to one hour.
@@ -102,7 +102,16 @@ impl Coordinator {
     }
 
     async fn mark_published_hours(&self) -> Result<()> {
-        let _publication_guard = self.lock_published_hours().await;
+        let mut progress = (0, 0);
+        while let Some(next) = self.mark_next_hours(progress).await? {
+            progress = next;
+        }
+        Ok(())
+    }
+
+    /// The hours before `from_ms` have the first `marked_count` losses. Returns both values anew, unless all hours have all.
+    async fn mark_next_hours(&self, (marked_count, from_ms): (usize, u64)) -> Result<Option<(usize, u64)>> {
+        let (_hours_guard, publication_guard) = self.lock_published_hours().await;
         let state = self.services.control.get_state();
         let archive = &self.services.archive;
         let losses = &state.processing.losses;
@@ -117,18 +126,25 @@ impl Coordinator {
             );
             hours_ms.extend(loss.list_noted_hours(&published_ms).filter(|_| !loss.taps.is_empty()));
         }
-        for hour_start_ms in hours_ms {
+        let entry_count = losses.archived_count + losses.entries.len();
+        let from_ms = if marked_count == entry_count { from_ms } else { 0 };
+        for (index, &hour_start_ms) in hours_ms.range(from_ms..).enumerate() {
+            if index > 0 && publication_guard.must_release() {
+                let command = Command::Archive(draft.finish().await?);
+                self.services.control.propose(command).await?;
+                return Ok(Some((entry_count, hour_start_ms)));
+            }
             if let Some(mut hour) = archive.read_latest_content(hour_start_ms).await? {
                 HourLosses::new(archive, &state, hour_start_ms).mark_hour(&state, &mut hour);
                 draft.add_noted_hour(hour).await?;
             }
         }
-        let entry_count = losses.archived_count + losses.entries.len();
         let publication = draft.finish().await?;
         let command = ProcessingCommand::PublishLosses {
             entry_count,
             publication,
         };
-        Ok(self.services.propose_command(command).await??)
+        self.services.propose_command(command).await??;
+        Ok(None)
     }
 }

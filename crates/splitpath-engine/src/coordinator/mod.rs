@@ -26,6 +26,7 @@ mod polling;
 mod prefetch_pace;
 pub(crate) mod proof;
 mod provisional;
+mod publication_lock;
 mod publication_plan;
 mod publisher;
 mod reads;
@@ -53,7 +54,7 @@ use inventories::Inventories;
 use splitpath_join::ClockOffset;
 use splitpath_runtime::{Request, Router};
 use std::sync::Arc;
-use tokio::sync::{Mutex, MutexGuard, watch};
+use tokio::sync::{Mutex, watch};
 
 struct Coordinator {
     services: Arc<Services>,
@@ -135,14 +136,6 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
 }
 
 impl Coordinator {
-    /// Takes both locks that new versions of published hours need.
-    async fn lock_published_hours(&self) -> [MutexGuard<'_, ()>; 2] {
-        [
-            self.published_hours_lock.lock().await,
-            self.publication_lock.lock().await,
-        ]
-    }
-
     /// Starts again after a loss, because a planner would otherwise wait for batches that no release can name.
     async fn coordinate_tracks(self: Arc<Self>) {
         loop {
