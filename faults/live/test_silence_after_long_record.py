@@ -40,7 +40,12 @@ def test_hours_before_silence_stay_complete(cluster, case):
     if case == "first-total":
         # Without a declaration, that total can include an earlier one with another key.
         assert not cluster.is_complete(start=FIRST_TIME, end=START - HOUR) and cluster.list_unproven("active_timeout")
-        for start, active_timeout in [(0, "60s"), (START + 600, "7h"), (START + 900, "60s")]:
+    if case == "wrong-start":
+        # That record contradicts the declaration.
+        assert not cluster.is_complete(start=FIRST_TIME, end=START - HOUR) and cluster.list_unproven("long_record")
+    if case != "control":
+        long_timeout = "7h" if case == "first-total" else "1d"
+        for start, active_timeout in [(0, "60s"), (START + 600, long_timeout), (START + 900, "60s")]:
             cluster.declare_exporter(start=start, active_timeout=active_timeout)
         cluster.wait_until_published()
         assert not cluster.is_complete()

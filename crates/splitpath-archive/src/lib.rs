@@ -32,6 +32,7 @@ mod networks;
 mod packs;
 mod pending_changes;
 mod plausibility;
+pub mod proofs;
 mod protocol;
 mod publication;
 mod publish;

@@ -1,6 +1,6 @@
 //! The record times that are unproven for another reason than a gap between two runs.
 
-use crate::Cause;
+use crate::{Cause, LinkProof};
 use serde::{Deserialize, Serialize};
 use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS, align_down};
 use splitpath_record::{
@@ -200,7 +200,9 @@ impl Doubts {
         &'a self,
         exporters: &'a LinkExporters,
     ) -> impl Iterator<Item = (ExportStream, Cause, SequenceSet, SequenceSet)> {
-        self.0.iter().map(|(&(stream, cause), doubt)| {
+        // The longest contradicted record of a stream comes first, and gives its value to the shorter ones.
+        let mut long_causes = BTreeMap::new();
+        let unconfirmed = self.0.iter().rev().map(|(&(stream, cause), doubt)| {
             let cause = self.narrow_cause(stream, cause);
             let Cause::Assumption(assumption) = cause else {
                 return (stream, cause, doubt.record_time_ms.clone(), SequenceSet::default());
@@ -217,6 +219,17 @@ impl Doubts {
                     Cause::Assumption(assumed),
                     self.find_contradicted_ms(applied, &doubt.export_time_ms, exporters),
                 )
+            } else if assumption.is_applied_setting() {
+                let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
+                let contradicting = periods.filter(|(_, profiles)| {
+                    let candidates = iter_candidate_profiles(profiles, stream.exporter, get_domain(stream));
+                    candidates.map(|(_, profile)| assumption.is_confirmed_by(profile)).max() == Some(false)
+                });
+                let time_ms = (doubt.export_time_ms).intersection(&contradicting.map(|(time_ms, _)| time_ms).collect());
+                match time_ms.is_empty() {
+                    true => (cause, time_ms),
+                    false => (*long_causes.entry(stream).or_insert(cause), time_ms),
+                }
             } else {
                 let periods = exporters.profiles.iter_periods(doubt.export_time_ms.get_bounds());
                 let confirmed = periods.filter(|(_, profiles)| {
@@ -234,6 +247,22 @@ impl Doubts {
             let marks_ms = doubt.record_time_ms.intersection(&reached_ms.collect());
             let needed_ms = marks_ms.widen_ranges(doubt.max_lag_ms.max(doubt.max_lead_ms));
             (stream, cause, marks_ms, unconfirmed_ms.intersection(&needed_ms))
-        })
+        });
+        Vec::from_iter(unconfirmed).into_iter().rev()
+    }
+}
+
+impl LinkProof {
+    /// Returns the greatest statement about records of `time_ms` that [distorts the rates](Assumption::distorts_rates),
+    /// with its stream, and the first such interval.
+    pub fn find_distorted_rates(&self, time_ms: &SequenceSet) -> Option<(Assumption, ExportStream, u64)> {
+        let statements = self.doubts.0.iter().filter_map(|(&(stream, cause), doubt)| {
+            let Cause::Assumption(value) = cause else { return None };
+            let common_ms = value
+                .distorts_rates()
+                .then(|| doubt.record_time_ms.intersection(time_ms))?;
+            Some((value, stream, common_ms.ranges().first()?.start))
+        });
+        statements.max()
     }
 }

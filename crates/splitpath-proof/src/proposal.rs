@@ -67,7 +67,7 @@ impl LinkProof {
             let (mut accepted, mut comments) = (Vec::new(), Vec::new());
             for (end_ms, assumption) in assumptions
                 .into_iter()
-                .filter(|(_, assumption)| find_settings(&[*assumption]).is_some())
+                .filter(|(_, assumption)| !assumption.is_applied_setting() && find_settings(&[*assumption]).is_some())
             {
                 accepted.push(assumption);
                 // A declared value stays, and a rate of the past would override the one that is announced now.

@@ -73,6 +73,13 @@ fn describe_assumption(assumption: Assumption) -> (&'static str, String) {
             "export_delay",
             "has records that were taken for late ones, not for those of a wrong clock",
         ),
+        Assumption::LongRecord { seconds } => {
+            return (
+                "long_record",
+                format!("has records of at least {seconds} s, which its declared active_timeout rules out"),
+            );
+        }
+        Assumption::UnknownBootTime => ("boot_time", "states uptimes without a boot time"),
         Assumption::Unnumbered => ("numbering", "has sequence numbers that cannot show a loss"),
         Assumption::Cold => (
             "cold",
@@ -140,12 +147,17 @@ pub(crate) fn find_settings(assumptions: &[Assumption]) -> Option<Vec<Setting>> 
                     true,
                 )
             }
+            Assumption::LongRecord { seconds } => {
+                let timeout = format_seconds(seconds.next_multiple_of(60));
+                (Setting::new("active_timeout", timeout), true)
+            }
             Assumption::MinExportDelay { seconds } => (Setting::new("export_delay", format_seconds(seconds)), true),
             Assumption::Unnumbered => (Setting::new("numbering", Numbering::None.to_string()), false),
             Assumption::Cold
             | Assumption::AppliedInterval { .. }
             | Assumption::AppliedMapping { .. }
-            | Assumption::OutdatedMapping => return None,
+            | Assumption::OutdatedMapping
+            | Assumption::UnknownBootTime => return None,
             Assumption::StartJitter => (Setting::new("has_start_jitter", true), false),
             Assumption::CompleteRun => (Setting::new("is_continuous", false), false),
             Assumption::OneWay => (Setting::new("is_one_way", true), false),
@@ -271,6 +283,7 @@ impl CommandWriter<'_> {
                 finding.stream.version == 0 && self.last_ms <= end + BOUNDARY_TOLERANCE_MS
             }
             Assumption::Counters(kind) => kind == CounterKind::Deltas,
+            Assumption::LongRecord { .. } => false,
             _ => true,
         };
         let is_replaced = self.findings.iter().any(|other| {
@@ -409,7 +422,10 @@ impl CommandWriter<'_> {
             ),
             Cause::Assumption(assumption) => {
                 let (cause, text) = describe_assumption(assumption);
-                let remedy = "If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again";
+                let remedy = match assumption {
+                    Assumption::LongRecord { .. } => "Set the exporter's active timeout to the declared one. If those records have the right times, confirm their duration; otherwise withdraw them",
+                    _ => "If that is right, confirm it; otherwise declare the right value, withdraw the records and send them again",
+                };
                 match self.format_confirmation(finding, assumption) {
                     Some(Confirmation::Lasting(command)) => (cause, format!("{text}. {remedy}"), command),
                     Some(Confirmation::Limited(command)) => (cause, format!("{text}. {remedy}. This confirms it for that time only"), command),

@@ -1,5 +1,6 @@
 //! What an operator declares about a link's exporters, because their messages allow several readings.
 
+use crate::time::INTERVAL_MS;
 use crate::{ALL_TIME_MS, MappingDigest, Timeline};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,15 @@ use strum::{Display, EnumString, VariantArray};
 
 /// Applies to a profile that declares only the active timeout.
 const DEFAULT_EXPORT_DELAY_MS: u64 = 60_000;
+/// The least duration in [`Assumption::LongRecord`]. An active timeout of 60 s gives shorter records.
+pub const MIN_LONG_RECORD_MS: u64 = 128_000;
+
+/// Returns how long a record can last under `active_timeout_ms`. Exporters look for expired flows only periodically:
+/// softflowd and pmacct do so every 60 s by default, and a scan takes up to 10 s.
+pub const fn compute_max_record_duration_ms(active_timeout_ms: u64) -> u64 {
+    let half_ms = active_timeout_ms / 2;
+    active_timeout_ms + if half_ms > 60_000 { half_ms } else { 60_000 } + 10_000
+}
 
 /// What the sequence numbers of an exporter count.
 #[derive(
@@ -167,12 +177,41 @@ pub enum Assumption {
     },
     /// Replaces an `AppliedMapping` that the stored links contradict. No profile confirms this.
     OutdatedMapping,
+    /// A record was spread over at least this time. It is partial only while a profile declares a timeout that rules it out.
+    LongRecord {
+        seconds: u32,
+    },
+    /// The records state uptimes without a boot time, so each was taken to end at its export. They are not partial.
+    UnknownBootTime,
 }
 
 impl Assumption {
+    /// Returns a `LongRecord` with the 3 highest bits of its seconds, so that a stream has few different values.
+    pub fn from_record_duration(duration_ms: u64) -> Self {
+        let seconds = u32::try_from(duration_ms / 1000).unwrap_or(u32::MAX);
+        let shift = (u32::BITS - seconds.leading_zeros()).saturating_sub(3);
+        Self::LongRecord {
+            seconds: seconds >> shift << shift,
+        }
+    }
+
+    /// Whether the records' bytes can be in other intervals than their packets, so that a bill needs an acceptance.
+    pub fn distorts_rates(self) -> bool {
+        match self {
+            Self::LongRecord { seconds } => u64::from(seconds) * 1000 > compute_max_record_duration_ms(INTERVAL_MS),
+            value => value == Self::UnknownBootTime,
+        }
+    }
+
     /// Whether it only says how unambiguous input was read. Batches have such statements from cluster version 6 on.
     pub fn is_applied_setting(self) -> bool {
-        matches!(self, Self::AppliedInterval { .. } | Self::AppliedMapping { .. })
+        matches!(
+            self,
+            Self::AppliedInterval { .. }
+                | Self::AppliedMapping { .. }
+                | Self::LongRecord { .. }
+                | Self::UnknownBootTime
+        )
     }
 
     pub fn is_confirmed_by(self, profile: &ExporterProfile) -> bool {
@@ -190,6 +229,9 @@ impl Assumption {
             Self::AppliedInterval { interval, .. } => {
                 profile.sampling_interval.is_none_or(|declared| declared == interval)
             }
+            Self::LongRecord { seconds } => (profile.active_timeout_ms)
+                .is_none_or(|timeout_ms| u64::from(seconds) * 1000 <= compute_max_record_duration_ms(timeout_ms)),
+            Self::UnknownBootTime => true,
             Self::Cold | Self::AppliedMapping { .. } | Self::OutdatedMapping => false,
             Self::StartJitter => profile.has_start_jitter == Some(true),
             Self::CompleteRun => profile.is_continuous == Some(false),

@@ -6,9 +6,9 @@
 |---|---|---|
 | Elements 23/24 with other bytes than 1/2 | 1 instead of 100 Mbit/s was billed, as an estimate | Fixed: the tap marks those intervals, until they are sent again with `--field` |
 | A declared active timeout above 5 minutes | Flattened peaks were billed without a word | Fixed: `bills issue` needs `--allow-smoothed-rates`, and the bill has a note |
-| Uptimes without a boot time | Bytes shift into the next interval | Open |
-| Records that are longer than the declared timeout | The decoder shortens them to that timeout, which invents a peak. A later declaration leaves them flattened | Open. See below |
-| Long records without a profile | As above | Open. The refusal of undeclared bills will cover it |
+| Uptimes without a boot time | Bytes shift into the next interval | [Fixed](long-records-and-uptimes.md) |
+| Records that are longer than the declared timeout | The decoder shortens them to that timeout, which invents a peak. A later declaration leaves them flattened | The same, after the failed attempt below |
+| Long records without a profile | As above | The same |
 
 **Cause.** The decoder called these records estimates, which block no bill.
 

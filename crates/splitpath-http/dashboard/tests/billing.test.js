@@ -154,3 +154,14 @@ test("a first contract is confirmed in its billing zone, and the list of bills n
   await openPage("bills?link=east");
   assert.match((await readColumn("Issued bills", "Issued"))[0], / Asia\/Shanghai$/);
 });
+
+test("a bill with smoothed rates is issued only with their acceptance", async () => {
+  cluster.runCommand("links", "set-group", "smoothed", "east");
+  cluster.runCommand("contracts", "set", "smoothed", "--currency=USD", "--price=2");
+  cluster.runCommand("exporters", "set", "--link=east", "--value=active_timeout=30m");
+  await openAsAdmin("bill?link=smoothed&period=2026-11");
+  await (await submitForm("Issue bill", {})).getByText("if both parties accept that").waitFor();
+  await page.getByLabel("Accept smoothed or shifted rates").check();
+  await confirmForm("Issue bill");
+  await page.getByText("The billable rate can be too low or too high").first().waitFor();
+});

@@ -4,9 +4,11 @@
 
 mod cold_deltas;
 mod growing_deltas;
+mod long_records;
 
 pub(crate) use cold_deltas::ColdDeltas;
 pub(crate) use growing_deltas::GrowingDeltas;
+pub(crate) use long_records::LongRecords;
 
 use splitpath_record::Record;
 use std::ops::Range;

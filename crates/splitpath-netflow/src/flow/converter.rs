@@ -169,6 +169,7 @@ impl FlowConverter<'_, '_> {
         if lacks_boot_time(chunk, time, boot_ms) {
             columns.records.is_estimate.fill(true);
             self.profile.raise_warning(Warning::UnknownBootTime);
+            self.destination.assume(Assumption::UnknownBootTime, time.unix_ms);
         }
         read_keys(chunk, columns);
         read_as_numbers(chunk, &mut columns.records);

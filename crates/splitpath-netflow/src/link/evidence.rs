@@ -4,7 +4,8 @@ use super::LinkOptions;
 use crate::ExportedRun;
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{
-    Assumption, CoverageEvidence, ExportStream, MessageRange, RecordRun, StatedAssumption, combine_ages_ms, cover_times,
+    Assumption, CoverageEvidence, ExportStream, MIN_LONG_RECORD_MS, MessageRange, RecordRun, StatedAssumption,
+    combine_ages_ms, cover_times,
 };
 use std::ops::Range;
 
@@ -91,8 +92,16 @@ impl LinkEvidence {
         let record_time_ms = self.record_time_ms.take();
         let dated = self.undated_assumptions.drain(..).filter_map(|stated| {
             let record_time_ms = record_time_ms.clone()?;
+            let span_ms = record_time_ms.end - record_time_ms.start;
+            let value = match stated.value {
+                // The long record can be another link's.
+                Assumption::LongRecord { .. } if span_ms < MIN_LONG_RECORD_MS => return None,
+                value @ Assumption::LongRecord { .. } => value.min(Assumption::from_record_duration(span_ms)),
+                value => value,
+            };
             Some(StatedAssumption {
                 record_time_ms,
+                value,
                 ..stated
             })
         });

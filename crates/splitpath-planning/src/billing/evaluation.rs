@@ -15,7 +15,7 @@ use super::bill::{IssuedBill, IssuedCharges, SampleChange};
 use super::charges::{Charges, check_packet_counts, compute_charges};
 use super::contract::Contract;
 use super::period::{BillingBasis, BillingPeriod, clip_timelines, parse_month};
-use super::smoothed_rates::describe_smoothed_rates;
+use super::smoothed_rates::{describe_smoothed_rates, format_rate_note};
 use super::store::BillingStore;
 
 /// One pass over a period reads about this many links. Their samples take 40 MB.
@@ -254,7 +254,7 @@ impl BillingStore<'_> {
             .evaluate_batch(vec![basis], options, |_, evaluation| evaluation)
             .await?;
         let mut evaluation = evaluations.remove(0)?;
-        (evaluation.coverage.notes).extend(cause.map(|cause| format!("The billable rate can be too low: {cause}.")));
+        (evaluation.coverage.notes).extend(cause.map(format_rate_note));
         Ok(evaluation)
     }
 

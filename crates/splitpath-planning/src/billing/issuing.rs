@@ -17,7 +17,7 @@ use super::evaluation::{ChargeRequest, LatestCharges};
 use super::outcome::{ActionPlan, BillEffect, BillingOutcome};
 use super::period::{BillingPeriod, format_month, parse_month};
 use super::smoothed_rates::describe_smoothed_rates;
-use super::store::{BillingStore, PeriodBills, build_last_number_document};
+use super::store::{BillingStore, PeriodBills, build_distortion_document, build_last_number_document};
 
 const MAX_REASON_BYTES: usize = 1000;
 
@@ -29,7 +29,7 @@ pub struct IssueOptions {
     #[arg(long)]
     #[serde(default)]
     pub allow_incomplete: bool,
-    /// Issue even if an exporter's declared active timeout exceeds 5 minutes, which smooths the rates. The bill then says so
+    /// Issue even if records or a declared active timeout of over 5 minutes smooth the rates, or uptimes without a boot time shift them. The bill then says so
     #[arg(long)]
     #[serde(default, with = "splitpath_record::since_v6")]
     pub allow_smoothed_rates: bool,
@@ -155,6 +155,7 @@ impl BillingStore<'_> {
         let mut last_number = self.read_last_bill_number().await?;
         let now_ms = self.archive.fetch_cluster_time_ms(self.state, true).await?;
         let mut digests = Vec::new();
+        let mut proof_cache = None;
         for ((link, mut bills), latest) in contracts.keys().zip(periods).zip(results) {
             let mut effect = bills.find_valid_bill().map_or_else(
                 || BillEffect {
@@ -175,14 +176,17 @@ impl BillingStore<'_> {
                 )));
             }
             // A request has the option only from cluster version 6 on.
-            if let Ok(Some(charges)) = &unissued
+            let mut distortion = None;
+            if let Ok(Some(LatestCharges { basis, .. })) = &unissued
                 && self.state.cluster_version >= 6
-                && !options.allow_smoothed_rates
-                && let Some(cause) = describe_smoothed_rates(&charges.basis, &self.archive.get_links(self.state))
             {
-                unissued = Err(QueryError(format!(
-                    "{cause}; if both parties accept that, issue it with --allow-smoothed-rates"
-                )));
+                distortion = self.describe_distorted_rates(basis, &mut proof_cache).await?;
+                let cause = describe_smoothed_rates(basis, &self.archive.get_links(self.state)).or(distortion.clone());
+                if let Some(cause) = cause.filter(|_| !options.allow_smoothed_rates) {
+                    unissued = Err(QueryError(format!(
+                        "{cause}; if both parties accept that, issue it with --allow-smoothed-rates"
+                    )));
+                }
             }
             match unissued {
                 Ok(unissued) => {
@@ -195,6 +199,8 @@ impl BillingStore<'_> {
                         }
                         self.append_issue(&mut bills, month, unissued, &mut last_number, now_ms);
                         plan.documents.push(bills.to_document());
+                        let accepted = bills.find_valid_bill().zip(distortion);
+                        (plan.documents).extend(accepted.map(|(bill, cause)| build_distortion_document(bill, cause)));
                     }
                     // A repeated request finds its own result here, and so has the same digest.
                     let bill = bills.find_valid_bill().expect("the period is issued");

@@ -15,6 +15,7 @@ use super::double_billing::describe_double_billing;
 use super::evaluation::{ChargeRequest, LatestCharges};
 use super::period::{format_month, parse_month};
 use super::schedule::find_bill_month;
+use super::smoothed_rates::format_rate_note;
 use super::store::BillingStore;
 use crate::money::Amount;
 
@@ -160,10 +161,11 @@ async fn compute_bill(archive: &Archive, BillQuery { link, month, options }: Bil
 }
 
 async fn compute_draft(store: BillingStore<'_>, link: String, month: String, contract: &Contract) -> Result<Bill> {
-    let draft = store
-        .evaluate_draft(store.build_basis(&link, &month, contract, None)?)
-        .await?;
+    let basis = store.build_basis(&link, &month, contract, None)?;
+    let distortion = store.describe_distorted_rates(&basis, &mut None).await?;
+    let mut draft = store.evaluate_draft(basis).await?;
     draft.framing_check?;
+    draft.coverage.notes.extend(distortion.map(format_rate_note));
     Ok(Bill {
         draft_digest: Some(compute_draft_digest(&link, None, &draft.charges)),
         link,
@@ -217,7 +219,12 @@ async fn compute_issued_bill(
     let issues: Vec<_> = bill.issues.iter().chain(&pending).collect();
     let selected = issues.iter().find(|issue| issue.adjustment_number == adjustment_number);
     let selected = selected.ok_or_else(|| QueryError(format!("the bill has no adjustment {adjustment_number}")))?;
-    let evaluation = store.reproduce_issue(selected).await?;
+    let mut evaluation = store.reproduce_issue(selected).await?;
+    let distortion = match adjustment_number <= last.adjustment_number {
+        true => store.read_distortion(bill.number, adjustment_number).await?,
+        false => store.describe_distorted_rates(&selected.basis, &mut None).await?,
+    };
+    evaluation.coverage.notes.extend(distortion.map(format_rate_note));
 
     let mut adjustments = Vec::new();
     for [previous, issue] in issues.array_windows() {

@@ -20,6 +20,7 @@ const BILLING_FORMAT_VERSION: u8 = 2;
 const LEGACY_CONTRACTS_KEY: &str = "contracts";
 const CONTRACT_KEY_PREFIX: &str = "contract/";
 const BILL_KEY_PREFIX: &str = "bill/";
+const DISTORTION_KEY_PREFIX: &str = "distortion/";
 const LAST_NUMBER_KEY: &str = "last-bill-number";
 
 /// A key and its new content.
@@ -31,6 +32,14 @@ pub(super) struct PeriodBills(pub Vec<IssuedBill>);
 
 #[derive(Serialize, Deserialize)]
 struct LastBillNumber(u64);
+
+/// How the saved records had distorted the rates of one issue. Later corrections can remove those records.
+#[derive(Serialize, Deserialize)]
+struct AcceptedDistortion(String);
+
+impl Versioned for AcceptedDistortion {
+    const FORMAT_VERSION: u8 = BILLING_FORMAT_VERSION;
+}
 
 impl Versioned for ContractHistory {
     const FORMAT_VERSION: u8 = BILLING_FORMAT_VERSION;
@@ -67,6 +76,18 @@ impl PeriodBills {
 
 pub(super) fn build_contract_document(link: &str, history: &ContractHistory) -> BillingDocument {
     (format!("{CONTRACT_KEY_PREFIX}{link}"), encode_versioned(history).into())
+}
+
+fn format_distortion_key(bill_number: u64, adjustment_number: u64) -> String {
+    format!("{DISTORTION_KEY_PREFIX}{bill_number}/{adjustment_number}")
+}
+
+/// Stores `cause` for the last issue of `bill`.
+pub(super) fn build_distortion_document(bill: &IssuedBill, cause: String) -> BillingDocument {
+    (
+        format_distortion_key(bill.number, bill.get_last_issue().adjustment_number),
+        encode_versioned(&AcceptedDistortion(cause)).into(),
+    )
 }
 
 pub(super) fn build_last_number_document(number: u64) -> BillingDocument {
@@ -166,6 +187,11 @@ impl BillingStore<'_> {
             .await?
             .unwrap_or_default()
             .0)
+    }
+
+    pub(super) async fn read_distortion(self, bill_number: u64, adjustment_number: u64) -> Result<Option<String>> {
+        let document = (self.read_document(&format_distortion_key(bill_number, adjustment_number))).await?;
+        Ok(document.map(|AcceptedDistortion(cause)| cause))
     }
 
     async fn read_document<T: Versioned>(self, key: &str) -> Result<Option<T>> {

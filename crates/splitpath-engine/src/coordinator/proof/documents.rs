@@ -1,9 +1,9 @@
 //! The documents in which checkpoints store the proofs, and the ranges behind them.
 
 use crate::services::Services;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use splitpath_archive::proofs::{LinksDocument, format_links_key};
 use splitpath_proof::{LinkProof, RangeHistory};
 use splitpath_record::time::DAY_MS;
 use splitpath_record::{SequenceSet, TapId};
@@ -17,18 +17,6 @@ const RANGES_KEY_PREFIX: &str = "proof/ranges/";
 /// About the size of an encoded range.
 const RANGE_BYTES: usize = 64;
 
-/// What a checkpoint stores of one link.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct StoredLink {
-    pub proof: LinkProof,
-    /// The withdrawals before this index are in `proof`.
-    pub withdrawal_count: u64,
-    /// The result of the coverage function at the checkpoint.
-    pub marks_ms: SequenceSet,
-}
-
-/// The links that one checkpoint has changed.
-pub(super) type LinksDocument = BTreeMap<TapId, StoredLink>;
 /// The ranges of one day of export time that one checkpoint has added.
 pub(super) type RangesDocument = BTreeMap<TapId, RangeHistory>;
 
@@ -44,10 +32,6 @@ pub(super) fn get_max_pending_range_count() -> usize {
 /// Whether the archive has taken enough of the earlier documents.
 pub(super) fn has_space(state: &Arc<ClusterState>) -> bool {
     state.documents.pending.values().map(Bytes::len).sum::<usize>() <= get_max_document_bytes()
-}
-
-fn format_links_key(checkpoint_number: u64) -> String {
-    format!("proof/links/{checkpoint_number:012}")
 }
 
 fn format_day_prefix(day_ms: u64) -> String {
@@ -69,18 +53,6 @@ pub(super) fn encode_ranges(
 ) -> (String, Bytes) {
     let key = format!("{}{checkpoint_number:012}", format_day_prefix(day_ms));
     (key, encode_with_version(state.cluster_version, ranges))
-}
-
-pub(super) async fn read_links(
-    services: &Services,
-    state: &ClusterState,
-    checkpoint_number: u64,
-) -> Result<LinksDocument> {
-    let key = format_links_key(checkpoint_number);
-    let content = services.archive.read_document(state, &key).await?;
-    Ok(decode_with_version(
-        &content.with_context(|| format!("the document {key} is missing"))?,
-    )?)
 }
 
 /// Returns the proofs and marks that the latest checkpoint has changed, unless its document has left `state`.

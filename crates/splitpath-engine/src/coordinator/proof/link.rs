@@ -1,6 +1,6 @@
 //! The proof of one link, with what has changed since its checkpoint. No I/O.
 
-use super::documents::StoredLink;
+use splitpath_archive::proofs::StoredLink;
 use splitpath_proof::{
     BatchContext, Conditions, Finding, LinkProof, MovedEvidence, RangeHistory, UnprovenInput, unite_marks,
 };
@@ -87,8 +87,8 @@ impl TrackedLink {
 
     pub fn add_evidence(&mut self, evidence: &CoverageEvidence, context: BatchContext) {
         let mut assumptions = evidence.assumptions.iter();
-        self.has_evidence |=
-            !evidence.ranges.is_empty() || assumptions.any(|stated| !stated.value.is_applied_setting());
+        self.has_evidence |= !evidence.ranges.is_empty()
+            || assumptions.any(|stated| !stated.value.is_applied_setting() || stated.value.distorts_rates());
         let added = self.current.proof.add_evidence(evidence, context, &mut self.history);
         self.pending.merge_history(added);
         self.record_change();

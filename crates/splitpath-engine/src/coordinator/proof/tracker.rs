@@ -1,12 +1,13 @@
 //! The proofs of all links, and the decision when to store them.
 
-use super::documents::{self, LinksDocument, RangesDocument};
+use super::documents::{self, RangesDocument};
 use super::link::{LinkResult, TrackedLink};
 use crate::coordinator::derived_marks::{DerivedMarks, find_unsettled_hours};
 use crate::coordinator::sums::SUM_WORK_CLASS;
 use crate::coordinator::throttle::Throttle;
 use crate::services::Services;
 use anyhow::Result;
+use splitpath_archive::proofs::LinksDocument;
 use splitpath_proof::MAX_RUN_COUNT;
 use splitpath_record::time::HOUR_MS;
 use splitpath_record::{LinkExporters, SequenceSet, StreamId, TapId};
@@ -91,7 +92,7 @@ impl ProofTracker {
     pub async fn load_checkpoint(services: &Services, state: &ClusterState) -> Result<Self> {
         let mut links = BTreeMap::new();
         for &number in BTreeSet::from_iter(state.proof.link_checkpoints.values()) {
-            let mut stored = documents::read_links(services, state, number).await?;
+            let mut stored = services.archive.read_proof_links(state, number).await?;
             stored.retain(|tap, _| state.proof.link_checkpoints[tap] == number);
             links.extend(
                 stored

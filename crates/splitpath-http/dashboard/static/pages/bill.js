@@ -92,21 +92,27 @@ function createAdjustmentSection({ adjustments, charges: { currency } }, selecte
 /** @type {(bill: Bill, path: string) => Child} */
 function createIssueForm(bill, path) {
   const pending = bill.number === null ? bill : bill.adjustments.find((row) => row.issued_at === null);
+  /** @type {Parameters<typeof createForm>[0]["fields"]} */
+  const fields = [];
+  if (!pending?.charges.is_complete)
+    fields.push({ name: "allow", title: "Issue although incomplete", type: "checkbox" });
+  // The notes are those of the selected issue, which need not be the pending adjustment.
+  if (pending !== bill || bill.range.notes.some((note) => note.startsWith("The billable rate can be too"))) {
+    fields.push({ name: "accept", title: "Accept smoothed or shifted rates", type: "checkbox" });
+  }
   return createForm({
     // Another period starts without the tick, and without an open confirmation.
     key: `issue ${path}`,
     action: pending === bill ? "Issue bill" : "Issue adjustment",
     version: bill.draft_digest,
     isHidden: !pending,
-    fields: pending?.charges.is_complete
-      ? []
-      : [{ name: "allow", title: "Issue although incomplete", type: "checkbox" }],
+    fields,
     prepare: ({ texts }) =>
       prepareBillingChange({
         path,
         method: "POST",
         parameters: { expected_digest: bill.draft_digest },
-        body: encodeJson({ allow_incomplete: Boolean(texts.allow) }),
+        body: encodeJson({ allow_incomplete: Boolean(texts.allow), allow_smoothed_rates: Boolean(texts.accept) }),
       }),
   });
 }
