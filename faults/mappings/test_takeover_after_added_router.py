@@ -131,3 +131,32 @@ def test_replacement_marks_unsaved_records_of_added_router(cluster):
     tap.stop_process()
     cluster.publish_hours(timeout=TIMEOUT)
     assert_exact_or_marked(cluster, "b", lambda minute: ROUTER_B_INTERVAL_BYTES + INTERVAL_BYTES[12] * (minute >= 20))
+
+
+@pytest.mark.slow
+def test_late_standby_marks_unsaved_records_of_added_router(cluster):
+    """The standby begins to listen after the first messages under the new mapping, which only link c saves."""
+    cluster.start_nodes("a", "b", "c", *IDLE_LINKS)
+    apply_links(cluster)
+    active = cluster.start_listener("--standby")
+    router_c, sender_b = Router(cluster, ROUTER_C), cluster.open_sender(ROUTER_B)
+    exports = encode_exports()
+    send_datagrams(sender_b, [export[index] for index in range(4) for export in exports], active)
+    router_c.send_until(20, active)
+    cluster.wait_until_saved(active, TIMEOUT)
+    apply_links(cluster, (ROUTER_C, 12))
+    time.sleep(POLL_DELAY)
+    cluster.wait_for_watermark("b", cluster.get_watermark("b"), TIMEOUT)
+    send_datagrams(router_c.sender, router_c.encode_until(22), active)
+    standby = cluster.start_listener("--standby", spool_directory="spool-standby")
+    send_datagrams(router_c.sender, router_c.encode_until(23), active, standby)
+    cluster.wait_for_watermark("c", time.time() - active.max_delay, TIMEOUT)
+    active.stop_process(signal.SIGKILL)
+    print(f"link b is {cluster.get_watermark('c') - cluster.get_watermark('b')} s behind link c")
+    router_c.send_until(60, standby)
+    send_datagrams(sender_b, [export[index] for index in range(4, 12) for export in exports], standby)
+    cluster.wait_until_saved(standby, TIMEOUT)
+    cluster.wait_for_watermark("b", cluster.get_watermark(), TIMEOUT)
+    standby.stop_process()
+    cluster.publish_hours(timeout=TIMEOUT)
+    assert_exact_or_marked(cluster, "b", lambda minute: ROUTER_B_INTERVAL_BYTES + INTERVAL_BYTES[12] * (minute >= 20))

@@ -9,6 +9,8 @@
   gets an empty range, so the proof marks it. A session without a common message gives the last range. If the other link was ahead, that range ends before the newest message, at this link's time.
   A profile without addresses lists the senders of its domains.
 - **Cost.** A link with such a profile gets the messages of all senders, and saves the state of those with a listed domain. The rest is work for each takeover only.
-- **Limits.** With a new spool, a session that was silent for over an hour has expired, so the gap before its first message is not marked. Neither are the messages that only another
-  link had saved, if the standby began to listen after them and within one batch of the takeover. Both concern only a sender that has not fed the link yet, and come from reading.
+- **Two remainders.** With a new spool, a session that was silent for over an hour has expired, so the gap before its next message had no mark. A link now saves the last range of a router as soon as
+  a mapping adds it, with its next message of any sender (`last_range_of_added_router_is_stated_before_its_next_message`). Messages that only another link had saved were lost without a mark, if the standby
+  began to listen after them. That time is now `cold` if the link needs the standby's first message of that sender (`test_late_standby_marks_unsaved_records_of_added_router`).
+- **Limit.** A router that was already silent for an hour when it was added is one that starts late. Only its profile shows that.
 - **Test.** `test_takeover_after_added_router.py`, `test_added_router_gap.py` and `test_shared_profile_domains.py` in `faults/mappings/`.

@@ -22,7 +22,7 @@ use crate::{ClockStep, Collector, Defect, ExportedRun, Exporter, Output, RecordO
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitpath_record::{
-    ExportStream, MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds, with_schema_version,
+    Assumption, ExportStream, MessageRange, Record, SourceQuality, StatedAssumption, TemplateIds, with_schema_version,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -390,6 +390,9 @@ pub struct Handover {
     /// Present if the collector has the other process's interim table, which includes all saved messages.
     #[serde(with = "splitpath_record::since_v4")]
     flow_addresses: Option<FlowAddresses>,
+    /// This spool has no message from before this arrival time.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub listening_from_ms: u64,
     /// The export time of the latest unseen message that was reported.
     #[serde(skip)]
     reported_export_ms: u64,
@@ -500,6 +503,27 @@ impl Handover {
             let end = lead_ms.map_or(numbers.end, |_| numbers.start);
             let export_ms = newest.time.unix_ms.saturating_sub(lead_ms.unwrap_or(0));
             Some(MessageRange::from_message(stream, end..end, export_ms, <_>::default()))
+        })
+    }
+
+    /// Returns a mark for each borrowed session whose messages between this link's position and the start of this spool
+    /// only another link has read. Its times are relative to the session's newest saved message.
+    pub(crate) fn iter_unread_marks(&self) -> impl Iterator<Item = StatedAssumption> {
+        let is_unread = |session: &&InheritedSession| {
+            session.is_borrowed
+                && session.anchor.is_some()
+                && session.successor.is_none()
+                && self.drained_ms < self.listening_from_ms.min(session.saved.received_ms)
+        };
+        (self.sessions.iter().filter(is_unread)).map(|InheritedSession { key, saved, .. }| StatedAssumption {
+            stream: ExportStream {
+                exporter: key.exporter.get_address(),
+                version: key.version,
+                domain: key.domain,
+            },
+            export_time_ms: saved.get_newest_export_ms()..=saved.get_newest_export_ms(),
+            record_time_ms: saved.estimate_event_times(self.drained_ms..saved.received_ms),
+            value: Assumption::Cold,
         })
     }
 

@@ -5,7 +5,9 @@
 use super::LinkOptions;
 use crate::{Collector, CoverageMonitor, ExportProgress, ExportedRun, Handover};
 use serde::{Deserialize, Serialize};
-use splitpath_record::{ALL_TIME_MS, Closure, CoverageEvidence, ExportStream, LinkExporters, MessageRange};
+use splitpath_record::{
+    ALL_TIME_MS, Closure, CoverageEvidence, ExportStream, LinkExporters, MessageRange, StatedAssumption,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -110,6 +112,10 @@ pub struct ScopeFilter {
     /// The newest omitted range of each stream. It begins the run if the link needs that stream later, so that a gap
     /// across the change of the mapping is marked.
     last_ranges: LastRanges,
+    /// The digest of the options for which `add_expected_ranges` has stated `last_ranges`.
+    stated_digest: Option<u64>,
+    /// See `Handover::iter_unread_marks`. One applies if the link needs the next message of its stream.
+    unread_marks: BTreeMap<ExportStream, StatedAssumption>,
     /// For each sender, the result of `may_feed_link` under `cached_options`.
     cached_results: BTreeMap<IpAddr, bool>,
     /// The domains that the profiles of `cached_options` expect from any address.
@@ -124,6 +130,8 @@ impl ScopeFilter {
             scope,
             may_omit,
             last_ranges: LastRanges::default(),
+            stated_digest: None,
+            unread_marks: BTreeMap::new(),
             cached_results: BTreeMap::new(),
             cached_domains: BTreeSet::new(),
             cached_options: <_>::default(),
@@ -151,6 +159,9 @@ impl ScopeFilter {
     pub fn add_inherited_ranges(&mut self, handover: &Handover) {
         let omitted = (handover.iter_last_ranges()).filter(|range| self.scope.is_omitted(range.stream.exporter));
         omitted.for_each(|range| self.last_ranges.add_range(&range));
+        let marks = (handover.iter_unread_marks()).filter(|mark| self.scope.is_omitted(mark.stream.exporter));
+        self.unread_marks.extend(marks.map(|mark| (mark.stream, mark)));
+        self.stated_digest = None;
     }
 
     /// Returns whether the link needs nothing of the messages from `address` but their last ranges. The link with the
@@ -186,6 +197,29 @@ impl ScopeFilter {
         evidence: &mut CoverageEvidence,
         first_index: usize,
     ) {
+        self.update_role(options, stream, evidence, first_index);
+        if self.stated_digest != Some(options.get_digest()) {
+            self.add_expected_ranges(options, evidence);
+        }
+    }
+
+    /// States the last ranges of the omitted senders that `options` map to the link. Their next message can come after
+    /// their sessions have expired, and another spool would then lack the start of that gap.
+    #[cold]
+    fn add_expected_ranges(&mut self, options: &LinkOptions, evidence: &mut CoverageEvidence) {
+        self.stated_digest = Some(options.get_digest());
+        let is_expected = |range: &&MessageRange| options.has_input() && options.has_interface(range.stream.exporter);
+        (evidence.ranges).extend(self.last_ranges.0.values().filter(is_expected).cloned());
+    }
+
+    #[inline]
+    fn update_role(
+        &mut self,
+        options: &LinkOptions,
+        stream: ExportStream,
+        evidence: &mut CoverageEvidence,
+        first_index: usize,
+    ) {
         let Some(address) = stream.exporter.filter(|_| options.has_input()) else {
             return;
         };
@@ -205,7 +239,18 @@ impl ScopeFilter {
             SenderRole::Omitted
         };
         let is_recorded = previous_role == Some(role) || self.scope.set_role(address, role);
+        let unread_mark = range.and_then(|range| {
+            let (mark, export_ms) = (self.unread_marks.remove(&stream)?, *range.export_time_ms.start());
+            // The other link can have saved far more than the messages that this spool lacks, which precede this one.
+            let lead_ms = mark.export_time_ms.end().checked_sub(export_ms)?;
+            Some(StatedAssumption {
+                export_time_ms: export_ms..=export_ms,
+                record_time_ms: mark.record_time_ms.start.saturating_sub(lead_ms)..export_ms + 1,
+                ..mark
+            })
+        });
         if role != SenderRole::Omitted || !is_recorded {
+            evidence.assumptions.extend(unread_mark);
             if let Some(last) = self.last_ranges.0.remove(&stream) {
                 evidence.ranges.insert(first_index, last);
             }
@@ -225,7 +270,10 @@ impl ScopeFilter {
     /// Takes the last ranges of messages that the link was not given, because it ignored their senders.
     pub fn add_ignored_ranges(&mut self, ranges: &LastRanges) {
         let ignored = (ranges.0.values()).filter(|range| self.scope.is_omitted(range.stream.exporter));
-        ignored.for_each(|range| self.last_ranges.add_range(range));
+        for range in ignored {
+            self.last_ranges.add_range(range);
+            self.stated_digest = None;
+        }
     }
 
     /// Also updates `cached_domains`.
@@ -244,5 +292,40 @@ impl ScopeFilter {
                 .collect();
         }
         *(self.cached_results.entry(address)).or_insert_with(|| may_feed_link(options, address))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_options(mappings: &[&str]) -> LinkOptions {
+        let mappings = Vec::from_iter(mappings.iter().map(|mapping| mapping.parse().unwrap()));
+        LinkOptions::new("a", &mappings).unwrap()
+    }
+
+    #[test]
+    fn last_range_of_added_router_is_stated_before_its_next_message() {
+        let mut filter = ScopeFilter::new(ExporterScope::default(), &Collector::default(), None, true);
+        let mut list_senders = |options: &LinkOptions, host: u8| {
+            let stream = ExportStream {
+                exporter: Some([192, 0, 2, host].into()),
+                version: 10,
+                domain: 1,
+            };
+            let mut evidence = CoverageEvidence::default();
+            (evidence.ranges).push(MessageRange::from_message(stream, 5..6, 1000, <_>::default()));
+            filter.filter_message(options, stream, &mut evidence, 0);
+            Vec::from_iter(
+                evidence
+                    .ranges
+                    .iter()
+                    .map(|range| range.stream.exporter.unwrap().to_string()),
+            )
+        };
+        let [before, after] = [&["192.0.2.1/11"][..], &["192.0.2.1/11", "192.0.2.2/11"]].map(create_options);
+        assert!(list_senders(&before, 2).is_empty() && list_senders(&before, 3).is_empty());
+        assert_eq!(list_senders(&after, 1), ["192.0.2.1", "192.0.2.2"]);
+        assert_eq!(list_senders(&after, 1), ["192.0.2.1"]);
     }
 }
