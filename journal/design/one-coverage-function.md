@@ -34,10 +34,11 @@ The two inputs that a version cannot tell apart: a live link begins up to 6 minu
 still, and is retired at a watermark minutes before its last record; and a file or a move has a few intervals too many. So records within
 a margin of the life stay no samples, as the contract says, and further ones are partial. One margin of 15 minutes blocked healthy live links
 ([VA5](../bugs/planning/regressions-of-one-coverage-function.md)), so it is 2 hours except where the ledger has a file or a move. `taps add --from` can now move a start earlier, which lifts that.
+`test_records_before_start_of_link_are_samples_or_marked[within-margin]` is the expected failure: its file equals that of a link whose start is right, and whose first flows began before it.
 
 ## What remains
 
-- A running tap's late records are pending only once the planner has read its index, which it does every 2 s. The control state does not have that tap's saved prefix.
+- A running tap's late records are pending only once the planner has read its index, which it does every 2 s. Statements and `bills issue` [ask for that first](../bugs/planning/pending-members-and-late-batches.md), and other queries do not.
 - A declaration changes the coverage only with its new version.
 
 ## Test

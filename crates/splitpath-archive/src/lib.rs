@@ -57,7 +57,7 @@ pub use hour_changes::HourChange;
 pub use hours::{HourQuery, ReportPage, VersionSelection};
 pub use interface_counters::{CounterDocument, merge_counters, select_counters};
 pub use links::{fetch_exporters, fetch_link_inputs, fetch_links, fetch_links_version};
-pub use pending_changes::find_pending_times;
+pub use pending_changes::{PlanLateBatches, find_pending_times};
 pub use plausibility::fetch_implausible_traffic;
 pub use publish::PublicationDraft;
 pub use query::{ArchiveQuery, StalledReadError};

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use splitpath_record::time::INTERVAL_MS;
 use splitpath_record::{SequenceSet, StreamId, TapId};
 use splitpath_report::range::PendingTimes;
+use splitpath_runtime::define_rpc;
 use splitpath_state::ClusterState;
 
 use crate::Archive;
@@ -15,7 +17,36 @@ use crate::Archive;
 /// The planner normally reads the batches of a finished command within milliseconds.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Asks the leader to respond once a plan has each saved batch of a running tap that can change published time. Requires
+/// cluster version 6.
+#[derive(Serialize, Deserialize)]
+pub struct PlanLateBatches;
+
+define_rpc!(PlanLateBatches => (), method = 1077, lane = Bulk, access = Read);
+
 impl Archive {
+    /// Makes the control state show the late records that running taps have saved so far. Otherwise, that takes until the
+    /// nodes' next reports.
+    pub async fn plan_late_batches(&self, timeout: Duration) -> Result<()> {
+        let state = self.control.fetch_state().await?;
+        if state.cluster_version < 6 || state.streams.streams.values().all(|stream| stream.has_known_end()) {
+            return Ok(());
+        }
+        let leader = *self.control.subscribe_leader().borrow();
+        let address = leader.and_then(|leader| state.membership.get_address(leader));
+        let call = (self.environment).call(address.context("the cluster has no leader")?, &PlanLateBatches, timeout);
+        call.await
+            .context("cannot confirm that no saved late record awaits its correction")?;
+        Ok(())
+    }
+
+    /// Like [`plan_late_batches`](Self::plan_late_batches), for a result that is not stored. It waits at most `PLAN_TIMEOUT`.
+    pub async fn try_plan_late_batches(&self) {
+        if let Err(error) = self.plan_late_batches(PLAN_TIMEOUT).await {
+            tracing::debug!("{error:#}");
+        }
+    }
+
     /// Like [`synchronize_catalog`](Self::synchronize_catalog), but first waits up to `PLAN_TIMEOUT` for a plan of the
     /// finished commands' batches. Only a plan shows which published time they change.
     pub async fn synchronize_pending_changes(&self) -> Result<Arc<ClusterState>> {

@@ -23,6 +23,9 @@ const READER_COUNT: usize = 8;
 impl Archive {
     /// Answers `query`. Call it from an [`ArchiveQuery`](crate::ArchiveQuery), which limits concurrency.
     pub async fn aggregate_range<Q: RangeQuery>(&self, query: Q) -> Result<Q::Output> {
+        if Q::IS_STATEMENT && query.get_range().as_of.is_none() {
+            self.try_plan_late_batches().await;
+        }
         let state = match query.get_range().as_of {
             Some(_) => self.synchronize_catalog().await?,
             None => self.synchronize_pending_changes().await?,

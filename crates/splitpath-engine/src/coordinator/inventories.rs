@@ -42,6 +42,9 @@ struct ReportedPrefix {
     batch_count: u64,
     watermark_ms: u64,
     quality: SourceQuality,
+    late_block_count: u64,
+    /// The later batches have no records of the time that was published when they were reported.
+    late_batch_count: u64,
 }
 
 /// Saved prefixes of all streams, and the watermarks at their ends.
@@ -113,10 +116,22 @@ impl Inventories {
                 batch_count,
                 watermark_ms,
                 quality: inventory.saved_quality,
+                late_block_count: inventory.saved_totals.late_block_count,
+                late_batch_count: batch_count,
             };
             let known = self.streams.entry(*stream).or_insert(reported);
             if batch_count > known.batch_count {
-                *known = reported;
+                let is_on_time = known.late_block_count == reported.late_block_count
+                    && known.watermark_ms >= state.archive.published_until_ms;
+                let late_batch_count = if is_on_time {
+                    known.late_batch_count
+                } else {
+                    batch_count
+                };
+                *known = ReportedPrefix {
+                    late_batch_count,
+                    ..reported
+                };
             }
             self.record_watermark(stream.tap, watermark_ms);
         }
@@ -184,6 +199,13 @@ impl Inventories {
             watermarks_ms,
             ready_until_ms: align_down(watermark_ms, SLICE_MS),
         }
+    }
+
+    /// Returns the prefix of each stream that has all its batches which can change published time.
+    pub fn list_late_batch_counts(&self) -> BTreeMap<StreamId, u64> {
+        (self.streams.iter())
+            .map(|(&stream, reported)| (stream, reported.late_batch_count))
+            .collect()
     }
 
     /// Returns the sum over all saved batches of `tap_id`.

@@ -123,6 +123,8 @@ pub(crate) fn start_coordinator(services: Arc<Services>, router: &Router) -> imp
     let handle = coordinator.clone();
     router.register_handler(move |request: Request<GetLinkProof>| handle.clone().serve_link_proof(request.header));
     let handle = coordinator.clone();
+    router.register_handler(move |_: Request<splitpath_archive::PlanLateBatches>| handle.clone().plan_late_batches());
+    let handle = coordinator.clone();
     router.register_handler(move |request: Request<crate::GetOptionMappings>| {
         handle.clone().serve_option_mappings(request)
     });

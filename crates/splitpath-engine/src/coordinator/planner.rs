@@ -202,6 +202,9 @@ impl Coordinator {
         if ready_until_ms <= known_until_ms
             && !is_due
             && !has_batches_beyond(&state, |stream| catalog.get_batch_count(stream))
+            && !self
+                .proofs
+                .awaits_batches_beyond(|stream| catalog.get_batch_count(stream))
         {
             return;
         }

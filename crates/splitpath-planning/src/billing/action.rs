@@ -207,6 +207,12 @@ impl BillingRequest {
     async fn serve_copy(&self, archive: &Archive) -> Result<BillingOutcome> {
         let acquire_permit = archive.query_budget.acquire_permit(QuerySize::Large);
         let _permit = archive.run_with_read_timeout(READ_TIMEOUT, acquire_permit).await?;
+        if matches!(
+            self.action,
+            BillingAction::IssueBill { .. } | BillingAction::IssueAllBills { .. }
+        ) {
+            archive.plan_late_batches(READ_TIMEOUT).await?;
+        }
         let state = archive.synchronize_pending_changes().await?;
         self.store_action(archive, &state).await
     }

@@ -149,12 +149,14 @@ impl BillingBasis {
             .collect();
         // The coverage of an interval depends on its distance from the link's life.
         let widened_ms = time_ms.start - INACTIVE_MARGIN_MS..time_ms.end + INACTIVE_MARGIN_MS;
+        let mut inactive_periods = clip_timelines(&settings.inactive_periods, &members, &widened_ms);
+        inactive_periods.retain(|member, _| !context.is_pending_member(link, member));
         let links = BilledLinks {
             version: settings.version,
             capacities: clip_timelines(&settings.capacities, &members, time_ms),
             groups: clip_timelines(&settings.groups, &[link].into(), time_ms),
             outages: clip_timelines(&settings.outages, &members, time_ms),
-            inactive_periods: clip_timelines(&settings.inactive_periods, &members, &widened_ms),
+            inactive_periods,
         };
         Ok(Self {
             link: link.to_owned(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use splitpath_record::time::INTERVAL_MS;
+use splitpath_record::time::{INTERVAL_MS, MAX_TIME_MS};
 use splitpath_record::{GroupMembers, LinkSettings, SequenceSet, TapId, Timeline};
 
 use super::{QueryError, TimeRange};
@@ -122,5 +122,13 @@ impl RangeContext {
             None if tap_names.any(|tap_name| tap_name == name) => Ok(Timeline::new_constant([name.to_owned()].into())),
             None => Err(QueryError(format!("{name:?} is neither a link nor a group of links"))),
         }
+    }
+
+    /// Whether `selected` is a group, and its member `link` has no start yet. Any time of its membership can then lack
+    /// its input, so none is inactive.
+    pub fn is_pending_member(&self, selected: &str, link: &str) -> bool {
+        let is_pending =
+            |periods: &Timeline<bool>| periods.get_value(0).is_some() && periods.find_next_change_ms(0) == MAX_TIME_MS;
+        self.links.groups.contains_key(selected) && self.links.inactive_periods.get(link).is_some_and(is_pending)
     }
 }

@@ -172,6 +172,7 @@ pub(super) struct LinkCoverage {
     /// False for a tap without records that was added after the link settings' version. Leaving it out keeps an
     /// earlier result reproducible.
     is_listed: bool,
+    is_pending_member: bool,
     /// The start and the bytes of each interval's impossible records.
     impossible_bytes: Vec<(u64, u128)>,
     /// The start and the bytes of each interval above the link's capacity.
@@ -182,8 +183,12 @@ pub(super) struct LinkCoverage {
 }
 
 impl LinkCoverage {
-    fn new(tap: TapId, name: &str, is_added: bool, selection: &GroupMembers, context: &RangeContext) -> Self {
+    /// `query_link` is the link or group that `selection` has, or `None` for all links.
+    fn new(tap: TapId, query_link: Option<&str>, selection: &GroupMembers, context: &RangeContext) -> Self {
         let settings = &context.links;
+        let name = context.taps[&tap].name.as_str();
+        let is_added = context.taps[&tap].is_added && query_link.is_none();
+        let is_pending_member = query_link.is_some_and(|group| context.is_pending_member(group, name));
         let mut flags = vec![IntervalFlags::default(); context.count_intervals()];
         let mut set_flag = |time_ms, flag| {
             flags[context.to_indexes(time_ms)]
@@ -216,7 +221,7 @@ impl LinkCoverage {
         for time_ms in pending_ms.ranges() {
             set_flag(time_ms.clone(), IntervalFlags::PENDING);
         }
-        let inactive_periods = settings.inactive_periods.get(name);
+        let inactive_periods = settings.inactive_periods.get(name).filter(|_| !is_pending_member);
         for (time_ms, _) in inactive_periods
             .iter()
             .flat_map(|periods| periods.iter_periods(published_ms()))
@@ -255,6 +260,7 @@ impl LinkCoverage {
             name: name.to_owned(),
             flags,
             is_listed,
+            is_pending_member,
             impossible_bytes: Vec::new(),
             excess_bytes: Vec::new(),
             unexpected_ms,
@@ -308,9 +314,19 @@ impl LinkCoverage {
         });
         outages
             .chain(restores)
+            .chain(self.is_pending_member.then(|| self.describe_pending_member()))
             .chain(self.describe_pending_time(context))
             .chain(self.describe_unexpected_records(context))
             .chain(impossible.into_iter().chain(excess).map(|traffic| traffic.to_note()))
+    }
+
+    fn describe_pending_member(&self) -> String {
+        format!(
+            "Link {} is in the group, but no tap has fed it yet. Send its input or, if it begins later, give that time to \
+             `splitpath taps add {}` as --from.",
+            self.name,
+            splitpath_record::quote_argument(&self.name)
+        )
     }
 
     fn describe_unexpected_records(&self, context: &RangeContext) -> Option<String> {
@@ -364,12 +380,7 @@ impl CoverageCollector {
             .collect();
         let taps = context.taps.iter().filter(|(_, tap)| names.contains(&tap.name));
         let links = taps
-            .map(|(&id, tap)| {
-                (
-                    id,
-                    LinkCoverage::new(id, &tap.name, tap.is_added && link.is_none(), &selection, &context),
-                )
-            })
+            .map(|(&id, _)| (id, LinkCoverage::new(id, link, &selection, &context)))
             .collect();
         let (source_quality, estimated_hours_ms, notes, versions) = Default::default();
         Ok(Self {

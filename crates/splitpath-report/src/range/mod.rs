@@ -38,6 +38,8 @@ pub use traffic::{Dimension, TrafficOptions, TrafficQuery, TrafficReport, Traffi
 pub trait RangeQuery: Send + 'static {
     type Output: Send + 'static;
     type Aggregator: Aggregator<Output = Self::Output>;
+    /// Money is settled from the result, so the query first asks all nodes for the late records of the last seconds.
+    const IS_STATEMENT: bool = false;
 
     fn get_range(&self) -> &RangeParameters;
 

@@ -176,6 +176,7 @@ pub struct CapacityPeriod {
 impl RangeQuery for StatementQuery {
     type Output = Statement;
     type Aggregator = StatementAggregator;
+    const IS_STATEMENT: bool = true;
 
     fn get_range(&self) -> &RangeParameters {
         &self.range

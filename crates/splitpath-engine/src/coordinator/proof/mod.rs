@@ -12,7 +12,7 @@ use super::Coordinator;
 use super::derived_marks::DerivedMarks;
 use crate::exporters::{GetLinkProof, LinkEvidence};
 use crate::services::Retry;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use link::LinkResult;
 use splitpath_record::MappingDigest;
 use splitpath_record::{StreamId, TapId};
@@ -76,6 +76,11 @@ pub(super) struct ProofChannels {
 }
 
 impl ProofChannels {
+    /// Whether an operator's command waits for more batches of a stream than `get_batch_count` returns for it.
+    pub fn awaits_batches_beyond(&self, get_batch_count: impl Fn(StreamId) -> u64) -> bool {
+        (self.awaited_batch_counts.lock().iter()).any(|(&stream, &count)| count > get_batch_count(stream))
+    }
+
     /// Whether new batches need a plan even without a step. The proofs read only planned ones, and an idle exporter's
     /// messages, or their absence up to `ready_until_ms`, change its marks.
     pub fn awaits_plan(&self, state: &ClusterState, ready_until_ms: u64) -> bool {
@@ -209,6 +214,32 @@ impl Coordinator {
         Ok((summary.links.get(&tap)).map_or_else(BTreeSet::new, |link| link.proof.get_option_mappings().clone()))
     }
 
+    /// Makes the planner record the saved prefixes `batch_counts` at once, and waits for that plan.
+    async fn wait_for_plan(&self, mut batch_counts: BTreeMap<StreamId, u64>) {
+        let mut states = self.services.control.subscribe();
+        batch_counts.retain(|&stream, count| !is_planned(&states.borrow(), stream, *count));
+        if batch_counts.is_empty() {
+            return;
+        }
+        for (&stream, &count) in &batch_counts {
+            let mut awaited = self.proofs.awaited_batch_counts.lock();
+            let awaited_count = awaited.entry(stream).or_default();
+            *awaited_count = count.max(*awaited_count);
+        }
+        // The planner waits for a change of the inventories.
+        self.inventories.send_modify(|_| {});
+        let counts = || batch_counts.iter();
+        _ = (states.wait_for(|state| counts().all(|(&stream, &count)| is_planned(state, stream, count)))).await;
+    }
+
+    pub(super) async fn plan_late_batches(self: Arc<Self>) -> Result<()> {
+        ensure!(self.services.control.is_leader(), "this node is not the leader");
+        self.refresh_reports().await;
+        let batch_counts = self.inventories.borrow().list_late_batch_counts();
+        (tokio::time::timeout(GetLinkProof::TIMEOUT, self.wait_for_plan(batch_counts)).await)
+            .context("the leader cannot read the saved batches; see `splitpath status`")
+    }
+
     pub(super) async fn serve_link_proof(self: Arc<Self>, request: GetLinkProof) -> Result<LinkEvidence> {
         let control = &self.services.control;
         if !control.is_leader() {
@@ -230,11 +261,8 @@ impl Coordinator {
         self.refresh_reports().await;
         let (_, mut saved) = self.get_saved_input();
         saved.batch_counts.retain(|stream, _| stream.tap == request.tap);
-        self.proofs.awaited_batch_counts.lock().extend(&saved.batch_counts);
-        let mut states = control.subscribe();
         let save_proofs = async {
-            let counts = || saved.batch_counts.iter();
-            _ = (states.wait_for(|state| counts().all(|(&stream, &count)| is_planned(state, stream, count)))).await;
+            self.wait_for_plan(saved.batch_counts).await;
             self.save_proofs(BTreeMap::new()).await
         };
         (tokio::time::timeout(GetLinkProof::TIMEOUT, save_proofs).await)
