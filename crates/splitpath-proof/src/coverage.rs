@@ -351,6 +351,7 @@ impl<'a> Evaluation<'a> {
         let closed_until_ms = self.proof.closed_until_ms;
         let is_closed = (run.ending == Ending::Closed || run.ending == Ending::Open && run.last_ms < closed_until_ms)
             && link_last_ms <= run.last_ms + BOUNDARY_TOLERANCE_MS
+            && self.proof.lost_until_ms <= link_last_ms + MAX_REORDER_MS
             && self.last_feeding_ms <= run.last_ms + run.find_max_idle_ms();
         match self.needs_end(end) && !is_closed && !run.is_resent && run.last_ms < self.conditions.watermark_ms {
             true => self.mark_after_end(end, MAX_TIME_MS),
@@ -540,7 +541,16 @@ fn find_retired_ends(matching: &Matching, exporters: &LinkExporters) -> BTreeMap
                 && match next_starts_ms.get(end) {
                     // An exporter that sends before and after a gap was retired only if the gap has that time.
                     Some(&start_ms) => (run.last_ms..start_ms).contains(&retirement.time_ms),
-                    None => !matching.has_successor[*end] && run.last_ms <= retirement.time_ms + BOUNDARY_TOLERANCE_MS,
+                    // A last flush of the cache follows the retirement, but has no later packets.
+                    None => {
+                        let last_packet_ms = run
+                            .record_time_ms
+                            .as_ref()
+                            .map_or(0, |time_ms| time_ms.end.min(run.last_ms));
+                        !matching.has_successor[*end]
+                            && run.last_ms <= retirement.time_ms + BOUNDARY_TOLERANCE_MS
+                            && last_packet_ms <= retirement.time_ms + MAX_REORDER_MS
+                    }
                 }
         }));
         ends.sort_by_key(|&end| matching.runs[end].last_ms.abs_diff(retirement.time_ms));

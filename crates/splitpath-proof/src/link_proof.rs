@@ -2,7 +2,9 @@
 
 use crate::doubts::{Doubts, align_to_intervals};
 use crate::history::RangeHistory;
-use crate::run::{Ending, MAX_COMPARABLE_COUNT, MAX_REORDER_MS, Run, insert_run, may_be_same_domain};
+use crate::run::{
+    Ending, MAX_COMPARABLE_COUNT, MAX_INITIAL_NUMBER, MAX_REORDER_MS, Run, insert_run, may_be_same_domain,
+};
 use crate::withdrawal::{Removed, Withdrawal, subtract_from_all, widen_to_export_time};
 use crate::{Cause, StreamPattern};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,9 @@ pub struct LinkProof {
     /// See [`get_option_mappings`](Self::get_option_mappings).
     #[serde(with = "splitpath_record::since_v6")]
     pub(crate) option_mappings: BTreeSet<splitpath_record::MappingDigest>,
+    /// See [`add_lost_records`](Self::add_lost_records).
+    #[serde(with = "splitpath_record::since_v6")]
+    pub(crate) lost_until_ms: u64,
 }
 
 /// The place of a batch among the other changes of its link.
@@ -179,9 +184,11 @@ impl LinkProof {
                 numbered_ms = numbered_ms.difference(&withdrawal.time_ms.clone().into());
             }
         }
+        // Live input is read in its order, so it is never the original of a live range that was read before it.
+        let may_be_original = |saved: &MessageRange| saved.is_resent && !(saved.is_live && range.is_live);
         let is_resent = part.is_resent
             || is_restoring
-            || self.list_saved_overlaps(&part, history).any(|saved| saved.is_resent)
+            || self.list_saved_overlaps(&part, history).any(may_be_original)
             || !numbered_ms.is_disjoint(&self.unnumbered_ms);
         // New records under numbers that were already sent again belong to other messages, such as those after a reboot.
         let has_reused_numbers = !range.has_saved_records
@@ -214,10 +221,28 @@ impl LinkProof {
         part.is_resent &= record_time_ms.is_disjoint(&self.withdrawn_ms);
         self.unnumbered_ms = self.unnumbered_ms.difference(&numbered_ms);
         let lacks_original = part.is_resent && pieces.is_none();
+        if range.is_live && pieces.is_none() {
+            self.interrupt_later_runs(&part);
+        }
         for piece in pieces.unwrap_or_else(|| vec![part]) {
             insert_run(&mut self.runs, piece);
         }
         lacks_original
+    }
+
+    /// A live tap has received `part` after the end of each run that is still live. If `part` begins a numbering with an
+    /// earlier time, its exporter has rebooted with the clock behind, so that end was not its last message.
+    fn interrupt_later_runs(&mut self, part: &Run) {
+        let is_of_run = |run: &Run| {
+            run.stream == part.stream && (run.encloses(part) || run.has_next_number(part) || part.has_next_number(run))
+        };
+        // With another number, `part` can be a replay of earlier time.
+        if part.first_number <= MAX_INITIAL_NUMBER && !part.is_resent && !self.runs.iter().any(is_of_run) {
+            (self.runs.iter_mut())
+                .filter(|run| run.stream == part.stream && run.ending == Ending::Live)
+                .filter(|run| part.last_ms + MAX_REORDER_MS < run.last_ms)
+                .for_each(|run| run.ending = Ending::Unknown);
+        }
     }
 
     /// Returns the parts of `range` that no saved range has, or `None` if that is all of it.
@@ -283,6 +308,12 @@ impl LinkProof {
             *last_ms = run.last_ms.max(*last_ms);
         }
         times_ms
+    }
+
+    /// States that the input of a [`Closure::LostBatch`] had records up to `end_ms`. It had messages up to that time too, so
+    /// `--until` closes no input that ends earlier, also after a withdrawal has removed the marks of the loss.
+    pub fn add_lost_records(&mut self, end_ms: u64) {
+        self.lost_until_ms = self.lost_until_ms.max(end_ms);
     }
 
     pub fn apply_closure(&mut self, closure: Closure, watermark_ms: u64) {

@@ -42,6 +42,9 @@ pub(crate) struct Run {
     /// A socket or a pipe has received one of its messages.
     #[serde(with = "splitpath_record::since_v6")]
     pub has_live_range: bool,
+    /// The longest silence of over an interval that is not early. The numbers around it can have matched by chance.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub longest_silence: Option<Silence>,
 }
 
 /// A time between two messages of a run.
@@ -156,7 +159,7 @@ impl Run {
 
     /// Adds all of `other` but its numbers and its ending.
     pub fn merge_content(&mut self, other: Self) {
-        self.early_silences = self.merge_silences(&other);
+        (self.early_silences, self.longest_silence) = self.merge_silences(&other);
         self.first_ms = self.first_ms.min(other.first_ms);
         self.last_ms = self.last_ms.max(other.last_ms);
         self.record_time_ms = cover_times(self.record_time_ms.take(), other.record_time_ms);
@@ -169,8 +172,12 @@ impl Run {
         self.has_live_range |= other.has_live_range;
     }
 
-    /// Returns the early silences of the union with `other`.
-    fn merge_silences(&self, other: &Self) -> Vec<Silence> {
+    fn iter_silences(&self) -> impl Iterator<Item = &Silence> {
+        self.early_silences.iter().chain(&self.longest_silence)
+    }
+
+    /// Returns the early silences of the union with `other`, and its longest other one.
+    fn merge_silences(&self, other: &Self) -> (Vec<Silence>, Option<Silence>) {
         let (earlier, later) = if self.first_ms <= other.first_ms {
             (self, other)
         } else {
@@ -197,7 +204,29 @@ impl Run {
         }
         silences.sort_by_key(|silence| silence.time_ms.start);
         silences.dedup_by_key(|silence| silence.time_ms.start);
-        silences
+        let candidates = [
+            (self.longest_silence.as_ref(), other.first_ms..other.last_ms + 1),
+            (other.longest_silence.as_ref(), self.first_ms..self.last_ms + 1),
+            (Some(&between), 0..0),
+        ];
+        let remainders = candidates.into_iter().filter_map(|(silence, active_ms)| {
+            let Silence { time_ms, number } =
+                silence.filter(|silence| silence.time_ms.start + INTERVAL_MS < silence.time_ms.end)?;
+            let parts_ms = SequenceSet::from(time_ms.clone()).difference(&active_ms.into());
+            let time_ms = parts_ms
+                .ranges()
+                .iter()
+                .max_by_key(|part_ms| part_ms.end - part_ms.start)?
+                .clone();
+            Some(Silence {
+                time_ms,
+                number: *number,
+            })
+        });
+        let longest = remainders
+            .filter(|silence| !silences.contains(silence))
+            .max_by_key(|silence| silence.time_ms.end - silence.time_ms.start);
+        (silences, longest)
     }
 
     pub fn list_silent_times(&self) -> SequenceSet {
@@ -245,7 +274,7 @@ impl Run {
     pub fn encloses(&self, other: &Self) -> bool {
         let is_overlapped =
             |silence: &&Silence| silence.time_ms.start <= other.last_ms && other.first_ms < silence.time_ms.end;
-        let has_number = match self.early_silences.iter().find(is_overlapped) {
+        let has_number = match self.iter_silences().find(is_overlapped) {
             Some(silence) => silence.number == other.first_number,
             None => u64::from(other.first_number.wrapping_sub(self.first_number)) <= self.number_count,
         };
@@ -255,21 +284,30 @@ impl Run {
             && (self.has_gaps || other.number_count == 0 && has_number)
     }
 
-    /// If `other` continues the numbers before an early silence of this run within that silence, the numbers after it
-    /// have matched by chance, as after a restart. Removes and returns the part after that silence.
+    /// If `other` continues the numbers before a silence of this run within that silence, or begins new ones there, the
+    /// numbers after it have matched by chance, as after a restart. Removes and returns the part after that silence.
     fn split_chance_join(&mut self, other: &Self) -> Option<Self> {
-        let index = self.early_silences.iter().position(|silence| {
-            silence.number == other.first_number
-                && silence.time_ms.start <= other.first_ms + MAX_REORDER_MS
+        let is_within = |silence: &&Silence| {
+            silence.time_ms.start <= other.first_ms + MAX_REORDER_MS
                 && other.last_ms + MAX_REORDER_MS < silence.time_ms.end
-        })?;
-        let number_count = u64::from(other.first_number.wrapping_sub(self.first_number));
-        if self.stream != other.stream || other.number_count == 0 || self.has_gaps || number_count > self.number_count {
+        };
+        let is_restart = other.first_number <= MAX_INITIAL_NUMBER && !other.has_live_range;
+        let Silence { time_ms, number } = (self.iter_silences().filter(is_within))
+            .find(|silence| match silence.number == other.first_number {
+                true => other.number_count > 0,
+                // An early silence can be the step of a wrong clock, and so enclose the numbering before the reboot.
+                false => is_restart && self.longest_silence.as_ref() == Some(silence),
+            })?
+            .clone();
+        let number_count = u64::from(number.wrapping_sub(self.first_number));
+        if self.stream != other.stream || self.has_gaps || number_count > self.number_count {
             return None;
         }
         let mut later = self.clone();
-        later.early_silences = self.early_silences.split_off(index + 1);
-        let Silence { time_ms, number } = self.early_silences.pop()?;
+        (self.early_silences).retain(|silence| silence.time_ms.start < time_ms.start);
+        (later.early_silences).retain(|silence| silence.time_ms.start > time_ms.start);
+        (self.longest_silence).take_if(|silence| silence.time_ms.start >= time_ms.start);
+        (later.longest_silence).take_if(|silence| silence.time_ms.start <= time_ms.start);
         (later.first_number, later.first_ms, later.clock_step_silence_ms) = (number, time_ms.end, None);
         later.number_count -= number_count;
         (self.number_count, self.last_ms, self.ending) = (number_count, time_ms.start - 1, Ending::Open);

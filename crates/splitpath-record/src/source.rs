@@ -81,6 +81,12 @@ pub trait Source: Send {
         false
     }
 
+    /// Returns a superset of the ends of the recent records that are no running totals, but can have the start of one that
+    /// this source has not read.
+    fn list_unlinked_delta_ends(&self) -> crate::SequenceSet {
+        crate::SequenceSet::default()
+    }
+
     /// Whether the last read has ended within input that an earlier process had received.
     fn is_in_earlier_run(&self) -> bool {
         false

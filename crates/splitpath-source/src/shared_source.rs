@@ -240,7 +240,7 @@ impl Source for SharedPositionSource {
 
     fn check_batch(&mut self, builder: &mut BatchBuilder) {
         if let Some(check) = &mut self.live_check {
-            check.check_batch(builder, self.source.has_running_totals());
+            check.check_batch(builder, &*self.source);
         }
     }
 

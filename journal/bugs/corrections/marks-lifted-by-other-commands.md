@@ -22,7 +22,9 @@ The kept gap is stored under the cause `LateStart`, which no doubt had, so the f
 **Tolerances that stay,** each with the two inputs that it cannot tell apart:
 
 - A domain with under 10 minutes of messages keeps the 10 minutes of `--until`. A probe that exports one burst every 5 minutes looks like one that has failed after its first burst.
-- An exporter that never returns can send for 10 minutes after its retirement. `--at` is an estimate, and a last flush looks like a short return.
+  `test_until_marks_domain_that_failed_in_last_minutes[sent-for-five-minutes]` is that expected failure.
+- An exporter that never returns can send for 10 minutes after its retirement, but only records that end within a minute of it, as in a last flush.
+  The first version compared only export times, so a router that carried the link for 5 more minutes and then failed had no mark (TP9, `test_retirement_explains_no_silence_after_later_packets`).
 - The numbers of a retired exporter that returns can skip any count. It may have exported to another collector, or its messages may be lost.
 
 **Cost.** An idle declared domain that first sends over a minute after the others marks the link's first intervals, until its profile has a date.

@@ -179,3 +179,17 @@ An end now never precedes a start that leads to it.
 
 One total that covers 51 minutes was listed as a false mark, because the test's flow has a steady rate. A flow with one burst sends the same
 messages, so the mark is right, and the test now asserts it.
+
+## The declared seeds that had remained (I1, J49)
+
+CI now accepts no failure of a declared seed. The model's checks are unchanged.
+
+| seed | cause | rule |
+|---|---|---|
+| 820 | A live tap followed files. One router had running totals, so the comparison took another router's delta with a repeated start for a total, and subtracted its saved predecessor | The decoder lists the ends of the deltas that can have an unread predecessor. Nothing is subtracted from those, and an overlap with a file's record is marked. A bit for each record would have changed the batch's formats |
+| 808074 | A lost batch had the last messages. A withdrawal removed the marks of the loss, a resend ended early, and `--until` closed it | The proof learns until when the lost stream had records. It had messages until then too, so `--until` closes no input that ends over a minute earlier. The rule that was considered before compared whole intervals |
+| 5007101 | A router rebooted with its clock 3 hours behind, and failed before the clock was set. Its last run was sorted first, so the run before the reboot passed for the end of the input | Live ranges have their order of arrival. One that begins a numbering before the end of a live run makes that end `Unknown`. Files have no such order, and a run that lacks its first number equals a replay of earlier time (`test_replay_of_earlier_time_with_idle_period_leaves_no_mark`), so both are still closed |
+| 665, 7000511 | No wrong interval. A file after a restart began with the last old number, and joined the old run across a silence that was not early. The file between them then gave an `overlap` of the whole run | A run also keeps its longest other silence, and a numbering that begins or continues within it splits the run. A first version split early silences too, which seed 566 rejected |
+| 7001699 (new) | A restarted pipe repeated one saved message with a new one, so the whole batch counted as resent. The next batch had the new message again, and passed for its original | Live input is never the original of an earlier live range, so that is a `duplicate` |
+
+**Cost.** A link with both totals and deltas can get partial intervals where a live tap follows files, if over 4,096 deltas began before the tap did.

@@ -10,6 +10,8 @@
 - **Cost.** A real outage of a link with a tolerance of 100 needs `links declare-outage`.
 - **Not covered.** Counters that freeze at another value than 0 still prove an outage in an hour without any record. The hour in which they froze
   has a mismatch if records continued. If the meter failed at the same moment, the input equals that of an outage.
+  `test_counters_that_freeze_as_the_meter_fails_prove_no_outage` is that expected failure. Its input is that of `test_only_working_counters_prove_outage[control]`, an idle link.
+  Counters that froze in an earlier hour could be told apart, but each check would then depend on all earlier ones, and that hour already blocks the bill of its period.
 - **Test.** `test_counters_that_never_change_prove_no_outage`, `test_only_working_counters_prove_outage`,
   `counters_that_have_never_counted_prove_an_outage_only_while_down`.
 - **Hours of 0.5.0 (VB5).** The model tester of this change found that they kept their false outage. A new leader now checks those again that have an outage

@@ -5,10 +5,12 @@
 mod cold_deltas;
 mod growing_deltas;
 mod long_records;
+mod unlinked_deltas;
 
 pub(crate) use cold_deltas::ColdDeltas;
 pub(crate) use growing_deltas::GrowingDeltas;
 pub(crate) use long_records::LongRecords;
+pub(crate) use unlinked_deltas::UnlinkedDeltas;
 
 use splitpath_record::Record;
 use std::ops::Range;

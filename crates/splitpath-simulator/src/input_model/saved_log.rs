@@ -82,6 +82,7 @@ impl LogSummary {
         for time_ms in times_ms {
             let starts_ms = (align_down(time_ms.start, INTERVAL_MS)..time_ms.end).step_by(INTERVAL_MS as usize);
             self.lost_intervals_ms.extend(starts_ms);
+            self.proof.add_lost_records(time_ms.end);
         }
         let mut builder = BatchBuilder::new(0);
         builder.add_closure(Closure::LostBatch);

@@ -18,10 +18,18 @@ use splitpath_record::tcp_flags::SYN;
 use splitpath_record::time::SLICE_MS;
 use splitpath_record::{
     BatchBuilder, CandidateFilter, LedgerStore, PieceFilter, PieceQuery, Record, RecordBuffer, RecordDigest, RunStart,
-    SequenceSet, SourceQuality, TimeFilter,
+    SequenceSet, Source, SourceQuality, TimeFilter,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// What the comparison needs if the input has running totals.
+struct RunningTotals {
+    /// The streams of files.
+    file_epochs: SequenceSet,
+    /// A record with such an end can be another exporter's delta, which includes no saved bytes.
+    delta_ends_ms: SequenceSet,
+}
 
 /// The result of the comparison of one batch.
 #[derive(Default)]
@@ -256,7 +264,7 @@ impl LiveCheck {
     }
 
     /// See [`Source::check_batch`](splitpath_record::Source::check_batch).
-    pub fn check_batch(&mut self, builder: &mut BatchBuilder, has_running_totals: bool) {
+    pub fn check_batch(&mut self, builder: &mut BatchBuilder, source: &dyn Source) {
         if self.pending_batch.is_none() {
             let Some(duplicated_ms) = self.poll_concurrent_check() else {
                 return;
@@ -285,7 +293,7 @@ impl LiveCheck {
             let reserved_ms =
                 SequenceSet::from_iter(reserved_records.map(|record| record.get_start_ms()..record.end_ms + 1));
             let task = match is_compared || !reserved_ms.is_empty() {
-                true => self.start_comparison(digests, slices_ms, has_running_totals, reserved_ms),
+                true => self.start_comparison(digests, slices_ms, source, reserved_ms),
                 false => Task::new(std::future::ready(Decision::default())),
             };
             self.pending_batch = Some((records, task));
@@ -356,9 +364,10 @@ impl LiveCheck {
         &mut self,
         records: Vec<RecordDigest>,
         slices_ms: SequenceSet,
-        has_running_totals: bool,
+        source: &dyn Source,
         reserved_ms: SequenceSet,
     ) -> Task<Decision> {
+        let has_running_totals = source.has_running_totals();
         let version = self.start.status.ledger_version;
         let release = (!reserved_ms.is_empty() && self.awaited_version.replace(version) != Some(version))
             .then(|| self.store.wait_for_release(version));
@@ -381,13 +390,16 @@ impl LiveCheck {
         }
         let round = self.open_ledger();
         let shared_ms = slices_ms.intersection(&self.compared_ms.align_ranges(SLICE_MS));
-        let file_epochs = has_running_totals.then(|| SequenceSet::from(0..u64::MAX).difference(&self.history.epochs));
+        let totals = has_running_totals.then(|| RunningTotals {
+            file_epochs: SequenceSet::from(0..u64::MAX).difference(&self.history.epochs),
+            delta_ends_ms: source.list_unlinked_delta_ends(),
+        });
         Task::new(async move {
             let decision = async {
                 if let Some(release) = release {
                     release.await?;
                 }
-                compare_records(&records, &shared_ms, reserved_ms, query, round?, file_epochs).await
+                compare_records(&records, &shared_ms, reserved_ms, query, round?, totals).await
             };
             decision.await.unwrap_or_else(|error| {
                 tracing::warn!(
@@ -437,15 +449,14 @@ fn reduce_record<'a>(record: &Record<'a>, remainder: &RecordDigest) -> Record<'a
 }
 
 /// `shared_ms` has the slices that `records` share with saved ones, and `reserved_ms` their times that a command has
-/// reserved for files which `round` does not list yet. If the input has running totals, `file_epochs` has
-/// the streams of files.
+/// reserved for files which `round` does not list yet.
 async fn compare_records(
     records: &[RecordDigest],
     shared_ms: &SequenceSet,
     mut reserved_ms: SequenceSet,
     query: PieceQuery,
     mut round: LedgerRound,
-    file_epochs: Option<SequenceSet>,
+    totals: Option<RunningTotals>,
 ) -> Result<Decision> {
     let mut remainders = BTreeMap::new();
     // The bytes that a total repeats are spread over all of its time.
@@ -464,16 +475,16 @@ async fn compare_records(
         let mut first_index = 0;
         for (record_index, record) in records.iter().enumerate() {
             if matcher.key_hashes.contains(&record.key_hash) {
-                if let Some(epochs) = file_epochs.as_ref().filter(|_| !matcher.has_equal_piece(record)) {
-                    remainders.extend(
-                        matcher
-                            .subtract_saved_increases(record)
-                            .map(|rest| (record_index, rest)),
-                    );
+                if let Some(totals) = totals.as_ref().filter(|_| !matcher.has_equal_piece(record)) {
+                    if !totals.delta_ends_ms.contains(record.end_ms)
+                        && let Some(rest) = matcher.subtract_saved_increases(record)
+                    {
+                        remainders.insert(record_index, rest);
+                    }
                     let total = remainders.get(&record_index).unwrap_or(record);
                     let overlapping = total
                         .list_pieces()
-                        .filter(|piece| matcher.note_overlapping_pieces(piece, epochs, None));
+                        .filter(|piece| matcher.note_overlapping_pieces(piece, &totals.file_epochs, None));
                     if overlapping.count() > 0 {
                         inflated_ms.insert_range(total.get_start_ms()..total.end_ms);
                     }

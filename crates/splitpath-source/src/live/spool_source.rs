@@ -597,6 +597,10 @@ impl Source for SpoolSource {
             || self.inspect_decoder(|decoder, _| decoder.collector.has_running_totals()) == Some(true)
     }
 
+    fn list_unlinked_delta_ends(&self) -> splitpath_record::SequenceSet {
+        (self.inspect_decoder(|decoder, _| decoder.collector.list_unlinked_delta_ends())).unwrap_or_default()
+    }
+
     fn needs_checkpoint(&self) -> bool {
         self.cursor.as_ref().is_some_and(SpoolCursor::is_before_handover)
     }

@@ -214,7 +214,11 @@ impl LinkReader<'_> {
         let withdrawals = &self.state.processing.withdrawals;
         let next_withdrawal = (withdrawals.list_for_tap(self.tap))
             .find(|entry| entry.leaves_tap() && sequence < entry.get_batch_count(stream));
-        let saved_watermark_ms = self.state.streams.streams[&stream].saved_prefix.watermark_ms;
+        let saved_prefix = &self.state.streams.streams[&stream].saved_prefix;
+        let saved_watermark_ms = saved_prefix.watermark_ms;
+        if evidence.closures.contains(&Closure::LostBatch) {
+            (self.link.current.proof).add_lost_records(saved_prefix.totals.time_ms.end);
+        }
         let context = BatchContext {
             withdrawal_count: next_withdrawal.map_or(u64::MAX, |entry| entry.index),
             watermark_ms: saved_watermark_ms.max(self.state.processing.live.ready_until_ms),
