@@ -6,6 +6,7 @@
 |---|---|---|
 | Elements 23/24 with other bytes than 1/2 | 1 instead of 100 Mbit/s was billed, as an estimate | Fixed: the tap marks those intervals, until they are sent again with `--field` |
 | A declared active timeout above 5 minutes | Flattened peaks were billed without a word | Fixed: `bills issue` needs `--allow-smoothed-rates`, and the bill has a note |
+| A running total that was reset | The bytes between its last value and the reset were missing, as an estimate | Fixed: the tap marks the time since that value (`test_restarted_total_keeps_counting[reset]`) |
 | Uptimes without a boot time | Bytes shift into the next interval | [Fixed](long-records-and-uptimes.md) |
 | Records that are longer than the declared timeout | The decoder shortens them to that timeout, which invents a peak. A later declaration leaves them flattened | The same, after the failed attempt below |
 | Long records without a profile | As above | The same |
