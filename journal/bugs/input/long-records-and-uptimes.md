@@ -26,7 +26,7 @@ those that were shortened just before become `cold`. Each batch states `LongReco
 **Limits.** If the exporter was known to repeat starts before its timeout was raised, its long deltas equal those of idle flows, and are shortened without a mark.
 One record with a wrong start marks all of its time, until a declaration for its export time or a withdrawal. Input that 0.5.0 saved has no such statement.
 
-**Cost.** A few comparisons for each record that the table of deltas tracks. A draft and an issue read one checkpoint of proofs for each member.
+**Cost.** 16 instructions for each record that the table of deltas tracks, with the fix of seed 820: callgrind on `convert` of 60,000 such records in the development build gave 342.75 instead of 341.79 million, twice. A draft and an issue read one checkpoint of proofs for each member.
 
 **Tests.** faults/bills/test_smoothed_rates.py, and `test_long_record_…` and `test_uptimes_…` in faults/review/test_review_bills.py.
 `test_silence_after_long_record.py[wrong-start]` expected no mark for a record of a day against a declared 60 s. It now expects the mark, and lifts it like its other case.
