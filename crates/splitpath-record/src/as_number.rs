@@ -3,6 +3,7 @@
 use anyhow::Context;
 
 /// Whether `number` can stand for a network. RFC 7607 and RFC 7300 reserve the others.
+#[inline]
 pub fn is_valid_as_number(number: u32) -> bool {
     (1..u32::MAX).contains(&number)
 }

@@ -19,6 +19,8 @@ pub(super) struct StagedLanes<S: Simd> {
     fields: [u32x16<S>; 2],
     /// Those of the inside and the outside address, if they are IPv4.
     pub ipv4_addresses: [u32x16<S>; 2],
+    /// The low half of the word after those addresses.
+    ipv4_extensions: u32x16<S>,
 }
 
 #[inline(always)]
@@ -29,7 +31,7 @@ fn get_row(words: &[u64], index: usize) -> [u32; 4] {
 impl<S: Simd> StagedLanes<S> {
     #[inline(always)]
     pub fn load_records(simd: S, staged: StagedView, offsets: &[u32; UNIT_ROW_COUNT]) -> Self {
-        let mut records = [&[0; COMMON_WORD_COUNT + IPV4_WORD_COUNT]; UNIT_ROW_COUNT];
+        let mut records = [&[0; COMMON_WORD_COUNT + IPV4_WORD_COUNT + 1]; UNIT_ROW_COUNT];
         for (record, &offset) in records.iter_mut().zip(offsets) {
             *record = staged.get_words(offset);
         }
@@ -43,10 +45,10 @@ impl<S: Simd> StagedLanes<S> {
             #[inline(always)]
             |lane| get_row(records[lane], 2),
         );
-        let [_, _, ipv4_addresses @ ..] = load_rows(
+        let [ipv4_addresses @ .., ipv4_extensions, _] = load_rows(
             simd,
             #[inline(always)]
-            |lane| get_row(records[lane], 3),
+            |lane| get_row(records[lane], COMMON_WORD_COUNT),
         );
         Self {
             ports,
@@ -55,6 +57,7 @@ impl<S: Simd> StagedLanes<S> {
             byte_counts: [counters[2], counters[3]],
             fields,
             ipv4_addresses,
+            ipv4_extensions,
         }
     }
 
@@ -85,14 +88,17 @@ impl<S: Simd> StagedLanes<S> {
         offsets: &[u32; UNIT_ROW_COUNT],
         is_ipv6: bool,
     ) -> u32x16<S> {
-        let word_index = COMMON_WORD_COUNT + if is_ipv6 { IPV6_WORD_COUNT } else { IPV4_WORD_COUNT };
-        let mut numbers = [0; UNIT_ROW_COUNT];
-        for (number, &offset) in numbers.iter_mut().zip(offsets) {
-            *number = staged.get_words::<1>(offset + word_index as u32)[0] as u32;
+        const IPV6_END: usize = COMMON_WORD_COUNT + IPV6_WORD_COUNT;
+        let (simd, mut numbers) = (self.ports.simd, self.ipv4_extensions);
+        // A loop of scalar loads would compile to gathers, which are slower.
+        if is_ipv6 {
+            [_, _, numbers, _] = load_rows(
+                simd,
+                #[inline(always)]
+                |lane| get_row(staged.get_words::<{ IPV6_END + 1 }>(offsets[lane]), IPV6_END - 1),
+            );
         }
-        let simd = self.ports.simd;
-        (self.get_field(EXTENSION_SHIFT, 1).simd_ne(0))
-            .select(u32x16::load_array(simd, numbers), u32x16::splat(simd, 0))
+        (self.get_field(EXTENSION_SHIFT, 1).simd_ne(0)).select(numbers, u32x16::splat(simd, 0))
     }
 
     /// Returns `width` bits of the fields, from `shift` on.
