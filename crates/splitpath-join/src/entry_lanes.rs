@@ -1,7 +1,8 @@
 //! Encodes the rows of a stripe as [entries](crate::entry). Vectors build their 16-byte *pieces*, which overlap in an entry.
 
-use crate::entry::{BYTE_COUNT_SHIFT, DURATION_SHIFT, IS_TCP, NARROW_RECORD_BYTES, SIDE_SHIFT, Shape};
+use crate::entry::{BYTE_COUNT_SHIFT, DURATION_SHIFT, IS_TCP, NARROW_RECORD_BYTES, REMOTE_AS_BYTES, SIDE_SHIFT, Shape};
 use crate::key::{Fingerprint, FlowKey, IPV4_KEY_BYTES, IPV6_KEY_BYTES};
+use crate::padded::append_prefixes;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 use splitpath_record::lanes::store_rows;
@@ -117,6 +118,30 @@ impl EntryPieces {
         }
         self.write_key(layout.is_ipv6(), row_index, entry);
     }
+
+    /// Like `write_entry`, at the end of `output`, and with the remote AS numbers of `rows`.
+    #[inline(always)]
+    pub fn append_entry(&self, layout: Shape, rows: &RowColumns, row_index: usize, output: &mut Vec<u8>) {
+        const IPV6_FRONT_BYTES: usize = IPV6_KEY_BYTES - IPV4_KEY_BYTES - PIECE_BYTES;
+        let get_record = |index: usize| &self.records[index].get_piece(row_index)[PIECE_BYTES - NARROW_RECORD_BYTES..];
+        let get_number = |index: usize| u64::from(rows.records[index].remote_as_numbers.get_value(row_index));
+        let numbers = (get_number(0) | get_number(1) << u32::BITS).to_le_bytes();
+        let parts = [
+            (&self.front.get_piece(row_index)[..], 1 + IPV4_KEY_BYTES),
+            select_part(layout.is_ipv6(), self.ipv6[0].get_piece(row_index), IPV6_FRONT_BYTES),
+            select_part(layout.is_ipv6(), self.ipv6[1].get_piece(row_index), PIECE_BYTES),
+            (get_record(0), NARROW_RECORD_BYTES),
+            select_part(layout.record_count() == 2, get_record(1), NARROW_RECORD_BYTES),
+            (&numbers, REMOTE_AS_BYTES * usize::from(rows.shape.remote_as_count)),
+        ];
+        append_prefixes(output, parts);
+    }
+}
+
+/// Returns an argument of `append_prefixes`, which is empty unless `is_selected`.
+#[inline(always)]
+fn select_part(is_selected: bool, part: &[u8], length: usize) -> (&[u8], usize) {
+    if is_selected { (part, length) } else { (&[], 0) }
 }
 
 /// Inverts `NarrowFields::decode_lanes`, for one unit.

@@ -3,15 +3,15 @@
 //! The first hashes the keys and counts the entries of each *slot*: a partition and a shape. The second writes each entry
 //! once, at its final offset.
 
-use crate::entry::{EntryLocation, FrameEntry, MAX_ENTRY_BYTES, REMOTE_AS_BYTES, Shape, encode_entry};
+use crate::entry::{EntryLocation, FrameEntry, MAX_ENTRY_BYTES, REMOTE_AS_BYTES, Shape, copy_indexes, encode_entry};
 use crate::entry_lanes::EntryPieces;
 use crate::frame::{FrameHeader, IndexedFrame};
 use crate::key::{Fingerprint, KeyHash};
 use crate::prefetch::prefetch_element;
 use bytes::Bytes;
 use splitpath_record::{
-    BlockRecord, MAX_STRIPE_ROW_COUNT, PARTITION_COUNT, Page, PageContext, PageReader, PartitionSet, RowColumns,
-    RowPart, UNIT_ROW_COUNT, Unit,
+    MAX_STRIPE_ROW_COUNT, PARTITION_COUNT, Page, PageContext, PageReader, PartitionSet, RowColumns, RowPart,
+    UNIT_ROW_COUNT, Unit,
 };
 
 /// A partition has a slot for each narrow shape, with IPv4 first, and one for the entries that are not from vectors.
@@ -125,15 +125,9 @@ impl<'a> EntryCounter<'a> {
         }
         for row_index in rows.iter_wide_rows() {
             slot_sizes[usize::from(std::mem::take(&mut slots[row_index]))].0 -= entry_size.0;
-            let mut entries = Vec::new();
-            rows.append_entries(row_index..row_index + 1, &mut entries);
-            let hash = KeyHash::from_entry(&entries[0], self.hash_seed);
-            let copy_indexes = |record: &BlockRecord| [record.attributes_index as u16, record.server_name_index as u16];
-            encode_entry(
-                &entries[0],
-                copy_indexes,
-                &mut self.wide_entries.push_mut((hash, [0; _])).1,
-            );
+            let entry = rows.decode_entry(row_index);
+            let hash = KeyHash::from_entry(&entry, self.hash_seed);
+            encode_entry(&entry, copy_indexes, &mut self.wide_entries.push_mut((hash, [0; _])).1);
         }
         Some(())
     }

@@ -4,10 +4,10 @@ use crate::dictionary::IndexTranslation;
 use crate::entry::Shape;
 use crate::frame_writer::FrameWriter;
 use crate::packed_frame::{NAME_INDEX_BYTES, SegmentHeader};
+use crate::translated_indexes::TranslatedIndexes;
 use bytes::Bytes;
 use splitpath_record::{
-    Attributes, BlockError, BlockReader, EntryPages, LocatedPage, Page, PageContext, PagePart, PageReader,
-    PartitionSet, RowAttributes, RowColumns, RowPart, UnitMask,
+    Attributes, BlockError, BlockReader, EntryPages, LocatedPage, Page, PagePart, PartitionSet, RowColumns, UnitMask,
 };
 use std::ops::Range;
 
@@ -29,10 +29,9 @@ pub(crate) struct ForwardedBlock {
     encoded: Bytes,
     pages: Vec<PageSummary>,
     entry_count: usize,
-    /// These indexes and `name_indexes` are those of the scatter buffer's dictionaries.
+    /// These are indexes of the scatter buffer's dictionaries.
     attributes_indexes: Vec<u16>,
-    attributes: Vec<RowAttributes>,
-    name_indexes: Vec<[u8; NAME_INDEX_BYTES]>,
+    indexes: TranslatedIndexes,
     /// See [`EntryPages::get_hot_partitions`].
     pub hot_partitions: Vec<(u16, u32)>,
 }
@@ -44,12 +43,7 @@ fn estimate_entry_bytes(page: &Page, row_count: usize) -> u32 {
 
 impl ForwardedBlock {
     /// Returns whether every frame with the block's rows would be mostly those.
-    pub fn is_worthwhile(
-        reader: &BlockReader,
-        pages: &EntryPages,
-        min_record_count: usize,
-        owner_count: usize,
-    ) -> bool {
+    pub fn is_worthwhile(reader: &BlockReader, min_record_count: usize, owner_count: usize) -> bool {
         /// Each owner gets all attributes. At `min_record_count`, a block may have this many.
         const MAX_ATTRIBUTES_COUNT: usize = 96;
         // Attributes without text are smaller than entries, so they may be as many as one owner's entries.
@@ -59,7 +53,6 @@ impl ForwardedBlock {
             false => min_record_count.min(owner_count.saturating_mul(MAX_ATTRIBUTES_COUNT)),
         };
         reader.record_count() >= min_record_count.max(1)
-            && pages.get_name_index_bytes() <= NAME_INDEX_BYTES
             && reader.attributes().len().saturating_mul(attribute_weight) <= MAX_ATTRIBUTES_COUNT * reader.entry_count()
     }
 
@@ -86,22 +79,12 @@ impl ForwardedBlock {
             });
             Some(())
         })?;
-        let stored_indexes = pages.get_name_indexes().as_chunks().0;
-        let mut name_indexes = vec![[0; _]; stored_indexes.len()];
-        for (index, &stored) in name_indexes.iter_mut().zip(stored_indexes) {
-            let translated = translation.server_names.get(usize::from(u16::from_le_bytes(stored)));
-            *index = translated.ok_or(BlockError::InvalidHeader)?.to_le_bytes();
-        }
-        let attributes = translation.attributes.iter().zip(reader.attributes());
         Ok(Self {
             encoded: block.slice_ref(pages.as_bytes()),
             pages: summaries,
             entry_count: reader.entry_count(),
             attributes_indexes: translation.attributes.clone(),
-            attributes: Vec::from_iter(
-                attributes.map(|(&index, value)| RowAttributes::new(index.into(), value.protocol)),
-            ),
-            name_indexes,
+            indexes: TranslatedIndexes::new(reader, pages, translation)?,
             hot_partitions: pages.get_hot_partitions().to_vec(),
         })
     }
@@ -111,8 +94,8 @@ impl ForwardedBlock {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let attributes_bytes = size_of_val(&self.attributes_indexes[..]) + size_of_val(&self.attributes[..]);
-        self.encoded.len() + attributes_bytes + size_of_val(&self.pages[..]) + size_of_val(&self.name_indexes[..])
+        let indexes_bytes = size_of_val(&self.attributes_indexes[..]) + self.indexes.memory_bytes();
+        self.encoded.len() + indexes_bytes + size_of_val(&self.pages[..])
     }
 
     /// Stops forwarding the units that can have rows of `partitions`, and calls `visit_rows` with them. Their
@@ -127,20 +110,14 @@ impl ForwardedBlock {
             let Some((page, units)) = summary.find_units(&self.encoded, partitions) else {
                 continue;
             };
-            let context = PageContext {
-                attributes: &self.attributes,
-                name_indexes: self.name_indexes[summary.names.start as usize..].as_flattened(),
-                name_index_bytes: NAME_INDEX_BYTES,
-                server_name_count,
-            };
-            page.prefetch_bytes();
-            PageReader::with_reused(|reader| {
-                reader.read_stripes((&page, &context), units, RowPart::KeysAndRecords, &mut |rows, _| {
-                    visit_rows(rows);
-                    Some(())
-                })
-            })
-            .ok_or(BlockError::InvalidRowGroup(summary.first_entry_index))?;
+            (self.indexes)
+                .decode_units(
+                    (&page, summary.names.start as usize),
+                    units,
+                    server_name_count,
+                    visit_rows,
+                )
+                .ok_or(BlockError::InvalidRowGroup(summary.first_entry_index))?;
             summary.is_whole = false;
             summary.forwarded_units &= !units;
             let row_counts = page.iter_parts(summary.forwarded_units).map(|part| part.row_count);
@@ -181,7 +158,7 @@ impl ForwardedBlock {
                     _ => segment.whole_pages.push([summary.names.clone(), summary.bytes.clone()]),
                 }
             } else if let Some((page, units)) = overlap.and_then(|_| summary.find_units(&self.encoded, partitions)) {
-                let name_indexes = &self.name_indexes[summary.names.start as usize..];
+                let name_indexes = &self.indexes.name_indexes[summary.names.start as usize..];
                 for part in page.iter_parts(units) {
                     segment.page_count += 1;
                     segment.parts.push((&name_indexes[part.names.clone()], part));
@@ -216,7 +193,7 @@ pub(crate) struct Segment<'a> {
 impl Segment<'_> {
     fn iter_name_indexes(&self) -> impl Iterator<Item = &[[u8; NAME_INDEX_BYTES]]> {
         let whole = (self.whole_pages.iter())
-            .map(|[names, _]| &self.block.name_indexes[names.start as usize..names.end as usize]);
+            .map(|[names, _]| &self.block.indexes.name_indexes[names.start as usize..names.end as usize]);
         (whole.chain(self.parts.iter().map(|&(names, _)| names))).filter(|names| !names.is_empty())
     }
 

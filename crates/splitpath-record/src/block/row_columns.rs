@@ -120,7 +120,7 @@ impl RowColumns {
     }
 
     /// Appends all entries to `burst`, and passes that to `visit_burst` whenever it is full. The caller must pass the rest.
-    pub fn extend_burst(&self, burst: &mut Vec<BlockEntry>, visit_burst: &mut dyn FnMut(&[BlockEntry])) {
+    pub(super) fn extend_burst(&self, burst: &mut Vec<BlockEntry>, visit_burst: &mut dyn FnMut(&[BlockEntry])) {
         let mut start = 0;
         while start < self.row_count {
             let end = self.row_count.min(start + MAX_BURST_LENGTH - burst.len());
@@ -132,9 +132,16 @@ impl RowColumns {
         }
     }
 
+    /// Returns the entry of one row. The records must have been unpacked.
+    pub fn decode_entry(&self, row_index: usize) -> BlockEntry {
+        let mut entries = Vec::with_capacity(1);
+        self.append_entries(row_index..row_index + 1, &mut entries);
+        entries[0]
+    }
+
     /// Appends the entries of `row_indexes` to `output`. The records must have been unpacked.
     #[inline(never)]
-    pub fn append_entries(&self, row_indexes: Range<usize>, output: &mut Vec<BlockEntry>) {
+    fn append_entries(&self, row_indexes: Range<usize>, output: &mut Vec<BlockEntry>) {
         assert!(row_indexes.end <= MAX_STRIPE_ROW_COUNT, "row_indexes exceed a stripe");
         let first_index = output.len();
         match (self.shape.is_ipv6, self.shape.is_pair) {
