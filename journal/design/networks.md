@@ -52,7 +52,7 @@ The table itself is a document that the receiving node adds to the archive, with
 
 **The exporter's AS is an attribute of a block,** like the protocol, so pages and frames keep their layout, and a record without one costs nothing. Only the remote one is stored. The
 price is a dictionary entry for each network: a block with more of them than one owner has entries is decoded by its holder instead of forwarded. A column in the pages would avoid that, but widens every entry of a frame, and was not built.
-[The price is high](../measurements/networks.md#the-exporters-as-numbers) with thousands of networks, so that column is the next step.
+[The price is high](../measurements/networks.md#the-exporters-as-numbers) with thousands of networks, so [block 6 has that column](remote-as-column.md).
 
 - The first draft hid the number in bytes of the dictionary that 0.4.0 ignores. Its nodes would have stored, and decoded, thousands of equal entries. The conversion to block version 4 now rebuilds
   the dictionary, and a property test compares its bytes with those of records without numbers.
