@@ -19,5 +19,9 @@ A sample in which partitions have moved is discarded, so a failure or the change
 
 The model is the test in `coordinator/slowdowns.rs`, which uses the real state machine.
 
+**On real processes.** [measure.py](../experiments/slow-owner/measure.py) sends 400,000 flows/s to five nodes, and stops one of them for 30 of every 40 ms. In one run on a busy machine, that node's join took 2.6 to 5.1 s
+in the first ten steps, and the others' about 0.9 s. After 5 minutes it got the slowdown 3.68. In the last three steps it took 1.0 to 1.8 s, and the others 1.0 to 2.5 s.
+The run's report was not checked: its data filled the memory that the test was given, which killed three nodes shortly before the end.
+
 **Limits.** The first change comes after 5 to 20 minutes. A machine that is slow only in single steps is not helped, and neither is the owner of a hot key. Fetching and committing are not measured.
 The other owners need more memory: with one of three nodes at the least weight, each has 44% of the flows instead of 33%, which is less than while a node is down.
