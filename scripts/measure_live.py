@@ -159,6 +159,8 @@ class Splitpath:
         while not (is_exact := self.is_report_exact()) and time.monotonic() < deadline:
             time.sleep(0.5)
         node_seconds = self.read_node_seconds() - self.setup_seconds
+        if not is_exact:
+            print(run_command(self.binary, "status", self.client), file=sys.stderr)
         return is_exact and self.are_networks_exact(), node_seconds
 
 

@@ -50,8 +50,8 @@ The tap's ns per record with 100 links, on two cores of a machine with a load av
 ## The receiver
 
 `DrainPace` took a late wake-up for a burst, and then kept the shortest pause for a minute. It now uses the time in which the socket has filled, and remembers the pause that this needs.
-A socket gets a guard, and so a pause of 80 ms instead of 20, from 250 datagrams a second instead of 2,000. It then has the burst tolerance that a busier one had: with a buffer of 8 MiB,
-45,000 datagrams a second instead of 180,000, for the first burst after a minute without one.
+**Taken back:** a guard, and so a pause of 80 ms instead of 20, from 250 datagrams a second instead of 2,000 (29b5af46). With a buffer of 8 MiB, such a socket then survives a first burst of
+45,000 datagrams a second instead of 180,000. A lost datagram blocks a bill, which outweighs the saved wake-ups.
 
 ## What stands in the way
 
