@@ -10,7 +10,8 @@ table of 82,000, which was sorted and merged into the totals whenever it was ful
 
 **Buckets.** An addition is 16 bytes: both directions of a flow, and the AS number. It is appended to the bucket of its tap and label, a list of chunks of
 16. A *drain* sums one bucket at a time in a table whose only key is the AS number, sorts the numbers that occurred, and encodes the run once. It takes the buckets
-of all threads together. Reverse links are two more buckets of each tap. A record of 512 MiB or 262,144 packets goes straight into the totals.
+of all threads together. Reverse links are two more buckets of each tap. A record of 512 MiB or 262,144 packets uses all 16 bytes for its one direction, and one of
+2^47 bytes or 2^34 packets goes straight into the totals.
 
 **Memory.** The buckets grow in segments of 256 KiB, up to 128 MiB for a joiner. They may take a quarter of the pool's free memory, or a 64th of its capacity,
 and each thread 1 MiB in any case. The growth is reserved before a slice is joined. At the limit a thread drains its own buckets, and buckets that have twice
@@ -39,14 +40,26 @@ time on six cores of a machine with a load of 50 to 250, so only the figures of 
 | Adjacent prefetches and sums of 32 bytes in the drain | Stated; table; by `perf` | drain | 29; 27 | 21; 23 |
 | One capacity check for each encoded cell | 2,000 cells in a loop, ns per cell | | 14 to 19 | 8 to 10 |
 | Not dividing a commit that fits into a blob | 5,000 stated, one node, 180,000 flows/s; median of 3 | commit | 33 | 15 |
+| Large records in the buckets | `--taps 4 --networks 300 --network-table --flow-weight 20000`; median of 3 | join, totals | 1,421 | 584 |
 
 Without networks, these four stages took 184 before and 183 after the first five changes (medians of 5). Sparse traffic, 12 hours at 77 flows/s on 24 links, took 5,274 and 5,038.
+
+The whole cluster, before the last four changes: `splitpath bench --preset carrier --exporter-style router --taps 100 --nodes 2 --rate 200000 --duration 120s
+--hot-key-share 0.1`, with the seeds 11 to 13. Both `quick` builds ran at the same time, and all reports were exact. Figures are CPU-seconds of the nodes, for 23.9 million flows.
+
+| Input | Before | After | Largest node, MiB |
+|---|---|---|---|
+| A table, 5,000 networks | 34.1, 34.9, 34.0 | 22.3, 21.9, 21.3 | 943 to 956; 967 to 991 |
+| 5,000 stated networks, also with the AS column | 49.8, 49.7, 51.8 | 19.7, 20.0, 21.9 | 1,344 to 1,377; 1,021 to 1,075 |
+| No networks | 14.8, 14.1, 14.8 | 14.5, 13.7, 14.4 | 846 to 868; 872 to 893 |
+| 6 hours at 77 flows/s, 24 links, stated, also with the column | 10.2, 10.9, 10.6 | 9.0, 9.4, 9.1 | 188 to 200; 184 to 193 |
 
 ## Rejected
 
 | Option | Result |
 |---|---|
 | An id for each value when it is appended, and an array by rank in the drain, as in the prototype | The first version. The join evicts the table of ids between two bursts, so each addition missed the cache once more |
+| Adding each large record straight to the totals | With `--flow-weight 20000` most records are large, and the nodes took 16.5 s instead of 10.0. Sampling routers can send such records too |
 | One growing vector of chunks | A fresh page costs 0.8 ns per byte on this guest, and doubling touches each byte twice |
 | A flat array of all /24s for every table, 64 MiB | Not built. It would exceed the limit of a table at budgets that accept it today. The benchmark's table is flat anyway |
 | Summing addends in an array by rank | Not built. Stored runs have AS numbers and no ranks, so each cell would need a search |

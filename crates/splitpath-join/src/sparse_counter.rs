@@ -3,7 +3,9 @@
 use crate::key::FlowKey;
 use crate::label::{ClassTable, Label};
 use crate::summary::{Link, RecordSummary};
-use crate::value_buckets::{Addition, BURST_LENGTH, BucketKey, BucketSums, ValueBuckets, drain_buckets, pack_counters};
+use crate::value_buckets::{
+    Addition, BURST_LENGTH, BucketKey, BucketSums, ValueBuckets, drain_buckets, pack_counters, pack_large_counters,
+};
 use splitpath_classify::{NetworkIndex, RuleSet};
 use splitpath_record::{Address, Direction, TapId};
 use splitpath_report::{Counters, SparseDimension, Totals, UNKNOWN_VALUE};
@@ -148,6 +150,14 @@ fn get_stated_network(record: &RecordSummary) -> u32 {
 /// Returns the words of the addition of `record`, unless its counters are too large.
 #[inline(always)]
 fn pack_record(record: &RecordSummary, is_first: bool) -> Option<[u64; 2]> {
+    let word_index = usize::from(record.origin.get_link().1 == Direction::Out);
+    pack_small_record(record, is_first)
+        .or_else(|| pack_large_counters(record.byte_count, record.packet_count, is_first, word_index))
+}
+
+/// Like `pack_record`, if the record leaves the word of the other direction free.
+#[inline(always)]
+fn pack_small_record(record: &RecordSummary, is_first: bool) -> Option<[u64; 2]> {
     let word = pack_counters(record.byte_count, record.packet_count, is_first)?;
     let out_word = select_unpredictable(record.origin.get_link().1 == Direction::Out, word, 0);
     Some([word ^ out_word, out_word])
@@ -202,7 +212,7 @@ impl SparseCounter {
     pub fn add_to_network(&mut self, key: FlowKey, record: &RecordSummary, label: Label, is_first: bool) {
         let Some(words) = pack_record(record, is_first) else {
             let value = (SparseDimension::RemoteAs, self.find_network(key, record));
-            return self.add_large_record(value, record.origin.get_link(), label, get_counters(record, is_first));
+            return self.add_oversized_record(value, record.origin.get_link(), label, get_counters(record, is_first));
         };
         self.push_network(key, record, label, words, true);
         if self.networks.is_full() {
@@ -214,8 +224,8 @@ impl SparseCounter {
     #[inline(always)]
     pub fn add_pair_to_network(&mut self, key: FlowKey, halves: &[RecordSummary; 2], label: Label, first_side: usize) {
         let [left, right] = halves;
-        let left_words = pack_record(left, first_side == 0).expect("the record is narrow");
-        let right_words = pack_record(right, first_side == 1).expect("the record is narrow");
+        let left_words = pack_small_record(left, first_side == 0).expect("the record is narrow");
+        let right_words = pack_small_record(right, first_side == 1).expect("the record is narrow");
         let [(left_tap, left_direction), (right_tap, right_direction)] =
             [left.origin.get_link(), right.origin.get_link()];
         // Opposite directions on one link have the same remote address.
@@ -255,7 +265,7 @@ impl SparseCounter {
         let value = u32::from(reverse_tap) + 1;
         let Some(words) = pack_record(record, is_first) else {
             let value = (SparseDimension::ReverseLink, value);
-            return self.add_large_record(value, link, label, get_counters(record, is_first));
+            return self.add_oversized_record(value, link, label, get_counters(record, is_first));
         };
         let group = match direction {
             Direction::Unknown => UNDIRECTED_REVERSE_LINK_GROUP,
@@ -269,7 +279,7 @@ impl SparseCounter {
     }
 
     #[cold]
-    fn add_large_record(&mut self, value: (SparseDimension, u32), link: Link, label: Label, counters: Counters) {
+    fn add_oversized_record(&mut self, value: (SparseDimension, u32), link: Link, label: Label, counters: Counters) {
         if value.1 != UNKNOWN_VALUE {
             self.add_delta(value, (self.context.interval_start_ms, link), label, counters);
         }

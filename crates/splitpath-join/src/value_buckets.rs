@@ -25,15 +25,21 @@ const PACKET_SHIFT: u32 = 29;
 const FLOW_SHIFT: u32 = 47;
 const VALUE_SHIFT: u32 = 48;
 const HALF_VALUE_BITS: u32 = u32::BITS / 2;
+/// A *large* entry has this bit in both words, and only one direction. Its first word has the bytes. The second has
+/// `LARGE_PACKET_BITS` bits of packets, the flow, and the index of the direction.
+const FLOW_BIT: u64 = 1 << FLOW_SHIFT;
+const LARGE_PACKET_BITS: u32 = 34;
 const PACKET_SUM_BITS: u32 = 40;
-const MAX_SUMMED_CHUNK_COUNT: usize = (1 << (PACKET_SUM_BITS - (FLOW_SHIFT - PACKET_SHIFT))) / CHUNK_LENGTH;
+/// A bucket is visited once the bound of its packets reaches this, so that a further chunk overflows no sum.
+const MAX_PACKET_BOUND: u64 = 1 << (PACKET_SUM_BITS - 1);
+const _: () = assert!((CHUNK_LENGTH as u64) << LARGE_PACKET_BITS < MAX_PACKET_BOUND);
 /// A drain forgets its values once it has this many, which take 10 MiB.
 const MAX_VALUE_COUNT: usize = 200_000;
 
 /// A word for each of two directions. An entry of zeros adds nothing.
 type Entry = [u64; 2];
 type Chunk = [Entry; CHUNK_LENGTH];
-/// The bytes, and the flows above `PACKET_SUM_BITS` bits of packets. Neither overflows in `MAX_SUMMED_CHUNK_COUNT` chunks.
+/// The bytes, and the flows above `PACKET_SUM_BITS` bits of packets.
 type Sums = [u64; 2];
 
 /// Returns the word of an [`Addition`] for these counters, unless they are too large for it.
@@ -41,6 +47,21 @@ type Sums = [u64; 2];
 pub(crate) fn pack_counters(byte_count: u64, packet_count: u64, is_first: bool) -> Option<u64> {
     (byte_count >> PACKET_SHIFT | packet_count >> (FLOW_SHIFT - PACKET_SHIFT) == 0)
         .then_some(byte_count | packet_count << PACKET_SHIFT | u64::from(is_first) << FLOW_SHIFT)
+}
+
+/// Returns both words of an [`Addition`] for counters of one direction, unless they are too large even for that.
+#[inline(always)]
+pub(crate) fn pack_large_counters(
+    byte_count: u64,
+    packet_count: u64,
+    is_first: bool,
+    word_index: usize,
+) -> Option<[u64; 2]> {
+    let flags = u64::from(is_first) | (word_index as u64) << 1;
+    (byte_count >> FLOW_SHIFT | packet_count >> LARGE_PACKET_BITS == 0).then_some([
+        FLOW_BIT | byte_count,
+        FLOW_BIT | flags << LARGE_PACKET_BITS | packet_count,
+    ])
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -53,7 +74,8 @@ pub(crate) struct BucketKey {
 pub(crate) struct Addition {
     pub key: BucketKey,
     pub value: u32,
-    /// For each of two directions, 0 or a result of [`pack_counters`].
+    /// For each of two directions, 0 or a result of [`pack_counters`], of which at most one has a flow. Or the result
+    /// of [`pack_large_counters`].
     pub words: [u64; 2],
 }
 
@@ -180,6 +202,9 @@ pub(crate) struct BucketSums {
     by_value: HashMap<u32, [Sums; 2]>,
     /// Those whose sums were zero before an addition. Some repeat.
     used_values: Vec<u32>,
+    /// No sum has more packets. Each entry adds at least 2^18, and its bytes divided by 2^24, so it limits the flows and
+    /// the bytes too.
+    packet_bound: u64,
     /// In ascending order of value.
     sorted: Vec<(u32, [Sums; 2])>,
 }
@@ -199,6 +224,7 @@ impl BucketSums {
     #[inline(always)]
     fn add_chunk(&mut self, chunk: &Chunk) {
         let (mut new_values, mut new_count) = ([0; CHUNK_LENGTH], 0);
+        self.packet_bound += (CHUNK_LENGTH as u64) << (FLOW_SHIFT - PACKET_SHIFT);
         for words in chunk {
             let value = (words[0] >> VALUE_SHIFT | words[1] >> VALUE_SHIFT << HALF_VALUE_BITS) as u32;
             let sums = match self.by_value.get_mut(&value) {
@@ -207,6 +233,15 @@ impl BucketSums {
             };
             new_values[new_count % CHUNK_LENGTH] = value;
             new_count += usize::from(sums[0][0] | sums[0][1] | sums[1][0] | sums[1][1] == 0);
+            if words[0] & words[1] & FLOW_BIT != 0 {
+                let (byte_count, packet_count) = (words[0] % FLOW_BIT, words[1] % (1 << LARGE_PACKET_BITS));
+                let flags = words[1] >> LARGE_PACKET_BITS;
+                let sums = &mut sums[(flags >> 1 & 1) as usize];
+                sums[0] += byte_count;
+                sums[1] += packet_count | (flags & 1) << PACKET_SUM_BITS;
+                self.packet_bound += packet_count.max(byte_count >> (u64::BITS - PACKET_SUM_BITS));
+                continue;
+            }
             for (sums, word) in sums.iter_mut().zip(words) {
                 sums[0] += word % (1 << PACKET_SHIFT);
                 sums[1] += (word % (1 << FLOW_SHIFT)) >> PACKET_SHIFT | (word >> FLOW_SHIFT & 1) << PACKET_SUM_BITS;
@@ -219,6 +254,7 @@ impl BucketSums {
 
     /// Moves the sums since the last call into `sorted`.
     fn sort_sums(&mut self) {
+        self.packet_bound = 0;
         self.used_values.sort_unstable();
         self.used_values.dedup();
         self.sorted.clear();
@@ -258,7 +294,7 @@ pub(crate) fn drain_buckets(sources: &mut [&mut ValueBuckets], mut visit_bucket:
             }
         }
         sums.add_chunk(chunk);
-        let is_full = sums.by_value.len() >= MAX_VALUE_COUNT || (index + 1).is_multiple_of(MAX_SUMMED_CHUNK_COUNT);
+        let is_full = sums.by_value.len() >= MAX_VALUE_COUNT || sums.packet_bound >= MAX_PACKET_BOUND;
         if is_full || chunks.get(index + 1).is_none_or(|next| next.0 != key) {
             sums.sort_sums();
             visit_bucket(key, &sums);
@@ -273,6 +309,12 @@ mod tests {
     use std::collections::BTreeMap;
 
     type Cells = BTreeMap<(TapId, u32, usize, u32), Counters>;
+
+    fn pack_words(byte_count: u64, packet_count: u64, is_first: bool, word_index: usize) -> [u64; 2] {
+        let word = pack_counters(byte_count, packet_count, is_first);
+        let words = word.map(|word| [0, 1].map(|index| if index == word_index { word } else { 0 }));
+        (words.or_else(|| pack_large_counters(byte_count, packet_count, is_first, word_index))).unwrap()
+    }
 
     fn drain_into(sources: &mut [&mut ValueBuckets], cells: &mut Cells) {
         drain_buckets(sources, |key, sums| {
@@ -297,15 +339,18 @@ mod tests {
                 let additions = Vec::from_iter((0..random.usize(100..=BURST_LENGTH)).map(|_| {
                     let (tap, group) = ([0, 7, TapId::MAX][random.usize(..3)], random.u32(..3));
                     let value = u32::MAX - random.u32(..value_count);
-                    let (byte_count, packet_count) = ((1 << 29) - random.u64(1..9), random.u64(..1 << 18));
+                    let (byte_count, packet_count) = (
+                        random.u64(..1 << 47) >> random.u32(..48),
+                        random.u64(..1 << 34) >> random.u32(..35),
+                    );
                     let (word_index, is_first) = (random.usize(..2), random.bool());
+                    let byte_count = byte_count.max(1);
                     *expected.entry((tap, group, word_index, value)).or_default() += Counters {
                         bytes: byte_count.into(),
                         packets: packet_count.into(),
                         flows: is_first.into(),
                     };
-                    let mut words = [0; 2];
-                    words[word_index] = pack_counters(byte_count, packet_count, is_first).unwrap();
+                    let words = pack_words(byte_count, packet_count, is_first, word_index);
                     let key = BucketKey { tap, group };
                     Addition { key, value, words }
                 }));
@@ -326,30 +371,30 @@ mod tests {
 
     #[test]
     fn largest_additions_never_overflow_a_sum() {
-        let (byte_count, packet_count) = ((1 << 29) - 1, (1 << 18) - 1);
-        let addition = Addition {
-            words: [pack_counters(byte_count, packet_count, true).unwrap(), 0],
-            ..Addition::default()
-        };
-        let (mut buckets, mut actual) = (ValueBuckets::new(1), Cells::new());
-        let addition_count = MAX_SUMMED_CHUNK_COUNT * CHUNK_LENGTH + BURST_LENGTH;
-        for _ in 0..addition_count / BURST_LENGTH {
-            assert!(buckets.reserve_burst(&AtomicUsize::new(usize::MAX)));
-            buckets.add_burst(&[addition; BURST_LENGTH]);
+        let addition_count = (1 << 22) + BURST_LENGTH;
+        for (byte_count, packet_count) in [((1 << 29) - 1, (1 << 18) - 1), ((1 << 47) - 1, 0), (0, (1 << 34) - 1)] {
+            let addition = Addition {
+                words: pack_words(byte_count, packet_count, true, 1),
+                ..Addition::default()
+            };
+            let (mut buckets, mut actual) = (ValueBuckets::new(1), Cells::new());
+            for _ in 0..addition_count / BURST_LENGTH {
+                assert!(buckets.reserve_burst(&AtomicUsize::new(usize::MAX)));
+                buckets.add_burst(&[addition; BURST_LENGTH]);
+            }
+            drain_into(&mut [&mut buckets], &mut actual);
+            let [bytes, packets, flows] =
+                [byte_count, packet_count, 1].map(|count| i128::from(count) * addition_count as i128);
+            assert_eq!(actual, [((0, 0, 1, 0), Counters { bytes, packets, flows })].into());
         }
-        drain_into(&mut [&mut buckets], &mut actual);
-        let [bytes, packets, flows] =
-            [byte_count, packet_count, 1].map(|count| i128::from(count) * addition_count as i128);
-        assert_eq!(
-            Vec::from_iter(actual.into_values()),
-            [Counters { bytes, packets, flows }]
-        );
     }
 
     #[test]
     fn counters_that_exceed_a_word_are_refused() {
         assert_eq!(pack_counters(1 << 29, 0, false), None);
         assert_eq!(pack_counters(0, 1 << 18, false), None);
+        assert_eq!(pack_large_counters(1 << 47, 0, false, 0), None);
+        assert_eq!(pack_large_counters(0, 1 << 34, false, 0), None);
         assert_eq!(
             pack_counters((1 << 29) - 1, (1 << 18) - 1, true),
             Some((1 << VALUE_SHIFT) - 1)
