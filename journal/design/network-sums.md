@@ -18,7 +18,7 @@ and each thread 1 MiB in any case. The growth is reserved before a slice is join
 their share are freed. Nothing has a fixed size, so sparse traffic and corrections pay only for the buckets that they use.
 
 **Look-ups.** One function searches up to 128 addresses level by level, and prefetches each level for all of them. The prefixes of rules use it too. A node that
-can hold all its boundaries in 16 slots each does so, so a dense IPv4 table is one flat array. The two halves of a pair share one look-up.
+can hold all its boundaries without further nodes does so if that takes no more memory, so a dense IPv4 table is one flat array. The two halves of a pair share one look-up.
 
 **Sums.** A run keeps its addends until the later ones are twice as long as an earlier one, and then sums them all at once: one decoding, a stable sort of
 8-byte keys, one encoding. The leader sums the open interval once per commit, in place. Before, each encoding of the open sums merged them again.
@@ -61,7 +61,7 @@ The whole cluster, before the last four changes: `splitpath bench --preset carri
 | An id for each value when it is appended, and an array by rank in the drain, as in the prototype | The first version. The join evicts the table of ids between two bursts, so each addition missed the cache once more |
 | Adding each large record straight to the totals | With `--flow-weight 20000` most records are large, and the nodes took 16.5 s instead of 10.0. Sampling routers can send such records too |
 | One growing vector of chunks | A fresh page costs 0.8 ns per byte on this guest, and doubling touches each byte twice |
-| A flat array of all /24s for every table, 64 MiB | Not built. It would exceed the limit of a table at budgets that accept it today. The benchmark's table is flat anyway |
+| A flat node wherever it needs at most 16 slots for each boundary | The model tester found tables of 600,000 to 950,000 prefixes that took 58.5 MB instead of 15 to 43, so a small budget refused tables that 0.5.0 accepts. The benchmark's table is flat either way |
 | Summing addends in an array by rank | Not built. Stored runs have AS numbers and no ranks, so each cell would need a search |
 | Interleaving the dense cells of both directions ([patch](../experiments/networks/interleaved-rows.patch)) | Saves about 8 ns in the functions that add, by `perf`. The stages took 364 against 340 with a table, and 183 against 183 without |
 | One addition for two records of a flow outside the pairs' path ([patch](../experiments/networks/paired-records.patch)) | Within 3 ns either way: the second record's cache lines were already loaded |

@@ -22,7 +22,7 @@ impl NetworkIndex {
             };
             let range_numbers = std::iter::once(first_number).chain(ranges.iter().map(|range| range.1));
             let indexes = Vec::from_iter(range_numbers.map(|number| numbers.partition_point(|&other| other < number)));
-            RangeTree::build(&Vec::from_iter(ranges.iter().map(|range| range.0)))
+            RangeTree::build(&Vec::from_iter(ranges.iter().map(|range| range.0)), 0)
                 .map_subranges(|subrange| indexes[subrange] as u32)
         });
         Self { trees, numbers }

@@ -10,6 +10,8 @@ use std::ops::RangeInclusive;
 
 /// Bounds the memory of ranges that overlap heavily.
 const MAX_ENTRY_COUNT: usize = 16 << 20;
+/// A search in one level is worth this much more memory.
+const FLAT_ROOT_BYTES: usize = 256 << 10;
 
 /// A run of numbers, from `start` up to the next subrange, that the same rules contain.
 pub(crate) struct Subrange {
@@ -60,7 +62,10 @@ impl FamilyIndex {
     fn new(subranges: Vec<Subrange>, is_nameless: impl Fn(RuleIndex) -> bool) -> Self {
         let find_nameless = |subrange: &Subrange| subrange.rules.iter().copied().find(|&rule| is_nameless(rule));
         let nameless_rules = Vec::from_iter(subranges.iter().map(find_nameless));
-        let tree = RangeTree::build(&Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start)));
+        let tree = RangeTree::build(
+            &Vec::from_iter(subranges[1..].iter().map(|subrange| subrange.start)),
+            FLAT_ROOT_BYTES,
+        );
         Self {
             nameless_rules: tree
                 .clone()

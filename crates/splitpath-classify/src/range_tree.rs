@@ -9,7 +9,7 @@ use splitpath_record::{Address, prefetch_element};
 /// A node has at most this many slots for each of its boundaries.
 const SLOTS_PER_BOUNDARY: usize = 4;
 const MIN_SLOT_COUNT: usize = 16;
-/// A node may have this many if it then needs no further nodes. Those would take about as much memory.
+/// A node may have this many if it then needs no further nodes, and takes no more memory than with them.
 const LEAF_SLOTS_PER_BOUNDARY: usize = 16;
 /// Slot flag: the other bits are the index of a node, and not that of a subrange.
 const IS_NODE: u32 = 1 << 31;
@@ -84,9 +84,10 @@ pub(crate) struct RangeTree {
 
 impl RangeTree {
     /// `boundaries` are the ascending starts of all subranges but the first, which starts at 0.
-    pub fn build(boundaries: &[u128]) -> Self {
+    /// A root without further nodes may take `spare_bytes` more than the smaller tree.
+    pub fn build(boundaries: &[u128], spare_bytes: usize) -> Self {
         let mut tree = Self::default();
-        if tree.add_subtree(0, boundaries) != ROOT {
+        if tree.add_subtree(0, boundaries, spare_bytes) != ROOT {
             tree.nodes.push(TreeNode::default());
             tree.slots.push(0);
         }
@@ -94,24 +95,38 @@ impl RangeTree {
     }
 
     /// Returns the slot for the numbers that `boundaries` divide, of which the lowest are in `first_subrange`.
-    fn add_subtree(&mut self, first_subrange: usize, boundaries: &[u128]) -> u32 {
+    fn add_subtree(&mut self, first_subrange: usize, boundaries: &[u128], spare_bytes: usize) -> u32 {
         let Some((first, last)) = boundaries.first().zip(boundaries.last()) else {
             return first_subrange as u32;
         };
         let max_slot_count = (boundaries.len() * SLOTS_PER_BOUNDARY).max(MIN_SLOT_COUNT);
         let get_last_offset = |shift| (last >> shift) - ((first - 1) >> shift);
         // With this width, no boundary is inside a slot.
-        let mut shift = boundaries
+        let leaf_shift = boundaries
             .iter()
             .fold(0, |bits, boundary| bits | boundary)
             .trailing_zeros();
-        let is_leaf = get_last_offset(shift) < (boundaries.len() * LEAF_SLOTS_PER_BOUNDARY) as u128;
-        while !is_leaf && get_last_offset(shift) >= max_slot_count as u128 {
+        let mut shift = leaf_shift;
+        while get_last_offset(shift) >= max_slot_count as u128 {
             shift += 1;
         }
-        let base = (first - 1) >> shift << shift;
+        let (node_count, slot_count, initial_bytes) = (self.nodes.len(), self.slots.len(), self.memory_bytes());
+        let slot = self.add_node(first_subrange, boundaries, shift);
+        let max_leaf_bytes = self.memory_bytes() - initial_bytes - size_of::<TreeNode>() + spare_bytes;
+        let max_leaf_slot_count = (max_leaf_bytes / size_of::<u32>()).min(boundaries.len() * LEAF_SLOTS_PER_BOUNDARY);
+        if shift == leaf_shift || get_last_offset(leaf_shift) >= max_leaf_slot_count as u128 {
+            return slot;
+        }
+        self.nodes.truncate(node_count);
+        self.slots.truncate(slot_count);
+        self.add_node(first_subrange, boundaries, leaf_shift)
+    }
+
+    /// Like `add_subtree`, with slots of 2^`shift` numbers in the first node. There is at least one boundary.
+    fn add_node(&mut self, first_subrange: usize, boundaries: &[u128], shift: u32) -> u32 {
+        let base = (boundaries[0] - 1) >> shift << shift;
         let first_slot = self.slots.len();
-        let last_slot_offset = get_last_offset(shift) as usize;
+        let last_slot_offset = ((boundaries[boundaries.len() - 1] - base) >> shift) as usize;
         self.slots.resize(first_slot + last_slot_offset + 1, 0);
         let slot = IS_NODE | self.nodes.len() as u32;
         self.nodes.push(TreeNode {
@@ -131,7 +146,7 @@ impl RangeTree {
                     .count();
                 end
             });
-            self.slots[first_slot + offset] = self.add_subtree(first_subrange + start, &boundaries[start..end]);
+            self.slots[first_slot + offset] = self.add_subtree(first_subrange + start, &boundaries[start..end], 0);
         }
         slot
     }
@@ -218,6 +233,19 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
+    /// The limit of a network table is one of memory, so a larger tree could refuse a table that was accepted before.
+    #[test]
+    fn flat_root_replaces_only_a_tree_that_is_not_smaller() {
+        // A flat root has 12 slots for each of these, and the tree 3 and one further node.
+        let sparse = Vec::from_iter((1..=1000).map(|index| 12 * index + u128::from(index == 500)));
+        let tree = RangeTree::build(&sparse, 0);
+        assert!(tree.nodes.len() == 2 && tree.memory_bytes() < 13_000);
+        assert_eq!(RangeTree::build(&sparse, 40_000).nodes.len(), 1);
+        // Nearly each of these would need a node.
+        let odd = Vec::from_iter((1..=1000).map(|index| 6 * index + 1));
+        assert_eq!(RangeTree::build(&odd, 0).nodes.len(), 1);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -228,7 +256,7 @@ mod tests {
                 if is_high { !number } else { number }.max(1)
             };
             let boundaries = Vec::from_iter(std::collections::BTreeSet::from_iter(seeds.into_iter().map(create_number)));
-            let tree = RangeTree::build(&boundaries);
+            let tree = RangeTree::build(&boundaries, 0);
             let numbers = boundaries.iter().flat_map(|&boundary| [boundary - 1, boundary, boundary.saturating_add(1)]);
             for number in numbers.chain([0, u128::MAX]) {
                 assert_eq!(tree.find_subrange(TreeNumber::Wide(number)), boundaries.partition_point(|&boundary| boundary <= number));
@@ -238,7 +266,7 @@ mod tests {
         #[test]
         fn narrow_search_equals_wide_search(seeds: Vec<(u32, u8)>) {
             let numbers = std::collections::BTreeSet::from_iter(seeds.into_iter().map(|(bits, left)| (bits << (left % 32)).max(1 << (left % 32))));
-            let tree = RangeTree::build(&Vec::from_iter(numbers.iter().copied().map(u128::from)));
+            let tree = RangeTree::build(&Vec::from_iter(numbers.iter().copied().map(u128::from)), 1 << 10);
             for number in numbers.into_iter().flat_map(|number| [number - 1, number]).chain([0, u32::MAX]) {
                 assert_eq!(tree.find_subrange(TreeNumber::Narrow(number)), tree.find_subrange(TreeNumber::Wide(number.into())));
             }
