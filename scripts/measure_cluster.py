@@ -9,6 +9,7 @@ import argparse
 import functools
 import json
 import lzma
+import math
 import os
 import random
 import re
@@ -20,10 +21,12 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from datetime import datetime
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
+from analyze_cluster import MILLISECONDS_PER_UNIT
 from host_probes import HostProbes, Json
 
 LOG_FILTER = "splitpath=info,splitpath_engine=debug,splitpath_archive=debug,splitpath_tap::sender=debug"
@@ -32,6 +35,9 @@ ZONE_LOOKUP_LEAD_S = 15
 PAUSE_S = 0.7
 EXPORTER_MOVE_LEAD_S = 3
 PROFILE_FREQUENCY = 499
+SLICE_S = 30
+HOUR_S = 3600
+FETCH_LINE = re.compile(r'(?m)^(\S+Z) .* until="(\S+)" is_replay=false input_bytes=[1-9].* elapsed=([\d.]+)(\w+)$')
 
 
 def run_command(*arguments: object) -> str:
@@ -119,9 +125,12 @@ class HostRun:
         self.processes.append(process)
         return process
 
+    def read_log(self, name: str) -> str:
+        return (self.options.data_dir / f"{name}.log").read_text()
+
     def is_leader(self, node: str) -> bool:
         """Assumes that `node` has not lost an election since it won one."""
-        return "this node is the leader" in (self.options.data_dir / f"{node}.log").read_text()
+        return "this node is the leader" in self.read_log(node)
 
     def is_in_leader_zone(self, node: str) -> bool:
         status = run_command(
@@ -131,6 +140,24 @@ class HostRun:
         zone = next(member["zone"] for member in members if member["role"] == "leader")
         return any(member["name"] == node and member["zone"] == zone for member in members)
 
+    def wait_for_close_estimate(self, node: str, lead_s: float) -> float:
+        """Returns the second of the run at which the first hour should close, over `lead_s` before it.
+
+        Taps choose the delay of their watermarks, so this extrapolates from the time at which a step was planned.
+        """
+        while True:
+            for logged_at, until, elapsed, unit in FETCH_LINE.findall(self.read_log(node)):
+                remaining_s = (SLICE_S - datetime.fromisoformat(until).timestamp()) % HOUR_S
+                if remaining_s <= math.ceil(lead_s / SLICE_S) * SLICE_S:
+                    elapsed_s = float(elapsed) * MILLISECONDS_PER_UNIT[unit] / 1000
+                    return (
+                        datetime.fromisoformat(logged_at).timestamp()
+                        - elapsed_s
+                        + remaining_s
+                        - self.options.start_time
+                    )
+            time.sleep(1)
+
     def run_node(self, node: str) -> None:
         directory = shutil.copytree(self.options.site / "hosts" / node, self.options.data_dir / node)
         start_node = functools.partial(self.start_process, node, "node", "--config", directory / "node.toml")
@@ -138,6 +165,8 @@ class HostRun:
             self.sleep_until(self.plan["add_times"][node])
         process = start_node()
         for target, seconds in sorted(self.plan["kill_times"].items(), key=lambda event: event[1]):
+            if seconds < 0:
+                seconds += self.wait_for_close_estimate(node, ZONE_LOOKUP_LEAD_S - seconds)
             self.sleep_until(seconds - ZONE_LOOKUP_LEAD_S)
             is_zone_killed = target == "leader-zone" and self.is_in_leader_zone(node)
             self.sleep_until(seconds)
@@ -273,7 +302,12 @@ def main() -> None:
     prepare.add_argument("--profile", **period, help="run `perf record` on every host")
     event: Json = {"type": parse_event, "action": "append", "default": [], "metavar": "NODE@SECONDS"}
     prepare.add_argument("--add", **event, help="start a further node")
-    prepare.add_argument("--kill", **event, help="NODE may be `leader`, or `leader-zone` for all nodes of its zone")
+    prepare.add_argument(
+        "--kill",
+        **event,
+        help="NODE may be `leader`, or `leader-zone` for all nodes of its zone; "
+        "negative SECONDS count from the first hour's last watermark",
+    )
     prepare.add_argument("--restart-delay", type=float, metavar="SECONDS", help="default: killed nodes stay down")
     prepare.add_argument("--pause-interval", type=float, metavar="SECONDS", help="pause each node, so that taps hedge")
     prepare.add_argument("--backlog", action="store_true", help="send as fast as the nodes save")
