@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -31,8 +32,36 @@ const UNPACED_CONGESTION_CONTROL: &[u8] = b"reno";
 const BULK_SEND_BUFFER_BYTES: usize = 128 << 10;
 /// With a longer round trip, that buffer would carry less than 85 MB/s, so the kernel's own sizing stays.
 const MAX_LIMITED_ROUND_TRIP: Duration = Duration::from_millis(3);
+/// A peer with at least this round trip is at another site.
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// All owners connect to a holder at the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
+
+/// Decides which bulk connections get [`BULK_SEND_BUFFER_BYTES`].
+///
+/// Once saves or bulk transfers go to another site, their queues are unbounded anyway. The buffer would then only slow
+/// the transfers within the site from a busy host, whose round trips are far above their minimum
+/// (journal/design/site-loss.md).
+struct SendBufferPolicy {
+    has_distant_peer: AtomicBool,
+}
+
+static SEND_BUFFER_POLICY: SendBufferPolicy = SendBufferPolicy::new();
+
+impl SendBufferPolicy {
+    const fn new() -> Self {
+        Self {
+            has_distant_peer: AtomicBool::new(false),
+        }
+    }
+
+    /// Records a new connection to another host, and returns whether to limit its buffer.
+    fn record_connection(&self, lane: Lane, round_trip: Duration) -> bool {
+        let is_distant = matches!(lane, Lane::Bulk | Lane::Save) && round_trip >= MIN_DISTANT_ROUND_TRIP;
+        let had_distant_peer = self.has_distant_peer.fetch_or(is_distant, Ordering::Relaxed);
+        lane == Lane::Bulk && round_trip <= MAX_LIMITED_ROUND_TRIP && !had_distant_peer
+    }
+}
 
 pub async fn bind_listener(address: &str) -> Result<TcpListener> {
     let listener = TcpListener::bind(address)
@@ -107,7 +136,6 @@ fn disable_pacing(socket: &TcpStream) {
 
 /// Sets the options that depend on `lane`. The handshake must be complete, because it measures the round trip.
 pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
-    let is_near = || get_min_round_trip(socket).is_ok_and(|round_trip| round_trip <= MAX_LIMITED_ROUND_TRIP);
     if lane == Lane::Bulk {
         SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(BULK_KEEPALIVE_TIME))?;
     }
@@ -115,7 +143,9 @@ pub(crate) fn configure_lane(socket: &TcpStream, lane: Lane) -> io::Result<()> {
     if lane == Lane::Save && (SockRef::from(socket).tcp_congestion()).is_ok_and(|name| name.starts_with(b"bbr")) {
         disable_pacing(socket);
     }
-    if lane == Lane::Bulk && !is_local(socket)? && is_near() {
+    if !is_local(socket)?
+        && get_min_round_trip(socket).is_ok_and(|round_trip| SEND_BUFFER_POLICY.record_connection(lane, round_trip))
+    {
         SockRef::from(socket).set_send_buffer_size(BULK_SEND_BUFFER_BYTES)?;
     }
     Ok(())
@@ -180,6 +210,20 @@ mod tests {
                 is_limited,
                 "{address} {lane:?}"
             );
+        }
+    }
+
+    #[test]
+    fn no_send_buffer_is_limited_once_saves_or_transfers_go_to_another_site() {
+        for (lane, round_trip_ms, expected) in [
+            (Lane::Save, 40, false),
+            (Lane::Bulk, 40, false),
+            (Lane::Control, 40, true),
+            (Lane::Bulk, 5, true),
+        ] {
+            let policy = SendBufferPolicy::new();
+            assert!(!policy.record_connection(lane, Duration::from_millis(round_trip_ms)));
+            assert_eq!(policy.record_connection(Lane::Bulk, Duration::from_millis(1)), expected);
         }
     }
 }
