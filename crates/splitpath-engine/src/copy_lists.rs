@@ -10,6 +10,9 @@ use tokio::time::Instant;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A list that was not refreshed for this long is freed.
 const MAX_LIST_AGE: Duration = Duration::from_secs(600);
+/// A node has at most this many requests at a time, and all owners together about [`TARGET_REQUEST_COUNT`].
+const MAX_LOCK_COUNT: usize = 16;
+const TARGET_REQUEST_COUNT: usize = 256;
 
 pub(crate) type CopyList = Vec<(NodeId, SequenceSet)>;
 
@@ -55,8 +58,8 @@ pub(crate) fn assign_batches<'a>(
 pub(crate) struct CopyLists {
     /// Each stream's newest list, and the end of the last request for it.
     lists: Mutex<BTreeMap<StreamId, (CopyList, Instant)>>,
-    /// Allows one request at a time. All owners asking for all streams at once would only time out.
-    request_lock: tokio::sync::Mutex<()>,
+    /// Each allows one request at a time. All owners asking for all streams at once would only time out.
+    request_locks: [tokio::sync::Mutex<()>; MAX_LOCK_COUNT],
 }
 
 impl CopyLists {
@@ -69,9 +72,15 @@ impl CopyLists {
     }
 
     /// Replaces the list of `stream` with the result of `fetch`, unless another call has just done so or `fetch` fails.
-    pub async fn refresh_list(&self, stream: StreamId, fetch: impl Future<Output = Option<CopyList>>) {
+    pub async fn refresh_list(
+        &self,
+        stream: StreamId,
+        owner_count: usize,
+        fetch: impl Future<Output = Option<CopyList>>,
+    ) {
         let called_at = Instant::now();
-        let _guard = self.request_lock.lock().await;
+        let lock_count = (TARGET_REQUEST_COUNT / owner_count.max(1)).clamp(1, MAX_LOCK_COUNT);
+        let _guard = self.request_locks[usize::from(stream.tap) % lock_count].lock().await;
         let is_recent = |(_, fetched_at): &(_, Instant)| *fetched_at + MIN_REFRESH_INTERVAL > called_at;
         if self.lists.lock().get(&stream).is_some_and(is_recent) {
             return;
@@ -104,21 +113,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn concurrent_misses_cause_one_request_per_stream_and_one_at_a_time() {
+    async fn concurrent_misses_cause_one_request_per_stream_and_one_at_a_time_among_many_owners() {
         const STREAM_COUNT: u16 = 5;
         const REQUEST_DURATION: Duration = Duration::from_secs(2);
 
-        let lists = CopyLists::default();
-        let started_at = Instant::now();
-        let refresh_list = |index| {
-            let tap = index % STREAM_COUNT;
-            lists.refresh_list(StreamId { tap, epoch: 0 }, async {
-                sleep(REQUEST_DURATION).await;
-                Some(CopyList::new())
-            })
-        };
-        join_all((0..100).map(refresh_list)).await;
-        assert_eq!(started_at.elapsed(), REQUEST_DURATION * STREAM_COUNT.into());
+        for (owner_count, expected_round_count) in [(240, STREAM_COUNT.into()), (16, 1)] {
+            let lists = CopyLists::default();
+            let started_at = Instant::now();
+            let refresh_list = |index| {
+                let tap = index % STREAM_COUNT;
+                lists.refresh_list(StreamId { tap, epoch: 0 }, owner_count, async {
+                    sleep(REQUEST_DURATION).await;
+                    Some(CopyList::new())
+                })
+            };
+            join_all((0..100).map(refresh_list)).await;
+            assert_eq!(started_at.elapsed(), REQUEST_DURATION * expected_round_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -127,7 +138,7 @@ mod tests {
         let lists = CopyLists::default();
         for (holder, expected) in [(Some(1), 1), (None, 1), (Some(2), 2)] {
             let fetched = holder.map(|node| vec![(node, (0..5).into()), (9, (5..9).into())]);
-            lists.refresh_list(stream, ready(fetched)).await;
+            lists.refresh_list(stream, 1, ready(fetched)).await;
             assert_eq!(lists.list_holders(stream, 4), [expected]);
             sleep(MIN_REFRESH_INTERVAL).await;
         }

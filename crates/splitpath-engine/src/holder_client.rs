@@ -359,14 +359,20 @@ impl Services {
             candidates.retain(|node| state.membership.is_up(*node) && !tried_nodes.contains(node));
             candidates.into_iter().min_by_key(|node| {
                 let is_likely_holder = *node == preferred || holders.contains(node);
-                (history.penalties.is_penalized(*node), !is_likely_holder)
+                // Owners that chose different holders would continue with different chunks.
+                let listed_rank = (is_likely_holder && *node != preferred).then_some(*node);
+                (history.penalties.is_penalized(*node), !is_likely_holder, listed_rank)
             })
         };
         let is_overloaded = history.penalties.count_penalized() >= OVERLOAD_PENALTY_COUNT;
         if let Some(node) = choose_best().filter(|&node| is_overloaded || !history.penalties.is_penalized(node)) {
             return Some(node);
         }
-        history.copy_lists.refresh_list(stream, self.fetch_copies(stream)).await;
+        let owner_count = self.control.get_state().membership.assignment.len();
+        (history
+            .copy_lists
+            .refresh_list(stream, owner_count, self.fetch_copies(stream)))
+        .await;
         choose_best()
     }
 

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, filter_checkpoint};
+use splitpath_join::{Joiner, KeyFilter, KeyHash, KeySet, decode_keys, decompress_checkpoint, filter_checkpoint};
 use splitpath_record::{BlobRef, NodeId, PartitionSet};
 use splitpath_runtime::{MemoryBudget, Request, Router, WorkClass, define_rpc, get_limits};
 use splitpath_state::processing::{Checkpoint, Part, Patch, Revision};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use tokio::sync::Semaphore;
 /// Two corrections can run at once.
 const CACHED_FILTER_COUNT: usize = 2;
 /// The parts of a checkpoint are on different nodes.
-const MAX_CONCURRENT_READ_COUNT: usize = 4;
+const MAX_CONCURRENT_READ_COUNT: usize = 8;
 const CONCURRENT_FILTERS_PER_HOLDER: usize = 4;
 /// After this long, the caller reads a part and filters it itself.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -149,11 +150,21 @@ impl FlowLoader<'_> {
             None => {
                 let storage = self.services.storage.clone();
                 let blob = parts[0].blob.clone();
-                // As a task, the download continues while an earlier part is restored.
-                Ok(vec![spawn_task(async move { storage.get_blob(&blob).await }).await??])
+                let environment = self.services.environment.clone();
+                let work_class = self.services.get_work_class(self.revision);
+                // As a task, the download and decompression continue while an earlier part is restored.
+                let read = spawn_task(async move {
+                    let content = storage.get_blob(&blob).await?;
+                    let decompress = move || match decompress_checkpoint(&content)? {
+                        Cow::Borrowed(_) => anyhow::Ok(content),
+                        Cow::Owned(decompressed) => Ok(decompressed.into()),
+                    };
+                    environment.run_blocking(work_class, decompress).await
+                });
+                Ok(vec![read.await??])
             }
         }));
-        // The other half is for the part that is being decompressed and restored.
+        // The other half is for the part that is being restored, and for decompression.
         let read_bytes = self.services.get_join_memory(self.role).pass_bytes / 2;
         let read_count = (read_bytes / get_limits().target_page_bytes).clamp(1, MAX_CONCURRENT_READ_COUNT);
         let mut reads = stream::iter(reads).buffered(read_count);

@@ -194,8 +194,8 @@ pub(crate) struct FetchRecords {
     pub revision: Revision,
     pub selection: BlockSelection,
     pub partitions: PartitionSet,
-    /// The owner is repeating past work or avoiding the step's holder, so the other owners will not ask for this
-    /// selection.
+    /// The owner is repeating past work or avoiding the step's holder, so only the other owners of a takeover will ask
+    /// for this selection.
     pub is_replay: bool,
     /// The planned holders in two zones, the owner's first. The owners that are nearer to the second ask that one.
     pub zone_holders: Option<[NodeId; 2]>,
@@ -204,6 +204,9 @@ pub(crate) struct FetchRecords {
     /// Set if the records count otherwise than they were saved.
     #[serde(with = "splitpath_record::since_v5")]
     pub moved: Option<Attribution>,
+    /// An owner may start this read only after those of the same step and stream that have a lower index.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub read_index: u32,
 }
 
 #[derive(Serialize, Deserialize)]

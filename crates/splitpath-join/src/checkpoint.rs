@@ -109,7 +109,7 @@ pub fn compress_checkpoint(part: &[u8]) -> Bytes {
 }
 
 /// Inverts [`compress_checkpoint`], and returns any other part unchanged.
-fn decompress_checkpoint(part: &[u8]) -> Result<Cow<'_, [u8]>, JoinError> {
+pub fn decompress_checkpoint(part: &[u8]) -> Result<Cow<'_, [u8]>, JoinError> {
     let [COMPRESSED_VERSION, frame @ ..] = part else {
         return Ok(part.into());
     };

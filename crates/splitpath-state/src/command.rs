@@ -145,6 +145,7 @@ impl ClusterState {
 
     /// Applies `command`. Raft restores the earlier state after a rejection, so commands are atomic.
     pub fn apply_command(&mut self, command: Command) -> Result<(), Rejection> {
+        let was_frozen = processing::is_assignment_frozen(self);
         match command {
             Command::Initialize(initialization) => initialization::initialize_cluster(self, initialization),
             Command::InstallState(_) if self.is_initialized() => {
@@ -156,10 +157,24 @@ impl ClusterState {
             _ if !self.is_initialized() => Err(Rejection::Invalid("the cluster is not initialized".into())),
             command => self.dispatch_command(command),
         }?;
+        // The update fails only while no node is up.
+        if was_frozen && !processing::is_assignment_frozen(self) {
+            _ = self.update_assignment(false);
+        }
         if Effect::Documents.applies_at(self.cluster_version) {
             self.move_content_to_documents();
         }
         self.version += 1;
+        Ok(())
+    }
+
+    fn update_assignment(&mut self, is_frozen: bool) -> Result<(), Rejection> {
+        let moved = self.membership.update_assignment(is_frozen)?;
+        if Effect::Takeovers.applies_at(self.cluster_version) {
+            let live = &mut self.processing.live;
+            live.moved_partitions = live.moved_partitions.union(&moved);
+        }
+        processing::reassign_pending(self);
         Ok(())
     }
 
@@ -200,14 +215,14 @@ impl ClusterState {
                 }
                 Ok(())
             }
-            Command::Membership(command) if Effect::DisplacedMembers.applies_at(self.cluster_version) => self
-                .membership
-                .apply_keeping_displaced_members(command)
-                .map(|()| processing::reassign_pending(self)),
-            Command::Membership(command) => self
-                .membership
-                .apply_command(command)
-                .map(|()| processing::reassign_pending(self)),
+            Command::Membership(command) => {
+                let is_frozen = processing::is_assignment_frozen(self);
+                match Effect::DisplacedMembers.applies_at(self.cluster_version) {
+                    true => self.membership.apply_keeping_displaced_members(command)?,
+                    false => self.membership.change_members(command)?,
+                }
+                self.update_assignment(is_frozen)
+            }
             Command::Streams(command) => stream_changes::apply_command(self, command),
             Command::Processing(command) => processing::apply_command(self, command),
             Command::RecordRecovery { source, wall_time_ms } => {

@@ -42,6 +42,8 @@ pub(crate) enum Effect {
     MovedLosses,
     /// Queued late blocks keep the intervals that they have records of.
     LateIntervals,
+    /// Around the close of an hour, owners keep their partitions. The live track records those that move.
+    Takeovers,
 }
 
 impl Effect {
@@ -63,7 +65,7 @@ impl Effect {
             | Self::NarrowFloor
             | Self::CancellableWithdrawals
             | Self::PlannedPrefixes => 4,
-            Self::EarlierStarts | Self::MovedLosses | Self::LateIntervals => 6,
+            Self::EarlierStarts | Self::MovedLosses | Self::LateIntervals | Self::Takeovers => 6,
         };
         cluster_version >= first_version
     }

@@ -1,17 +1,17 @@
 # K41: chunk reservations stalled all owners
 
-- **Found by.** Earlier runs, as the model tester of the recorded bugs listed them.
-- **Symptom.** Pauses of 5 s after faults had scattered a stream over several holders.
-- **Tried.** 5 nodes with a cache of 1 MiB and chunks of 200 KB, and 3 million flows. Three nodes were killed and restarted in turn while
-  the taps sent, and a fourth was killed at the close. The report took 5.4 s, about the failure detection, against 0.5 s without
-  faults. A reclassification and a withdrawal then took 0.5 s each. One run of each.
-
-## Reproduced in the simulator
-
-- **Symptom.** On de49bce6, seed 7002184 misses its 180 s: 136 fetches take over a second, and in the end all five owners wait 5.0 to 5.3 s
-  at every second step of an hour's backlog. That is `RESERVATION_TIMEOUT`. Seed 7001622 has three such pauses. No result was wrong.
-- **Suspected cause, not verified.** The seed's cache has 6,250 bytes and an entry is charged at least 128 KiB, so a holder reserves one chunk at a time.
-  Owners that request the chunks of two streams in different orders then wait for each other. A budget of 512 MiB holds four full chunks.
-- **Fix.** None. The seed depends on the commit, so it is no expected failure.
-- **Another seed.** On 15f4ba95, seed 8001991 misses its 180 s too. After 30 s, 115 fetches on five owners take over a second, and the last 40 all take about 5, 10 or 15 s.
-  It has no memory budget, but a scatter cache of 4,000 bytes. The steps still advance at the end. That the timeout is the same one is inferred from these durations.
+- **Found by.** Simulator seeds 7002184 on de49bce6 and 8001991 on 15f4ba95, and earlier runs that the model tester of the recorded bugs listed.
+- **Symptom.** After faults had scattered a stream over several holders, all owners paused for 5, 10 or 15 s at every second step of a backlog. No result was wrong.
+  The seeds' caches held one chunk. A run with real processes and a cache of five chunks did not show it.
+- **Cause.** A holder keeps a chunk until all partitions have it, and gives up after 5 s. A log line for that timeout showed, in seed 70, an owner that had got
+  the chunk from another holder and never asked for it. It then shared the next chunk, so the holder expected it again, and the pause repeated.
+  By reading, there was also a true deadlock with zones: an owner waits for space at one holder, and so does not send the later request that another holder waits for.
+- **Wrong guess.** That owners request two streams in different orders. They request all streams at once.
+- **Fix.** A request that has waited for 200 ms counts as its owner's request for all idle chunks. An earlier step or read preempts an idle later one.
+  Nothing is reserved for partitions that have committed their span, or whose owner replays.
+- **Result.** Seeds 0 to 279 had 206 timeouts before and 81 after, and their fetches of over a second took 3,246 and 2,142 s in all. The histories differ, since
+  the code does. An owner that is cut off or has no further request for that holder still costs 5 s once.
+  The two seeds above were not run again, because a seed means something else on another commit.
+- **Cost.** A chunk that was released too early is read again.
+- **Tests.** In `holder/cache.rs`: `owner_that_got_a_chunk_from_another_holder_releases_it_with_its_next_request`,
+  `earlier_step_or_read_preempts_a_chunk_that_waits_for_its_owner` and `new_chunks_do_not_wait_for_owners_that_replay`.

@@ -85,8 +85,13 @@ impl Coordinator {
         if self.refusals.lock().record_refusal(&state, node, Instant::now()) {
             let name = &state.membership.members[&node].name;
             tracing::warn!("node {name:?} is down: it refuses connections while a report is due");
-            let command = Command::Membership(MembershipCommand::MarkDown(vec![node]));
-            tokio::spawn(async move { control.propose(command).await });
+            let batch = self.refusals.lock().extend_batch(node);
+            tokio::spawn(async move {
+                let nodes = batch.await;
+                if !nodes.is_empty() {
+                    _ = (control.propose(Command::Membership(MembershipCommand::MarkDown(nodes)))).await;
+                }
+            });
         }
     }
 

@@ -51,8 +51,10 @@ impl PrefetchPace {
 
     /// Returns the part of `unread`, which is input of the slice at `slice_ms`, that is due at `now`.
     pub fn limit_input(&self, slice_ms: u64, unread: StreamInput, now: Instant) -> StreamInput {
-        let (stream, sequences, _) = &unread;
+        let (stream, sequences, unread_bytes) = &unread;
         let input = self.inputs.get(&slice_ms).and_then(|inputs| inputs.get(stream));
+        // A new leader knows only the batches that were saved after its election.
+        let input = input.filter(|input| input.size_bytes >= *unread_bytes);
         let Some((input, step_at)) = input.zip(self.last_step_at).filter(|_| !self.period.is_zero()) else {
             return unread;
         };
@@ -120,5 +122,24 @@ mod tests {
         }
         pace.record_step(3 * SLICE_MS, step_at);
         assert!(pace.inputs.is_empty());
+    }
+
+    #[test]
+    fn slice_that_was_saved_before_the_election_is_due_with_its_whole_size() {
+        let mut pace = PrefetchPace::default();
+        let late_extent = SliceExtent {
+            sequences: 40..41,
+            size_bytes: 1,
+            ..SliceExtent::default()
+        };
+        pace.add_index(STREAM, &SliceIndex::from([(2 * SLICE_MS, late_extent)]), 10);
+        let step_at = Instant::now() + Duration::from_secs(30);
+        pace.record_step(SLICE_MS, Instant::now());
+        pace.record_step(2 * SLICE_MS, step_at);
+        let whole_input = (STREAM, (0..41).into(), 35);
+        assert_eq!(
+            pace.limit_input(2 * SLICE_MS, whole_input.clone(), step_at),
+            whole_input
+        );
     }
 }

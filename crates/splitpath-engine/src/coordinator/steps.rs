@@ -5,7 +5,7 @@ use super::overload::LagMeter;
 use super::reads::{PlanContext, ReadPlanner};
 use crate::EngineConfig;
 use crate::catalog::{MAX_COUNTER_COUNT, SliceCatalog, StepContent};
-use crate::closing::{CLOSING_TIMEOUT, is_report_due};
+use crate::closing::{get_closing_timeout, is_report_due};
 use crate::load::UNMEASURED_SPAN_BYTES;
 use splitpath_record::time::{HOUR_MS, SLICE_MS, align_down};
 use splitpath_runtime::get_limits;
@@ -88,7 +88,7 @@ impl StepBuilder {
 
     /// Whether a prefetch would take CPU and network from a report.
     pub fn is_closing_hour(&self, context: &PlanContext) -> bool {
-        is_report_due(context.state) && context.now - self.commit_planned_at < CLOSING_TIMEOUT
+        is_report_due(context.state) && context.now - self.commit_planned_at < get_closing_timeout(context.state)
     }
 
     /// Takes the input of the next step from `catalog`. Returns `None` if no step is due.

@@ -142,6 +142,7 @@ impl StageJob {
                 zone_holders: None,
                 key_lists: key_lists.to_vec(),
                 moved: read.moved,
+                read_index: 0,
             };
             fetches.push(read_records(
                 &self.services,

@@ -1,5 +1,6 @@
 //! Stores and commits an owner's outputs, and loads live flows from a checkpoint.
 
+use super::task::has_other_checkpoint;
 use crate::closing::is_report_due;
 use crate::join_budget::JoinRole;
 use crate::live_flows::FlowLoader;
@@ -58,7 +59,9 @@ pub(super) async fn commit_output(
     loop {
         if may_wait && is_report_due(&services.control.get_state()) {
             may_wait = false;
-            services.wait_for_report(|_| true).await;
+            let node = services.control.node_id();
+            (services.wait_for_report(|state| !has_other_checkpoint(&state.processing.live, node, output.time_ms)))
+                .await;
         }
         // Parts are encoded one at a time, so that a checkpoint does not double the memory of the live flows.
         let encode_part = move || (contents.next(), contents);

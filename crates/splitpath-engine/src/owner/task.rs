@@ -63,6 +63,12 @@ impl OwnerTask {
         self.get_output() <= committed.get_output() && self.partitions.is_disjoint(&committed.partitions)
     }
 
+    /// Whether this task's live flows are stored only once `upload` has finished. Gained partitions of the same checkpoint
+    /// are queued behind it instead, so that the owner can go on to the next step.
+    pub fn must_follow_upload(&self, upload: &Self, is_work_divided: bool) -> bool {
+        is_work_divided || self.get_output() != upload.get_output()
+    }
+
     pub fn get_output(&self) -> OwnerOutput {
         OwnerOutput {
             time_ms: self.time_ms.end,
@@ -95,6 +101,12 @@ pub(super) fn find_task(track: &Track, node: NodeId, upload: Option<&OwnerTask>)
             create_task(OutputKind::LiveFlows, time_ms..time_ms, &checkpoint.live_flows)
         });
     totals.into_iter().chain(live_flows).min_by_key(OwnerTask::get_output)
+}
+
+/// Whether `node` has to store a checkpoint other than that at `time_ms`. It then waits for the upload of that one.
+pub(super) fn has_other_checkpoint(track: &Track, node: NodeId, time_ms: u64) -> bool {
+    let mut unfinished = track.checkpoints.range(track.get_recovery_checkpoint().0..);
+    unfinished.any(|(&other_ms, checkpoint)| other_ms != time_ms && checkpoint.live_flows.pending.contains_key(&node))
 }
 
 #[cfg(test)]
@@ -178,5 +190,22 @@ mod tests {
                 expected
             );
         }
+    }
+
+    #[test]
+    fn upload_that_waits_for_a_report_never_blocks_its_owner() {
+        let mut fixture = StateFixture::default();
+        fixture.plan_step(SLICE_MS, StepBoundary::Checkpoint).unwrap();
+        assert!(!has_other_checkpoint(&fixture.state.processing.live, 1, SLICE_MS));
+        fixture.plan_step(2 * SLICE_MS, StepBoundary::Checkpoint).unwrap();
+        assert!(has_other_checkpoint(&fixture.state.processing.live, 1, SLICE_MS));
+        let [upload, gained, next] =
+            [(SLICE_MS, 0..4), (SLICE_MS, 4..8), (2 * SLICE_MS, 0..8)].map(|(time_ms, partitions)| OwnerTask {
+                kind: OutputKind::LiveFlows,
+                time_ms: time_ms..time_ms,
+                partitions: partitions.into(),
+            });
+        assert!(!gained.must_follow_upload(&upload, false));
+        assert!(gained.must_follow_upload(&upload, true) && next.must_follow_upload(&upload, false));
     }
 }

@@ -68,10 +68,9 @@ pub(super) fn assign_partitions(
     shares.into_iter().map(fill_share).collect()
 }
 
-pub(super) fn count_moved_partitions(previous: &Assignment, next: &Assignment) -> usize {
-    next.iter()
-        .map(|(id, share)| previous.get(id).map_or(share.len(), |old| share.difference(old).len()))
-        .sum()
+pub(super) fn list_moved_partitions(previous: &Assignment, next: &Assignment) -> PartitionSet {
+    let gained = (next.iter()).map(|(id, share)| previous.get(id).map_or(share.clone(), |old| share.difference(old)));
+    gained.fold(PartitionSet::default(), |moved, share| moved.union(&share))
 }
 
 #[cfg(test)]
@@ -123,7 +122,7 @@ mod tests {
                 let next = assign_partitions(&previous, &owners, &BTreeMap::new());
                 assert_even_cover(&next, &owners);
                 let share = previous.get(&node).or(next.get(&node)).unwrap();
-                assert_eq!(count_moved_partitions(&previous, &next), share.len());
+                assert_eq!(list_moved_partitions(&previous, &next).len(), share.len());
                 previous = next;
             }
         }
@@ -140,7 +139,7 @@ mod tests {
                 assert_even_cover(&next, &owners);
                 assert_eq!(assign_partitions(&next, &owners, &home), next);
                 let share = previous.get(&node).or(next.get(&node)).unwrap();
-                assert!(count_moved_partitions(&previous, &next) <= 2 * share.len());
+                assert!(list_moved_partitions(&previous, &next).len() <= 2 * share.len());
                 previous = next;
             }
             assert_eq!(assign_partitions(&previous, &members, &home), home);

@@ -141,7 +141,7 @@ impl MembershipState {
     pub fn from_nodes(nodes: Vec<NodeDescriptor>) -> Result<Self, Rejection> {
         let mut state = Self::default();
         nodes.into_iter().try_for_each(|node| state.register_node(node))?;
-        state.update_assignment()?;
+        state.update_assignment(false)?;
         Ok(Self {
             moved_partition_count: 0,
             ..state
@@ -312,7 +312,7 @@ impl MembershipState {
         }
     }
 
-    /// Like [`Self::apply_command`], but a member that loses its address to another member stays, as down. It has
+    /// Like [`Self::change_members`], but a member that loses its address to another member stays, as down. It has
     /// probably moved too, and still has its data.
     pub(crate) fn apply_keeping_displaced_members(&mut self, command: MembershipCommand) -> Result<(), Rejection> {
         let nodes = match &command {
@@ -327,7 +327,7 @@ impl MembershipState {
                 accepted_nodes.push(node.clone());
             }
         }
-        self.apply_command(match command {
+        self.change_members(match command {
             MembershipCommand::RegisterAll(_) => MembershipCommand::RegisterAll(accepted_nodes),
             command => command,
         })
@@ -439,7 +439,8 @@ impl MembershipState {
         owners.into_iter().map(|node| (node, get_weight(node))).collect()
     }
 
-    fn update_assignment(&mut self) -> Result<(), Rejection> {
+    /// With `is_frozen`, only the partitions of nodes that can no longer own them move. Returns the moved ones.
+    pub(crate) fn update_assignment(&mut self, is_frozen: bool) -> Result<PartitionSet, Rejection> {
         let mut owners = [Member::is_active, Member::serves_data]
             .into_iter()
             .map(|predicate| self.select_nodes(predicate).collect::<BTreeSet<_>>())
@@ -457,13 +458,23 @@ impl MembershipState {
         if 2 * stable_owners.len() >= owners.len() {
             owners = stable_owners;
         }
-        let next = assignment::assign_partitions(&self.assignment, &self.weigh_owners(owners), &self.home_assignment);
-        self.moved_partition_count += assignment::count_moved_partitions(&self.assignment, &next) as u64;
+        let mut preferred = &self.home_assignment;
+        let remaining_owners = &owners & &self.assignment.keys().copied().collect();
+        if is_frozen && 2 * remaining_owners.len() >= owners.len() {
+            if remaining_owners.len() == self.assignment.len() {
+                return Ok(PartitionSet::default());
+            }
+            (owners, preferred) = (remaining_owners, &self.assignment);
+        }
+        let next = assignment::assign_partitions(&self.assignment, &self.weigh_owners(owners), preferred);
+        let moved = assignment::list_moved_partitions(&self.assignment, &next);
+        self.moved_partition_count += moved.len() as u64;
         self.assignment = next;
-        Ok(())
+        Ok(moved)
     }
 
-    pub(crate) fn apply_command(&mut self, command: MembershipCommand) -> Result<(), Rejection> {
+    /// A call of [`Self::update_assignment`] must follow.
+    pub(crate) fn change_members(&mut self, command: MembershipCommand) -> Result<(), Rejection> {
         match command {
             MembershipCommand::Register(node) => self.register_node(node)?,
             MembershipCommand::RegisterAll(nodes) => nodes.into_iter().for_each(|node| drop(self.register_node(node))),
@@ -518,6 +529,6 @@ impl MembershipState {
         self.slowdown_percents.retain(|node, _| self.members.contains_key(node));
         self.dedicated_voters.retain(|node| self.members.contains_key(node));
         self.tap_millicores.retain(|node, _| self.members.contains_key(node));
-        self.update_assignment()
+        Ok(())
     }
 }

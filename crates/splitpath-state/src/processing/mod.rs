@@ -49,7 +49,7 @@ mod withdrawal;
 mod withdrawal_changes;
 
 pub use cancellation::{CANCELLATION_TIMEOUT, Cancellation, CancellationStep};
-pub use closing::{CLOSING_TIMEOUT, is_closing_slice, is_report_due};
+pub use closing::{get_closing_timeout, is_assignment_frozen, is_closing_slice, is_report_due};
 pub use commands::ProcessingCommand;
 pub(crate) use commands::apply_command;
 pub use correction::{

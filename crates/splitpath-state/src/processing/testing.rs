@@ -164,8 +164,14 @@ impl StateFixture {
     /// Plans, commits, checkpoints and sums one span.
     pub fn process_until(&mut self, end_ms: u64) {
         self.plan_step(end_ms, StepBoundary::Checkpoint).unwrap();
+        self.sum_span(&[OutputKind::Totals, OutputKind::LiveFlows]);
+    }
+
+    /// Commits the outputs of `kinds` of the only span, and sums it.
+    pub fn sum_span(&mut self, kinds: &[OutputKind]) {
+        let end_ms = self.state.processing.live.planned_until_ms;
         for (owner, partitions) in self.state.membership.assignment.clone() {
-            for kind in [OutputKind::Totals, OutputKind::LiveFlows] {
+            for &kind in kinds {
                 self.commit_part(owner, OwnerOutput { time_ms: end_ms, kind }, partitions.clone())
                     .unwrap();
             }

@@ -92,6 +92,9 @@ pub struct Track {
     pub closed_hours: VecDeque<ClosedHours>,
     /// The patches at `planned_until_ms`, which the next step takes.
     pub patches: Vec<Arc<Patch>>,
+    /// The partitions that have moved, until their new owner commits them. It first repeats `steps` for them.
+    #[serde(with = "splitpath_record::since_v6")]
+    pub moved_partitions: PartitionSet,
 }
 
 impl Default for Track {
@@ -118,6 +121,7 @@ impl Track {
             closed_hours: VecDeque::new(),
             planned_bytes: checkpoint.planned_bytes,
             patches: checkpoint.patches.clone(),
+            moved_partitions: PartitionSet::default(),
             checkpoints,
         }
     }

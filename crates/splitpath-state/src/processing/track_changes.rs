@@ -183,6 +183,12 @@ pub(super) fn change_track(state: &mut ClusterState, revision: Revision, change:
         }
         TrackChange::Plan(plan) => extend_plan(state, *plan)?,
         TrackChange::Commit { owner, output, parts } => {
+            let moved = &mut state.processing.live.moved_partitions;
+            if let Some(assigned) = state.membership.assignment.get(&owner).filter(|_| !moved.is_empty()) {
+                for part in &parts {
+                    *moved = moved.difference(&part.partitions.intersection(assigned));
+                }
+            }
             state
                 .processing
                 .live

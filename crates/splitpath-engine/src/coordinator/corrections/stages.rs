@@ -8,7 +8,9 @@ use splitpath_join::ENCODED_KEY_BYTES;
 use splitpath_record::time::{INTERVAL_MS, SLICE_MS};
 use splitpath_record::{NodeId, SequenceSet, StreamId};
 use splitpath_state::ClusterState;
-use splitpath_state::processing::{Correction, CorrectionPhase, StagePlan, Track, find_replay_start_ms};
+use splitpath_state::processing::{
+    Correction, CorrectionPhase, StagePlan, StageResult, Track, find_replay_start_ms, get_closed_until_ms,
+};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -16,6 +18,8 @@ use std::ops::Range;
 const MAX_SHORTENED_STAGE_COUNT: usize = 64;
 /// The live track waits for a stage of all keys only if it has at most this many steps.
 const MAX_FINAL_STEP_COUNT: usize = 2;
+/// While a report waits for a correction, the live track waits for its filtered stages of this much recent event time.
+const MAX_AWAITED_DURATION_MS: u64 = 3 * INTERVAL_MS;
 
 /// A replay costs less than a correction once the late blocks are this fraction of the replayed input. See
 /// `journal/design/late-records.md`.
@@ -149,13 +153,23 @@ pub(super) fn plan_stage(
     }
     let is_short =
         is_filtered || live.steps.iter().filter(|step| step.time_ms.end > start_ms).count() <= MAX_FINAL_STEP_COUNT;
+    // Each further live step would add a stage, and its span would have to be summed before the report.
+    let is_awaited = is_filtered
+        && correction.delays_publication(get_closed_until_ms(live.planned_until_ms, settings))
+        && live.planned_until_ms - start_ms <= MAX_AWAITED_DURATION_MS;
     let is_final = matches!(correction.phase, CorrectionPhase::Planning { is_final: true })
-        || (end_ms == live.planned_until_ms && !has_changes && is_short && correction.get_dry_run_id().is_none());
+        || (end_ms == live.planned_until_ms && !has_changes && is_short && correction.get_dry_run_id().is_none())
+        || is_awaited;
+    // Only all owners together have the flows of a distributed stage. One alone would load them from a checkpoint.
+    let has_several_parts = |result: &StageResult| result.totals.len() > 1 || result.totals_manifest.is_some();
+    let follows_distributed = patch.is_some() && correction.results.last().is_some_and(has_several_parts);
     Some(StagePlan {
         time_ms: start_ms..end_ms,
         changes_until_ms,
         is_filtered,
-        is_distributed: !is_filtered || key_count > get_max_undivided_key_count(config),
+        is_distributed: !is_filtered
+            || key_count > get_max_undivided_key_count(config)
+            || is_awaited && follows_distributed,
         is_final,
         ..StagePlan::default()
     })
@@ -332,6 +346,58 @@ mod tests {
                 now_ms,
             );
             assert_eq!(is_cheaper, expected);
+        }
+    }
+
+    /// Returns a correction of the slice at `slice_ms` of hour 1, with a checkpoint a minute before that hour's end.
+    fn start_open_hour_correction(slice_ms: u64, planned_until_ms: u64) -> (StateFixture, u64) {
+        let mut fixture = StateFixture::with_hours(1);
+        fixture.process_until(2 * HOUR_MS - MINUTE_MS);
+        fixture.add_late_slice(slice_ms);
+        fixture.process_until(planned_until_ms);
+        let id = fixture.start_late_correction();
+        (fixture, id)
+    }
+
+    #[test]
+    fn live_track_waits_for_a_recent_correction_that_a_report_waits_for() {
+        for (slice_ms, planned_until_ms, expected) in [
+            (2 * HOUR_MS - INTERVAL_MS, get_close_ms(2), true),
+            (2 * HOUR_MS - INTERVAL_MS, 2 * HOUR_MS, false),
+            (2 * HOUR_MS - 30 * MINUTE_MS, get_close_ms(2), false),
+        ] {
+            let (fixture, id) = start_open_hour_correction(slice_ms, planned_until_ms);
+            let record_counts = [(slice_ms, 1)].into();
+            let plan = plan_stage(
+                &fixture.state,
+                fixture.get_correction(id),
+                &record_counts,
+                &EngineConfig::default(),
+            );
+            assert_eq!(plan.unwrap().is_final, expected);
+        }
+    }
+
+    #[test]
+    fn owners_that_have_the_differing_flows_finish_a_correction_that_a_report_waits_for() {
+        let slice_ms = 2 * HOUR_MS - INTERVAL_MS;
+        for (part_count, planned_until_ms, expected) in [
+            (3, get_close_ms(2), true),
+            (1, get_close_ms(2), false),
+            (3, 2 * HOUR_MS, false),
+        ] {
+            let (mut fixture, id) = start_open_hour_correction(slice_ms, planned_until_ms);
+            fixture.join_stage(id, slice_ms..2 * HOUR_MS - MINUTE_MS, 7);
+            let mut correction = fixture.get_correction(id).clone();
+            let totals = &mut correction.results[0].totals;
+            totals.resize(part_count, totals[0].clone());
+            let plan = plan_stage(
+                &fixture.state,
+                &correction,
+                &[(slice_ms, 1)].into(),
+                &EngineConfig::default(),
+            );
+            assert_eq!(plan.unwrap().is_distributed, expected);
         }
     }
 }

@@ -97,6 +97,7 @@ impl From<TrackV1> for Track {
     fn from(old: TrackV1) -> Self {
         let convert_hours = |ClosedHoursV1 { until_ms, sums }| ClosedHours { until_ms, sums };
         Self {
+            moved_partitions: Default::default(),
             revision: old.revision,
             plan_count: old.plan_count,
             ready_until_ms: old.ready_until_ms,
