@@ -54,5 +54,5 @@ A batch that stays for its late records loses its blocks of the gap and its sour
 
 ## The simulator's check
 `RetentionCheck` compares each control state with the one before it. Time before an uploaded checkpoint may leave retention only at the longest configured age, up to a confirmed release, or
-within two hours of the local floor while a disk is small and uploads are outstanding. It calls no function that decides retention. One node of most seeds with a store restarts with a `retention` of 1 ms.
+within two hours of the local floor while a disk is small and uploads are outstanding. It calls no function that decides retention. One or two nodes of most seeds with a store restart with a `retention` of 1 ms.
 CR8 is planted as it was. CR1 is planted with a limit of one stream per tap, since no seed has 8,192, and also needs the guard in `may_advance_floor` removed.

@@ -4,7 +4,7 @@ use crate::host::SimulatedHost;
 use crate::machine::MachineIndex;
 use crate::process::create_paused_runtime;
 use crate::random::choose_value;
-use crate::scenario::Scenario;
+use crate::scenario::{MIN_NODE_COUNT, Scenario};
 use crate::world::{BackupFiles, SharedWorld};
 use anyhow::Result;
 use fastrand::Rng;
@@ -22,8 +22,8 @@ pub const FIRST_STORE_SEED: u64 = 1_000_000_000;
 pub(crate) struct SimulatedStore {
     pub content: MemoryObjectStore,
     pub config: ObjectStoreConfig,
-    /// The node that gets a `retention` of 1 ms when it restarts, as by a typing error.
-    mistyped_machine: Option<MachineIndex>,
+    /// The nodes that get a `retention` of 1 ms when they restart, as by a typing error. Another one always remains.
+    mistyped_machines: Vec<MachineIndex>,
     /// Every request of the whole run fails or hangs. The reports must not notice.
     is_unavailable: bool,
     /// With their start times. The last entry has no faults.
@@ -71,11 +71,19 @@ impl SimulatedStore {
             };
             faults = vec![(0, outage)];
         }
+        let first_machine = scenario.trace.settings().seed as usize % scenario.node_count;
+        let mistyped_count = match scenario.node_count {
+            _ if features.has_zones => 0,
+            // The smallest cluster loses no member.
+            MIN_NODE_COUNT => MIN_NODE_COUNT - 1,
+            _ => 1,
+        };
+        let mistyped_machines =
+            Vec::from_iter((0..mistyped_count).map(|index| (first_machine + index) % scenario.node_count));
         Self {
             content: MemoryObjectStore::new(random.u64(..)),
             config,
-            mistyped_machine: Some((scenario.trace.settings().seed % 5) as MachineIndex)
-                .filter(|_| !features.has_zones),
+            mistyped_machines,
             is_unavailable,
             faults,
         }
@@ -85,7 +93,7 @@ impl SimulatedStore {
     pub fn create_config(&self, machine: MachineIndex, world: &SharedWorld) -> ObjectStoreConfig {
         let mut config = self.config.clone();
         let mut world = world.lock();
-        if self.mistyped_machine == Some(machine) && world.processing.state.object_store.retention_ms.is_some() {
+        if self.mistyped_machines.contains(&machine) && world.processing.state.object_store.retention_ms.is_some() {
             config.retention_ms = 1;
             world.count_event("mistyped retention");
         }
