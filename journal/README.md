@@ -29,8 +29,8 @@ time. [The manual](../docs/README.md) describes today's.
 - [columnar-decoder](design/columnar-decoder.md): A columnar decoder
 - [completeness-proof](design/completeness-proof.md): Completeness by proof
 - [control-state](design/control-state.md): A small control state
-- [corrections](design/corrections.md): Corrections
 - [corrections-of-single-records](design/corrections-of-single-records.md): A file that resembles one saved record is refused
+- [corrections](design/corrections.md): Corrections
 - [coverage](design/coverage.md): Coverage, effective dates and alarms
 - [dashboard](design/dashboard.md): Dashboard
 - [data-loss](design/data-loss.md): Continuing after every copy is lost
@@ -40,6 +40,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [deleted-gap-marks](design/deleted-gap-marks.md): Deleting the taps' gap marks
 - [dispute-fit](design/dispute-fit.md): Fitting a dispute's causes on imperfect samples
 - [disputes](design/disputes.md): Disputes
+- [early-parts](design/early-parts.md): Preparing a version before its hour closes
 - [edge-cases-of-files](design/edge-cases-of-files.md): The exact rules by which files are compared with saved input
 - [edge-cases-of-ipfix](design/edge-cases-of-ipfix.md): The exact rules of IPFIX, NetFlow and nfdump input
 - [edge-cases-of-taps](design/edge-cases-of-taps.md): The exact rules of the spool, pipes, watched directories and takeovers
@@ -64,6 +65,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [join-speed](design/join-speed.md): The node's CPU time per flow
 - [large-corrections](design/large-corrections.md): Corrections and publications at 240 nodes
 - [late-records](design/late-records.md): Corrections that scale
+- [link-groups](design/link-groups.md): One tap with many links
 - [links](design/links.md): Several links from one export
 - [live-flow-format](design/live-flow-format.md): The format of live flows, and checkpoint part 4
 - [live-taps](design/live-taps.md): Live taps
@@ -75,6 +77,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [message-runs](design/message-runs.md): Runs of messages, and groups of rows
 - [missing-row-files](design/missing-row-files.md): Missing files of nfdump
 - [moves](design/moves.md): Moving records
+- [network-sums](design/network-sums.md): Sums by network
 - [networks](design/networks.md): Remote AS, evidence and reverse link
 - [node-memory](design/node-memory.md): Allocator settings and page faults
 - [node-speed](design/node-speed.md): The nodes' CPU time on the live path
@@ -87,8 +90,10 @@ time. [The manual](../docs/README.md) describes today's.
 - [overloaded-and-distant-nodes](design/overloaded-and-distant-nodes.md): Overloaded nodes, failures at the close, and three sites
 - [prefetch](design/prefetch.md): Fetching a slice while it fills
 - [provisional-traffic](design/provisional-traffic.md): Provisional traffic and the alarms of a link
+- [publication-copies](design/publication-copies.md): Spreading the copies of a publication
 - [publication-parts](design/publication-parts.md): Publications in packs and parts
 - [query-memory](design/query-memory.md): The memory and priority of queries
+- [remote-as-column](design/remote-as-column.md): The stated AS as a column
 - [rendezvous](design/rendezvous.md): Where the two halves of a flow meet
 - [repeated-input](design/repeated-input.md): Repeated input: the ledger
 - [report-archive](design/report-archive.md): Where published versions are stored, and in what layout
@@ -104,6 +109,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [shedding](design/shedding.md): Shedding classification
 - [silent-exporters](design/silent-exporters.md): Losses that no sequence number shows
 - [simulator](design/simulator.md): The simulator and what it found
+- [slow-owners](design/slow-owners.md): Slow owners get smaller shares
 - [sparse-cell-groups](design/sparse-cell-groups.md): Sparse cells in groups
 - [spool-speed](design/spool-speed.md): The live tap outside its decoder
 - [stale-edits](design/stale-edits.md): Edits from an old view, and changes without a response
@@ -143,13 +149,16 @@ time. [The manual](../docs/README.md) describes today's.
 - [live-ipfix-after-runs-and-sorted-blocks](measurements/live-ipfix-after-runs-and-sorted-blocks.md): Live IPFIX after message runs, longer batches and sorted blocks
 - [live-ipfix-five-minutes](measurements/live-ipfix-five-minutes.md): Live IPFIX in runs of 300 s, with the socket guard
 - [live-ipfix-until-0.3.0](measurements/live-ipfix-until-0.3.0.md): Live IPFIX of 0.1.0 to 0.3.0, and nfcapd
+- [network-cost-of-0.5.0](measurements/network-cost-of-0.5.0.md): The cost of AS numbers
 - [networks](measurements/networks.md): The cost of the remote AS, evidence and reverse link
 - [object-storage-trial](measurements/object-storage-trial.md): A trial of object storage and of moves
 - [promise-audit](measurements/promise-audit.md): Promise audit
 - [promise-check-0.5.0](measurements/promise-check-0.5.0.md): The promise check of 0.5.0
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
+- [site-loss](measurements/site-loss.md): The loss of a site at 6M flows/s
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
 - [speed-of-0.5.0](measurements/speed-of-0.5.0.md): 0.5.0 against 0.4.0
 - [testers-after-0.5.0](measurements/testers-after-0.5.0.md): What the model testers checked after 0.5.0
 - [traffic-mixes](measurements/traffic-mixes.md): The cost of unusual traffic
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time goes at 6M flows/s
+- [whole-hour-of-0.5.0](measurements/whole-hour-of-0.5.0.md): Where the time goes in a whole hour
