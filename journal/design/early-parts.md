@@ -27,7 +27,8 @@ intervals back into the totals. The stored part is only an offer to `encode_adde
 - **Packs** have the purpose *open hour*, so they outlast marks and corrections that are published meanwhile. They are garbage once the hour is published.
 - **A new leader** keeps the stored parts of the sums. It used to decode, encode and store the whole hour again in its first span.
 
-400 random hours, each also read back and corrected, have the same digests as with the previous code.
+400 random hours, each also read back and corrected, have the same digests as with the previous code. The simulator's hours are too small to be
+prepared. In a build without the size thresholds, and without the exception for a backlog, 360 seeds prepared 382 hours and kept every promise.
 
 ## Measurements
 
@@ -43,7 +44,7 @@ The preparation takes 2 to 5 s at the priority of joins, and its copies 5.3 s. C
 50 machines reached, the rest of an hour would take about 0.9 s instead of 5.5, so the report would follow by 2 to 2.5 s there. That is an estimate.
 
 **Cost.** A read of a table with an early part copies and hashes it once more: one link's applications by interval took 1.0 s instead of 0.7 s.
-Queries that a rollup answers are unchanged.
+Queries that a rollup answers are unchanged. Readers have since lost one copy of each table, which was not timed.
 
 ## What stands in the way
 

@@ -149,6 +149,7 @@ impl HourContent {
 
     /// Adds to `label` what the rows lack of the tap counters, in the intervals that overlap `time_ms`.
     pub fn add_unlabelled_traffic(&mut self, time_ms: &Range<u64>, label: &str) {
+        self.merge_ended_intervals();
         let intervals = Interval::from_time_ms(time_ms.start)..=Interval::from_time_ms(time_ms.end.saturating_sub(1));
         for (&(interval, tap), counted) in self
             .tap_counters

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use splitpath_record::Digest;
 
-use crate::codec::decode_borrowed;
 use crate::parallel::{create_states, map_in_parallel};
 use crate::rollup::{Rollup, build_rollups, unpack_rollup};
 use crate::run::{RunAdder, iter_cells};
 use crate::sparse::{EndedNetworks, TRAFFIC_DIMENSIONS, build_sparse_sections};
-use crate::table::{PackedTable, RunKey};
-use crate::version::{CellSection, TapNames};
+use crate::table::RunKey;
+use crate::version::{TapNames, decode_cell_section};
 use crate::{CheckError, ClassId, ClassName, Counters, HourContent, SectionKind, Totals, encode_versioned};
 
 type EarlySections = Vec<(SectionKind, Bytes)>;
@@ -42,10 +41,8 @@ impl EndedIntervals {
         let mut sections = Vec::new();
         for Rollup { dimensions, cells } in &mut rollups {
             let encoded = Bytes::from(encode_versioned(&(TapNames::new(), cells.table.clone())));
-            let (_, table): (TapNames, PackedTable<_>) =
-                decode_borrowed::<CellSection, _>(&encoded).expect("the table was just encoded");
             // The table and its section share their memory.
-            cells.table = PackedTable::<&[u8]>::into_shared(table, &encoded);
+            (_, cells.table) = decode_cell_section(&encoded).expect("the table was just encoded");
             sections.push((SectionKind::Cells(*dimensions), encoded));
         }
         let ended = Arc::new(Self {

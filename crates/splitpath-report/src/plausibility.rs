@@ -9,7 +9,7 @@ use splitpath_record::{AlarmKind, LinkSettings, TapId, Timeline};
 
 use crate::table::RunKey;
 use crate::units::{compute_rate, format_bytes, format_quantity, format_rate};
-use crate::version::{CellSection, decode_section, read_tap_counters};
+use crate::version::{read_cell_section, read_tap_counters};
 use crate::{ClassDetail, Counters, Dimensions, HourContent, SectionKind, SectionReader};
 use splitpath_record::quote_argument;
 
@@ -102,7 +102,7 @@ pub struct PlausibilityCheck {
 impl PlausibilityCheck {
     /// If a read fails, the check is unchanged.
     pub fn add_version<R: SectionReader>(&mut self, version: &R) -> Result<(), R::Error> {
-        let (tap_names, table): CellSection = decode_section(version, SERIES_SECTION)?;
+        let (tap_names, table) = read_cell_section(version, SERIES_SECTION)?;
         let cells = table.unpack_runs(|_| true)?.cells;
         let (_, source_quality, _) = read_tap_counters(version)?;
         let hour = HourContent {

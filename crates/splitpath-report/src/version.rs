@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use splitpath_record::{SourceQuality, TapCounters, TapId};
 
-use crate::codec::{append_versioned, decode_body};
+use crate::codec::{append_versioned, decode_body, decode_borrowed};
 use crate::content::drop_defaults;
 use crate::hour_report::HourSummary;
 use crate::legacy::{LEGACY_FORMAT_VERSION, TapCounterSectionV2, compute_legacy_counter_digest, encode_empty_version};
@@ -83,7 +84,7 @@ pub trait SectionReader {
             source_quality.entry(*key).or_default().loss_marks = 0;
         }
         let (_, outcomes): OutcomeSection = decode_section(self, SectionKind::Outcomes)?;
-        let (mut tap_names, table): CellSection = decode_section(self, SectionKind::Cells(Dimensions::ALL))?;
+        let (mut tap_names, table) = read_cell_section(self, SectionKind::Cells(Dimensions::ALL))?;
         tap_names.extend(
             summary
                 .batches
@@ -123,6 +124,20 @@ pub(crate) fn decode_section<T: Versioned, R: SectionReader + ?Sized>(
     kind: SectionKind,
 ) -> Result<T, R::Error> {
     Ok(decode_versioned(&read_smallest_section(reader, kind)?)?)
+}
+
+/// Like [`decode_section`], without a copy of the cells.
+pub(crate) fn read_cell_section<R: SectionReader + ?Sized>(
+    reader: &R,
+    kind: SectionKind,
+) -> Result<CellSection, R::Error> {
+    Ok(decode_cell_section(&read_smallest_section(reader, kind)?.into())?)
+}
+
+/// Returns a section that shares its cells with `encoded`.
+pub(crate) fn decode_cell_section(encoded: &Bytes) -> Result<CellSection, DecodeError> {
+    let (tap_names, table): (TapNames, PackedTable<&[u8]>) = decode_borrowed::<CellSection, _>(encoded)?;
+    Ok((tap_names, table.into_shared(encoded)))
 }
 
 pub(crate) fn read_tap_counters<R: SectionReader + ?Sized>(reader: &R) -> Result<TapCounterSection, R::Error> {

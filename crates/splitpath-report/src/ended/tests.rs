@@ -152,6 +152,9 @@ fn checks_cover_the_sum_with_prepared_intervals() {
         }
         hour.check_tap_counters()
     };
+    let (mut marked, _) = prepare_content(&flows, &flows);
+    marked.add_unlabelled_traffic(&(START_MS..START_MS + 1), "one-sided");
+    assert_eq!(marked.check_tap_counters(), Ok(()));
     assert_eq!(add_bytes(&[("0", -1), ("1", 1)]), Ok(()));
     assert!(matches!(add_bytes(&[("0", -1)]), Err(CheckError::Mismatch { .. })));
     for changes in [[("0", -1 << 50), ("1", 1 << 50)], [("new", -1), ("1", 1)]] {

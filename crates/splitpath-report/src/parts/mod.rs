@@ -16,8 +16,8 @@ use crate::codec::{append_value, decode_borrowed};
 use crate::parallel::{create_states, map_in_parallel};
 use crate::run::{RunAdder, push_cell, take_cell};
 use crate::sparse::SparseSection;
-use crate::table::{PackedTable, RunKey};
-use crate::version::{CellSection, TapNames};
+use crate::table::RunKey;
+use crate::version::{CellSection, decode_cell_section};
 use crate::{ClassId, ClassName, DecodeError, SectionKind, Versioned, encode_versioned};
 
 /// An addend is merged with the part before it unless that is this many times as large, so there are few parts.
@@ -51,8 +51,7 @@ impl PartTable for CellSection {
     type Column = ClassName;
 
     fn decode_shared(encoded: &Bytes) -> Result<Self, DecodeError> {
-        let (tap_names, table): (TapNames, PackedTable<&[u8]>) = decode_borrowed::<Self, _>(encoded)?;
-        Ok((tap_names, table.into_shared(encoded)))
+        decode_cell_section(encoded)
     }
 
     fn get_columns(&self) -> &[ClassName] {

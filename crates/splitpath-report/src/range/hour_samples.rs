@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splitpath_record::{Direction, TapId};
 
 use crate::plausibility::SERIES_SECTION;
-use crate::version::{CellSection, TapCounterSection, decode_section, read_tap_counters};
+use crate::version::{TapCounterSection, read_cell_section, read_tap_counters};
 use crate::{Interval, SectionKind, SectionReader, VersionHeader};
 
 pub(super) const SAMPLE_SECTIONS: [SectionKind; 2] = [SectionKind::TapCounters, SERIES_SECTION];
@@ -31,7 +31,7 @@ pub struct HourSamples(BTreeMap<TapId, TapSamples>);
 
 impl HourSamples {
     pub fn read_version<R: SectionReader>(version: &R, is_selected: impl Fn(TapId) -> bool) -> Result<Self, R::Error> {
-        let (_, table): CellSection = decode_section(version, SERIES_SECTION)?;
+        let (_, table) = read_cell_section(version, SERIES_SECTION)?;
         let (counters, qualities, withdrawn) = read_tap_counters(version)?;
         let mut taps = BTreeMap::<_, TapSamples>::new();
         let cells = table.unpack_runs(|(_, tap, _)| is_selected(tap))?.cells;

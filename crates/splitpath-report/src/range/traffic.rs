@@ -21,7 +21,7 @@ use crate::rollup::project_run_key;
 use crate::sparse::{SparseTable, list_sparse_sections, read_sparse_table};
 use crate::table::{CellTable, RunKey};
 use crate::units::{compute_rate, format_variant};
-use crate::version::{CellSection, decode_section, read_tap_counters};
+use crate::version::{read_cell_section, read_tap_counters};
 use crate::{
     CellKey, ClassDetail, ClassName, Counters, Dimensions, Interval, SectionKind, SectionReader, SparseDimension,
     UNKNOWN_VALUE, UNLISTED_VALUE, VersionHeader,
@@ -467,7 +467,7 @@ impl TrafficGroups {
             };
             return read_sparse_table(version, sparse, dimensions, map_run);
         }
-        let (_, table): CellSection = decode_section(version, SectionKind::Cells(dimensions))?;
+        let (_, table) = read_cell_section(version, SectionKind::Cells(dimensions))?;
         let CellTable { classes, cells } = table.unpack_runs(is_selected)?;
         Ok(SparseTable {
             classes,
@@ -523,7 +523,7 @@ impl TrafficGroups {
     ) -> Result<Vec<CellTable>, R::Error> {
         let options = &self.options;
         let section = self.find_section(collector, version.get_header().hour_start_ms);
-        let (tap_names, table): CellSection = decode_section(version, section)?;
+        let (tap_names, table) = read_cell_section(version, section)?;
         let is_selected = |key| self.is_selected(collector, key);
         // For most of the links, it is faster to subtract the others from the rollup of all (journal/design/bills.md).
         if let SectionKind::Cells(dimensions) = section
@@ -533,7 +533,7 @@ impl TrafficGroups {
             && !options.is_grouped_by(Dimension::Direction)
             && 2 * collector.iter_links().count() > tap_names.len()
         {
-            let (_, all_links): CellSection = decode_section(
+            let (_, all_links) = read_cell_section(
                 version,
                 SectionKind::Cells(Dimensions {
                     has_link: false,

@@ -6,7 +6,7 @@ use splitpath_record::TapId;
 
 use super::RangeContext;
 use crate::plausibility::{DirectionBytes, SERIES_SECTION, find_excess_bytes};
-use crate::version::{CellSection, TapCounterSection, decode_section};
+use crate::version::{TapCounterSection, read_cell_section};
 use crate::{Interval, SectionReader};
 
 /// Begins the note of a loss that the cluster has reported, after a restore or a release of lost data.
@@ -39,7 +39,7 @@ impl VersionMarks {
             .filter(|(key, counted)| is_selected(key.1) && exceeds_capacity(key, [0, counted.bytes.cast_signed(), 0]));
         let mut excess_bytes = BTreeMap::from_iter(candidates.map(|(&key, _)| (key, DirectionBytes::default())));
         if !excess_bytes.is_empty() {
-            let (_, table): CellSection = decode_section(version, SERIES_SECTION)?;
+            let (_, table) = read_cell_section(version, SERIES_SECTION)?;
             let table = table.unpack_runs(|(interval, tap, _)| excess_bytes.contains_key(&(interval, tap)))?;
             for (key, cell) in table.cells {
                 excess_bytes.entry((key.interval, key.tap)).or_default()[key.direction as usize] += cell.bytes;

@@ -12,7 +12,7 @@ use super::{SparseDimension, UNKNOWN_VALUE};
 use crate::rollup::project_run_key;
 use crate::run::{RunAdder, take_cell};
 use crate::table::RunKey;
-use crate::version::{CellSection, decode_section};
+use crate::version::{decode_section, read_cell_section};
 use crate::{
     CellKey, ClassDetail, ClassId, ClassName, Counters, DecodeError, Dimensions, Interval, SectionKind, SectionReader,
 };
@@ -80,7 +80,7 @@ pub fn read_sparse_table<R: SectionReader + ?Sized>(
     } else {
         &section.values[..]
     };
-    let (_, traffic): CellSection = decode_section(reader, SectionKind::Cells(level))?;
+    let (_, traffic) = read_cell_section(reader, SectionKind::Cells(level))?;
     let traffic = traffic.unpack_runs(|key| map_run(project_run_key(key, level)).is_some())?;
 
     let mut implied_indexes = BTreeMap::new();
