@@ -50,8 +50,26 @@ The tap's ns per record with 100 links, on two cores of a machine with a load av
 ## The receiver
 
 `DrainPace` took a late wake-up for a burst, and then kept the shortest pause for a minute. It now uses the time in which the socket has filled, and remembers the pause that this needs.
-**Taken back:** a guard, and so a pause of 80 ms instead of 20, from 250 datagrams a second instead of 2,000 (29b5af46). With a buffer of 8 MiB, such a socket then survives a first burst of
-45,000 datagrams a second instead of 180,000. A lost datagram blocks a bill, which outweighs the saved wake-ups.
+The first version counted all time before a wait for input as idle, although a drain of exactly 512 datagrams is followed by such a wait. That doubled the receiver's cost in five of the six runs below.
+It now counts only the wait itself, and never chooses a shorter pause than 0.5.0 would. That correction was not timed.
+
+**Undone:** a guard, and so a pause of 80 ms instead of 20, from 250 datagrams a second instead of 2,000. It saved 3 to 5% of the taps' time at 4,000 flows/s each, and nothing at 30,000.
+With a buffer of 8 MiB, the first burst after a quiet minute could then have 45,000 datagrams a second instead of 180,000.
+
+## Result
+
+`quick` builds of def0d0bb and 1e6785d4 ran alternately on an idle machine, with new seeds. The tap had two cores, and got 1M records/s. Figures are ns per record from the 30th to the 41st second.
+
+| | before | after | of which the receiver: before; after |
+|---|---|---|---|
+| 100 links | 36 to 38 s behind | 602, 734, 635; current, exact and unmarked | 125, 176, 132; 61, 137, 123 |
+| 4 links | 385, 466, 409 | 451, 464, 434 | 57, 65, 58; 131, 132, 125 |
+| 4 links, without the receiver | 328, 401, 351 | 320, 332, 309 | |
+
+The ratio of the medians is 1.41. With the receiver at 60 in both it would be **1.58, above the target of 1.5**. `lm_tap_restart.py` is current 15 s after the restart, in one run.
+
+Taps with one link gain little. Side by side, with 5,000 stated networks for 30 s, six at 30,000 flows/s took 6.00, 5.57 and 5.63 CPU-seconds before, and 5.73, 5.59 and 5.60 after.
+Their profile is that of [intake-cost.md](intake-cost.md): the kernel's receive path takes a quarter, and no other part of the intake or of saving stands out.
 
 ## What stands in the way
 

@@ -43,7 +43,7 @@ impl DrainPace {
         self.received_bytes += length + DATAGRAM_OVERHEAD_BYTES;
     }
 
-    /// Returns the pause after a drain that has ended `elapsed` after the previous one. The socket was known to be empty
+    /// Returns the pause after a drain that has ended `elapsed` after the previous one. The receiver has waited for input
     /// for `idle_duration` of that time.
     pub fn finish_drain(&mut self, elapsed: Duration, idle_duration: Duration) -> Duration {
         let fill_ratio = std::mem::take(&mut self.received_bytes) as f64 / self.target_bytes.max(1) as f64;
@@ -53,7 +53,8 @@ impl DrainPace {
         }
         if fill_ratio > MAX_GROWING_FILL_RATIO {
             // A late wake-up finds more input too, but is no burst.
-            let needed_pause = (elapsed.saturating_sub(idle_duration).div_f64(fill_ratio)).max(MIN_PAUSE);
+            let filling_duration = (elapsed.saturating_sub(idle_duration)).max(elapsed.min(2 * self.pause));
+            let needed_pause = filling_duration.div_f64(fill_ratio).max(MIN_PAUSE);
             if needed_pause.mul_f64(MAX_GROWING_FILL_RATIO) <= self.burst_pause {
                 (self.burst_pause, self.hold_duration) = (needed_pause.min(self.burst_pause), BURST_MEMORY);
             }
@@ -104,7 +105,7 @@ mod tests {
             pace.finish_drain(elapsed, idle_duration)
         };
         assert_eq!(drain_late(Duration::ZERO), MAX_PAUSE);
-        assert!(drain_late(elapsed - Duration::from_millis(5)) < Duration::from_millis(2));
+        assert!(drain_late(elapsed - Duration::from_millis(5)) < MAX_PAUSE / 2);
     }
 
     #[test]
