@@ -20,7 +20,8 @@ first row of a metered path and address family, or a metered reverse half.
 **The traffic of the other links' rows is summed once.** A link adds that sum, and subtracts the share of its own rows. For that, the sums by interval no longer depend on the runs: a record across one
 boundary counts whole on both sides, where formerly its whole run did.
 
-**The members' snapshots are one file** (`live/spool_snapshots.rs`). An empty file deletes one entry, since a full disk could not take a rewritten one.
+**The members' snapshots are one file** (`live/spool_snapshots.rs`). It and the file of the shared state are never rewritten, and an empty file deletes one entry.
+The first version rewrote them, which [was wrong](../bugs/live-input/shared-group-snapshot.md).
 
 **Links join the group in a backlog** of over 5 MB, also in an earlier run (`live/catch_up.rs`). A link's own read ends at the group's offset. The group waits, for up to 5 s at a time, for the links that have not
 begun, that are reading behind it, or that are still emptying their queues. A link that has not read for a second does not hold it back.

@@ -1,7 +1,7 @@
 //! The files of a spool: segments of entries, and snapshots of each link's decoder at the start of some segments.
 
 use super::recent_frames::{PlacedGroup, RecentFrames};
-use super::spool_snapshots::MemberCache;
+use super::spool_snapshots::{GROUP_NAME, MemberCache};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -246,7 +246,7 @@ impl SpoolDirectory {
             path.file_name()
                 .is_some_and(|name| !name.as_encoded_bytes().starts_with(prefix.as_bytes()))
         });
-        Ok(())
+        self.write_tombstones(Some(segment))
     }
 
     /// Like `delete_segment`, but keeps the segment's content under a name with `QUARANTINE_PREFIX` and `now_ms`.
@@ -267,7 +267,11 @@ impl SpoolDirectory {
 
     fn delete_all_snapshots(&self, segment: SpoolSegmentId) -> io::Result<()> {
         let [prefix, segment_name] = ["", "spool"].map(|extension| segment.format_file_name(extension));
-        for name in self.disk.list_directory(&self.path)? {
+        let mut names = self.disk.list_directory(&self.path)?;
+        // The snapshots of its members need the group's state.
+        let group_path = self.get_snapshot_path(segment, GROUP_NAME);
+        names.sort_by_cached_key(|name| self.path.join(name) == group_path);
+        for name in names {
             if name.starts_with(&prefix) && name != segment_name {
                 self.disk.remove_file(&self.path.join(name))?;
             }
@@ -307,7 +311,7 @@ impl SpoolDirectory {
         content.truncate(length);
         if result.is_err() {
             ignore_not_found(self.disk.remove_file(&path.with_added_extension("tmp")))?;
-            self.delete_snapshot(segment, link)?;
+            self.delete_snapshots(segment, [link])?;
         }
         self.member_cache.remove_segment(segment);
         self.snapshot_count.fetch_add(1, Ordering::Release);

@@ -1,6 +1,8 @@
 //! The snapshots of a spool. That of a link is a file of its own, or else an entry in the *member file* of a link group.
+//!
+//! The group's two files of a segment are written once, and deleted only with it, because other links can depend on them.
 
-use super::spool_directory::{SpoolDirectory, SpoolSegmentId, ignore_not_found};
+use super::spool_directory::{SpoolDirectory, SpoolSegmentId, ignore_not_found, is_disk_full};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use splitpath_runtime::OpenMode;
@@ -17,14 +19,18 @@ const MEMBERS_NAME: Option<&str> = Some(" members");
 /// The content of a member file: by link, the snapshot without the group's state.
 pub(super) type MemberSnapshots = BTreeMap<Option<String>, Bytes>;
 
-/// For each segment that was looked up, the links that have an entry in its member file. `None` if that is damaged.
 #[derive(Default)]
-pub(super) struct MemberCache(Mutex<BTreeMap<SpoolSegmentId, Option<BTreeSet<Option<String>>>>>);
+pub(super) struct MemberCache {
+    /// For each segment that was looked up, the links that have an entry in its member file. `None` if that is damaged.
+    links: Mutex<BTreeMap<SpoolSegmentId, Option<BTreeSet<Option<String>>>>>,
+    /// Those that a full disk has refused. They are written once a segment is deleted.
+    pending_tombstones: Mutex<BTreeSet<(SpoolSegmentId, PathBuf)>>,
+}
 
 impl MemberCache {
     /// Must follow each change of the member file of `segment`.
     pub fn remove_segment(&self, segment: SpoolSegmentId) {
-        self.0.lock().remove(&segment);
+        self.links.lock().remove(&segment);
     }
 }
 
@@ -41,8 +47,10 @@ impl SpoolDirectory {
         }
     }
 
-    pub fn has_member_file(&self, segment: SpoolSegmentId) -> io::Result<bool> {
-        self.has_file(self.get_snapshot_path(segment, MEMBERS_NAME))
+    /// Returns whether any link group has begun to write its files of `segment`.
+    pub fn has_group_files(&self, segment: SpoolSegmentId) -> io::Result<bool> {
+        Ok(self.has_file(self.get_snapshot_path(segment, GROUP_NAME))?
+            || self.has_file(self.get_snapshot_path(segment, MEMBERS_NAME))?)
     }
 
     /// Returns `None` if the file is damaged, and no entries if there is none.
@@ -55,7 +63,7 @@ impl SpoolDirectory {
 
     /// A damaged member file has a damaged entry for every link.
     fn has_member_entry(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<bool> {
-        let mut cache = self.member_cache.0.lock();
+        let mut cache = self.member_cache.links.lock();
         let links = match cache.entry(segment) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -64,7 +72,9 @@ impl SpoolDirectory {
         };
         let is_listed = (links.as_ref()).is_none_or(|links| links.contains(&link.map(str::to_owned)));
         drop(cache);
-        Ok(is_listed && !self.has_file(self.get_tombstone_path(segment, link))?)
+        let tombstone = (segment, self.get_tombstone_path(segment, link));
+        let is_pending = self.member_cache.pending_tombstones.lock().contains(&tombstone);
+        Ok(is_listed && !is_pending && !self.has_file(tombstone.1)?)
     }
 
     /// Returns the first of `segments` at which `link` has a snapshot.
@@ -92,39 +102,48 @@ impl SpoolDirectory {
         }
     }
 
-    pub fn delete_snapshot(&self, segment: SpoolSegmentId, link: Option<&str>) -> io::Result<()> {
-        if self.has_member_entry(segment, link)? {
-            (self.disk).open_file(&self.get_tombstone_path(segment, link), OpenMode::Create)?;
-            self.sync_deletion(segment)?;
-        }
-        self.delete_snapshot_file(segment, link)
-    }
-
-    /// Returns the files that hold `members` as the snapshots of `segment`, each with its link name.
-    pub fn prepare_member_files(
+    pub fn delete_snapshots<'a>(
         &self,
         segment: SpoolSegmentId,
-        members: MemberSnapshots,
-    ) -> io::Result<Vec<(Option<String>, Vec<u8>)>> {
-        // Other links can depend on an existing member file, and the files of a member can supersede its entry there.
-        let mut is_needed = (self.read_member_file(segment)?)
-            .is_some_and(|earlier| earlier.keys().any(|link| !members.contains_key(link)));
-        if self.has_member_file(segment)? {
-            for link in members.keys().map(Option::as_deref) {
-                is_needed |= self.has_file(self.get_tombstone_path(segment, link))?
-                    || self.has_file(self.get_snapshot_path(segment, link))?;
+        links: impl IntoIterator<Item = Option<&'a str>> + Clone,
+    ) -> io::Result<()> {
+        for link in links.clone() {
+            if self.has_member_entry(segment, link)? {
+                (self.member_cache.pending_tombstones.lock()).insert((segment, self.get_tombstone_path(segment, link)));
             }
         }
-        if is_needed {
-            return Ok(members
-                .into_iter()
-                .map(|(link, content)| (link, content.into()))
-                .collect());
+        self.write_tombstones(None)?;
+        (links.into_iter()).try_for_each(|link| self.delete_snapshot_file(segment, link))
+    }
+
+    /// Writes the pending tombstones as far as the disk has space, except those of `deleted_segment`.
+    pub fn write_tombstones(&self, deleted_segment: Option<SpoolSegmentId>) -> io::Result<()> {
+        let mut pending = self.member_cache.pending_tombstones.lock();
+        pending.retain(|&(segment, _)| Some(segment) != deleted_segment);
+        if pending.is_empty() {
+            return Ok(());
         }
-        for link in members.keys() {
-            self.delete_snapshot_file(segment, link.as_deref())?;
+        let result = (pending.iter())
+            .try_for_each(|(_, path)| self.disk.open_file(path, OpenMode::Create).map(drop))
+            .and_then(|()| self.disk.sync_directory(&self.path));
+        match result {
+            Err(error) if is_disk_full(&error) => Ok(()),
+            result => result.map(|()| pending.clear()),
         }
-        let content = postcard::to_vec(&members).expect("snapshots are serializable");
-        Ok(vec![(MEMBERS_NAME.map(str::to_owned), content)])
+    }
+
+    /// Returns the files of a link group with `state` and `members` for `segment`, each with its link name. The segment
+    /// must have no such files.
+    pub fn prepare_group_files(
+        &self,
+        segment: SpoolSegmentId,
+        state: Vec<u8>,
+        members: &MemberSnapshots,
+    ) -> io::Result<Vec<(Option<String>, Vec<u8>)>> {
+        // A link's own file would supersede its entry.
+        (members.keys()).try_for_each(|link| self.delete_snapshot_file(segment, link.as_deref()))?;
+        let content = postcard::to_vec(members).expect("snapshots are serializable");
+        let files = [(GROUP_NAME, state), (MEMBERS_NAME, content)];
+        Ok(files.map(|(name, content)| (name.map(str::to_owned), content)).into())
     }
 }

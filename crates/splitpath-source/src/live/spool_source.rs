@@ -458,9 +458,7 @@ impl SpoolSource {
                     }
                 }
                 // The other links must not start here, because the next segments may be deleted.
-                for link in needed_segments.keys() {
-                    directory.delete_snapshot(segment, link.as_deref())?;
-                }
+                directory.delete_snapshots(segment, needed_segments.keys().map(Option::as_deref))?;
             } else {
                 if self.spool.skipped_run_ids.lock().contains(&segment.run_id) {
                     directory.quarantine_segment(segment, self.spool.intake.host.get_wall_time_ms())?;
