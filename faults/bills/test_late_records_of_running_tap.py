@@ -28,3 +28,7 @@ def test_result_just_after_saving_has_late_records_or_is_incomplete(cluster, out
             cluster.wait_until_published()
             assert cluster.query_json("bills", "show", *PERIOD)["draft_digest"] is None, "an adjustment is pending"
         cluster.wait_until_published()
+    if output == "bill":
+        # The refusals above must end.
+        cluster.run_command("bills", "issue", *PERIOD, check=False)
+        assert cluster.query_json("bills", "show", *PERIOD)["draft_digest"] is None

@@ -32,7 +32,7 @@ fn write_seed(target: &str, content: &[u8]) -> Result<()> {
 }
 
 /// Returns two-way and one-way flows of both address families.
-fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
+fn build_records(slice_start_ms: u64, as_number: u32) -> Vec<Record<'static>> {
     let build_halves = |index: u8| {
         let [source, destination] = [(index, 40_000), (200, 440 + u16::from(index))].map(|(octet, port)| {
             let address = if index < 3 {
@@ -54,7 +54,7 @@ fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
             byte_count: 1 << (index * 8),
             packet_count: index.into(),
             direction: Direction::Out,
-            as_numbers: [0, 64_500 * u32::from(index % 2)],
+            as_numbers: [0, as_number * u32::from(index % 2)],
             app_protocol: b"tls",
             server_name: b"video.example",
             ..Record::default()
@@ -72,13 +72,13 @@ fn build_records(slice_start_ms: u64) -> Vec<Record<'static>> {
     (0..8).flat_map(build_halves).skip(1).collect()
 }
 
-fn write_join_seeds() -> Result<()> {
+fn write_join_seeds(as_number: u32) -> Result<()> {
     let mut joiner = create_joiner(SEED_TIME_MS - 4 * SLICE_MS);
     loop {
         let mut builder = BatchBuilder::new(0);
         builder.set_hash_seed(HASH_SEED);
         let mut scatter = Scatter::new(HASH_SEED).forward_blocks(0);
-        build_records(joiner.time_ms())
+        build_records(joiner.time_ms(), as_number)
             .iter()
             .for_each(|record| builder.push(record));
         let block = builder.finish(&SourceProgress::default()).payload;
@@ -96,7 +96,7 @@ fn write_join_seeds() -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    let records = build_records(SEED_TIME_MS - SLICE_MS);
+    let records = build_records(SEED_TIME_MS - SLICE_MS, 64_500);
     for text in TEXT_SEEDS {
         write_seed("records", text.repeat(2).as_bytes())?;
     }
@@ -131,5 +131,6 @@ fn main() -> Result<()> {
         });
     }
     write_seed("batches", &builder.finish(&SourceProgress::default()).payload)?;
-    write_join_seeds()
+    write_join_seeds(0)?;
+    write_join_seeds(64_500)
 }

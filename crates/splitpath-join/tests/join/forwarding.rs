@@ -216,9 +216,16 @@ fn partitions_larger_than_a_tile_equal_the_model_with_and_without_spilled_flows(
 
 #[test]
 fn a_damaged_frame_of_many_pages_gives_an_error_or_totals() {
+    check_damaged_frames(false);
+    check_damaged_frames(true);
+}
+
+fn check_damaged_frames(has_as_numbers: bool) {
     let mut random = Rng::with_seed(0);
     let mut records = generate_flows(&mut random, 1000, 30);
-    set_as_numbers(&mut records, 1000);
+    if has_as_numbers {
+        set_as_numbers(&mut records, 1000);
+    }
     let (tap, block) = build_block(HASH_SEED, &records, 6);
     let mut scatter = Scatter::new(HASH_SEED).forward_blocks(1);
     scatter.add_block(tap, &block).unwrap();

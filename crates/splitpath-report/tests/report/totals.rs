@@ -44,8 +44,9 @@ proptest! {
     #[test]
     fn encoded_parts_sum_to_the_totals(deltas in generate_deltas(), max_cell_count in 1..10usize) {
         let (totals, mut merged) = (sum_deltas(&deltas, 1), Totals::default());
-        for part in totals.encode_parts(max_cell_count) {
-            let is_small = part.len() <= max_cell_count * splitpath_report::MAX_CELL_BYTES;
+        let parts = totals.encode_parts(max_cell_count);
+        let is_small = parts.len() == 1 && parts[0].len() <= max_cell_count * splitpath_report::MAX_CELL_BYTES / 2;
+        for part in parts {
             let part = Totals::decode(&part).unwrap();
             prop_assert!(is_small || part.iter_traffic().count() <= max_cell_count);
             merged.merge(&part);
