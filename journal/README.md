@@ -109,6 +109,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [shedding](design/shedding.md): Shedding classification
 - [silent-exporters](design/silent-exporters.md): Losses that no sequence number shows
 - [simulator](design/simulator.md): The simulator and what it found
+- [site-loss](design/site-loss.md): The report after the loss of a site
 - [slow-owners](design/slow-owners.md): Slow owners get smaller shares
 - [sparse-cell-groups](design/sparse-cell-groups.md): Sparse cells in groups
 - [spool-speed](design/spool-speed.md): The live tap outside its decoder

@@ -22,12 +22,12 @@ pub(crate) type RunKey = (Interval, TapId, Direction);
 
 /// A [`CellTable`] as runs of cells that differ only in their class. A reader can skip a run without decoding it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PackedTable<B = Bytes> {
+pub(crate) struct PackedTable {
     classes: Vec<ClassName>,
     /// Each run's key and its length in `cells`.
     runs: Vec<(RunKey, usize)>,
     /// The postcard encodings of each cell's class and counters, concatenated.
-    cells: B,
+    cells: Bytes,
 }
 
 /// A [`PackedTable`] that has been built or validated, so its runs are canonical.
@@ -193,18 +193,16 @@ impl CountedTable {
     }
 }
 
-impl PackedTable<&[u8]> {
-    /// `source` is the buffer that this table borrows from.
-    pub fn into_shared(self, source: &Bytes) -> PackedTable {
-        PackedTable {
-            classes: self.classes,
-            runs: self.runs,
-            cells: source.slice_ref(self.cells),
-        }
-    }
-}
-
 impl PackedTable {
+    /// The first argument has the table's fields, with `cells` borrowed from `source`.
+    pub fn from_borrowed(
+        (classes, runs, cells): (Vec<ClassName>, Vec<(RunKey, usize)>, &[u8]),
+        source: &Bytes,
+    ) -> Self {
+        let cells = source.slice_ref(cells);
+        Self { classes, runs, cells }
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.cells.len()
     }

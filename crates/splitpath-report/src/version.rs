@@ -136,8 +136,8 @@ pub(crate) fn read_cell_section<R: SectionReader + ?Sized>(
 
 /// Returns a section that shares its cells with `encoded`.
 pub(crate) fn decode_cell_section(encoded: &Bytes) -> Result<CellSection, DecodeError> {
-    let (tap_names, table): (TapNames, PackedTable<&[u8]>) = decode_borrowed::<CellSection, _>(encoded)?;
-    Ok((tap_names, table.into_shared(encoded)))
+    let (tap_names, fields) = decode_borrowed::<CellSection, _>(encoded)?;
+    Ok((tap_names, PackedTable::from_borrowed(fields, encoded)))
 }
 
 pub(crate) fn read_tap_counters<R: SectionReader + ?Sized>(reader: &R) -> Result<TapCounterSection, R::Error> {

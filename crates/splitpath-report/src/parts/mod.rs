@@ -72,13 +72,13 @@ impl PartTable for SparseSection {
     type Column = u32;
 
     fn decode_shared(encoded: &Bytes) -> Result<Self, DecodeError> {
-        let section: SparseSection<&[u8]> = decode_borrowed::<Self, _>(encoded)?;
+        let (values, unlisted, labels, runs, cells) = decode_borrowed::<Self, _>(encoded)?;
         Ok(Self {
-            values: section.values,
-            unlisted: section.unlisted,
-            labels: section.labels,
-            runs: section.runs,
-            cells: encoded.slice_ref(section.cells),
+            values,
+            unlisted,
+            labels,
+            runs,
+            cells: encoded.slice_ref(cells),
         })
     }
 

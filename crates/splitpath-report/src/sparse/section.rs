@@ -19,7 +19,7 @@ use crate::{
 
 /// Divides each traffic cell among the values of one dimension.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct SparseSection<B = Bytes> {
+pub(crate) struct SparseSection {
     /// `UNKNOWN_VALUE`, `UNLISTED_VALUE`, and then the listed values by descending bytes. A cell has an index into them.
     pub values: Vec<u32>,
     /// `None` if every value is listed.
@@ -28,7 +28,7 @@ pub(crate) struct SparseSection<B = Bytes> {
     pub labels: Vec<(String, u32)>,
     /// The index of the interval in its hour, the link, the index of the label, and the length in `cells`.
     pub runs: Vec<(u8, TapId, Direction, u32, usize)>,
-    pub cells: B,
+    pub cells: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +73,7 @@ pub fn read_sparse_table<R: SectionReader + ?Sized>(
     let kind = header.find_section(SectionKind::Sparse(dimension, required));
     let (section, level) = match kind.map(|section| section.kind) {
         Some(kind @ SectionKind::Sparse(_, level)) => (decode_section(reader, kind)?, level),
-        _ => (<SparseSection>::default(), required),
+        _ => (SparseSection::default(), required),
     };
     let values = if section.values.is_empty() {
         &[UNKNOWN_VALUE]
