@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
-/// An idle timeout can hold a record this much longer than its profile declares.
+/// An idle timeout can hold a record this much longer than its profile declares. An older record has a wrong start, or is
+/// a first running total, and says nothing about the others.
 const MAX_IDLE_TIMEOUT_MS: u64 = splitpath_record::time::HOUR_MS;
 
 /// All that the result depends on, beside the evidence.
@@ -147,25 +148,12 @@ impl<'a> Evaluation<'a> {
 
     /// Returns the longest time from the start of a record of the run `index` to its export.
     fn get_max_age_ms(&self, index: usize) -> u64 {
-        if self.conditions.disabled_rules.contains(&Rule::MaxAge) {
-            return 0;
-        }
-        let stream = self.matching.runs[index].stream;
-        let observed_ms = self.find_observed_age_ms(stream).unwrap_or(0);
-        let Some(declared_ms) = self.matching.profiles[index].and_then(|profile| profile.get_max_age_ms()) else {
-            return observed_ms;
-        };
-        // A run does not say when it had its oldest record. A declaration of such ages for another time does.
-        let idle_ms = declared_ms + MAX_IDLE_TIMEOUT_MS;
-        let is_explained = observed_ms > idle_ms
-            && (self.conditions.exporters.profiles.iter_periods(ALL_TIME_MS))
-                .filter_map(|(_, profiles)| select_profile(profiles, stream.exporter, get_domain(stream)))
-                .any(|(_, profile)| profile.get_max_age_ms() > Some(idle_ms));
-        if is_explained {
-            idle_ms
-        } else {
-            observed_ms.max(declared_ms)
-        }
+        let declared_ms = self.matching.profiles[index].and_then(|profile| profile.get_max_age_ms());
+        let observed_ms = self.find_observed_age_ms(self.matching.runs[index].stream);
+        (declared_ms.map(|age_ms| observed_ms.unwrap_or(0).clamp(age_ms, age_ms + MAX_IDLE_TIMEOUT_MS)))
+            .or(observed_ms)
+            .filter(|_| !self.conditions.disabled_rules.contains(&Rule::MaxAge))
+            .unwrap_or(0)
     }
 
     /// Returns the intervals that lack records if the run `end` lacks its messages up to `until_ms`.
