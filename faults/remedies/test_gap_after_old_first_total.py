@@ -14,7 +14,7 @@ def build_total(key, start, end, byte_count):
 
 
 def count_partial_intervals(cluster, flow_age):
-    """Returns the count for each hour. Each flow has a total every 60 s, as declared. One flow is `flow_age` old at the tap's start."""
+    """By hour. Each flow has a total every 60 s, as declared. One is `flow_age` old at the tap's start."""
     cluster.start_nodes()
     cluster.declare_exporter(domains=[1], active_timeout="60s")
     exporter, datagrams = Exporter(sequence=9000), []
@@ -32,6 +32,18 @@ def count_partial_intervals(cluster, flow_age):
     ranges = [
         cluster.get_statement(start=hour, end=hour + HOUR)["range"] for hour in range(START, START + 5 * HOUR, HOUR)
     ]
-    partial_counts = [coverage["partial_sample_count"] for coverage in ranges]
+    return [coverage["partial_sample_count"] for coverage in ranges]
+
+
+def test_old_flow_widens_mark_by_one_hour_at_most(cluster):
+    partial_counts = count_partial_intervals(cluster, 20 * HOUR)
+    assert partial_counts[:3] == [0, 0, 0]
+    assert 2 <= sum(partial_counts) <= 14
+
+
+@pytest.mark.parametrize("flow_age", [60, 20 * HOUR], ids=["control", "old-flow"])
+def test_lost_datagram_leaves_earlier_hours_complete(cluster, flow_age):
+    """VH4."""
+    partial_counts = count_partial_intervals(cluster, flow_age)
     assert partial_counts == [0, 0, 0, 0, 2], [entry["command"] for entry in cluster.list_unproven("gap")]
     assert issue_bill(cluster).returncode == 0
