@@ -41,3 +41,30 @@ From reading, unless stated.
 - After a move with `--reverse-direction`, sending the original file to the destination counted the moved pieces twice, as in 0.5.0.
 - One stuck read beside reads that complete never counts as a hung disk.
 - A CSV network table that is cut right after a prefix's delimiter gives that prefix no network. The digest of `bills void` omits the reason.
+
+## On the speed work and the further fixes
+
+Each tester had 20 to 30 minutes on a busy machine, and compared the answers with 0.5.0's or with a model.
+
+| Changes | Finds | What held | Not checked |
+|---|---|---|---|
+| The AS column, sums by network, the tree of copies | A dense table took up to four times the memory; fixed | 10 seeds of random IPFIX with moves, withdrawals, tables, kills and mixed releases. 100,000 networks through a rolling upgrade | Standbys, previews, spilling, over 7 nodes |
+| Link groups | [Four in the snapshot files](../bugs/live-input/shared-group-snapshot.md), of which one counted totals twice; fixed | 20 seeds with 8 or 20 links, kills, lost datagrams and changed mappings | 100 links, sampling, power loss |
+| Long records, late records in bills, pending members | Six. [Three of them](../bugs/input/vh4-vh6-after-long-records.md) had a regression | Healthy exporters across takeovers and restarts. Statements beside paused nodes | Real probes, the added router, rolling upgrades |
+| Early parts, takeovers, the frozen assignment | None | 73 scenarios with kills, damaged packs, restores, zones and upgrades | Slow owners, the send buffer, small budgets, a new node while the assignment is frozen |
+| Retention, gaps, links after a restore | VH7, VH8 and a part of J21 | Idle checkpoints, dropped evidence, stated AS numbers through eviction and a restore | The stored log retention, mixed releases |
+
+Their leads, which have no test:
+
+- A replaced node with a budget of 160 MiB took 239 MiB beside a publication of 200 MiB from 0.5.0. `download_from_parent` runs before `extend_catalog`, so `is_large_file` is still false.
+- `has_parent_failed` is reset in each call of `repair_chains`. Below a parent with a full disk, frequent publications could keep a node from copying packs.
+- `early_version.rs` admits the staged intervals by their size, but reserves no memory for them.
+- `check_published_hours` releases its locks between chunks, so polled samples could overwrite those of a concurrent import.
+- While the assignment is frozen, draining one of two owners gives the other all partitions, although a third node has none.
+- One data message before the first boot time makes a whole period need `--allow-smoothed-rates`.
+- On a quiet link, a flow that resumes with its old start gives a false `long_record`. Beyond 32 ranges that mark covers clean intervals, and beyond 4,096 statements it is dropped. Its printed remedy covers one range at a time.
+- In a backlog, a sparse domain's messages can be delayed by more than one export second, which could affect the change of the counted meter.
+- Late records just before a gap once counted as past retention, although the nodes had their log when they arrived.
+
+The simulator stages no hour, because its hours are small. With the thresholds removed, 360 seeds staged 382 hours and passed.
+The input model's seed 808074 calls `add_lost_records` itself, so it does not test the product's call.
