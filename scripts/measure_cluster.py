@@ -126,7 +126,7 @@ class HostRun:
         return process
 
     def read_log(self, name: str) -> str:
-        return (self.options.data_dir / f"{name}.log").read_text()
+        return Path(self.options.data_dir, f"{name}.log").read_text()
 
     def is_leader(self, node: str) -> bool:
         """Assumes that `node` has not lost an election since it won one."""
@@ -150,7 +150,7 @@ class HostRun:
                 remaining_s = (SLICE_S - datetime.fromisoformat(until).timestamp()) % HOUR_S
                 if remaining_s <= math.ceil(lead_s / SLICE_S) * SLICE_S:
                     elapsed_s = float(elapsed) * MILLISECONDS_PER_UNIT[unit] / 1000
-                    return (
+                    return float(
                         datetime.fromisoformat(logged_at).timestamp()
                         - elapsed_s
                         + remaining_s
