@@ -23,7 +23,7 @@ those that were shortened just before become `cold`. Each batch states `LongReco
 | The values of `LongRecord` | The 3 highest bits of its seconds | Raising the smallest of many values, as for minimums: it would make a healthy exporter contradict its profile |
 | Long continuations | Stated only while first records show that timeout | Always: a total that continues an idle flow is long too, and healthy |
 
-**Limits.** If the exporter was known to repeat starts before its timeout was raised, its long deltas equal those of idle flows, and are shortened without a mark.
+**Limits.** [Three inputs escaped this fix](unstated-long-records.md). If the exporter was known to repeat starts before its timeout was raised, its long deltas equal those of idle flows, and are shortened without a mark.
 One record with a wrong start marks all of its time, until a declaration for its export time or a withdrawal. Input that 0.5.0 saved has no such statement.
 
 **Cost.** 16 instructions for each record that the table of deltas tracks, with the fix of seed 820: callgrind on `convert` of 60,000 such records in the development build gave 342.75 instead of 341.79 million, twice. A draft and an issue read one checkpoint of proofs for each member.

@@ -21,6 +21,9 @@ pub(crate) struct LongRecords {
     /// The longest record of the current chunk that has bytes in several intervals.
     #[serde(skip)]
     pub max_duration_ms: u64,
+    /// The end of a firewall's first long update since its latest one at a regular interval.
+    #[serde(skip)]
+    pub long_updates_since_ms: Option<u64>,
 }
 
 impl LongRecords {

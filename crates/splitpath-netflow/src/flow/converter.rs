@@ -213,6 +213,8 @@ impl FlowConverter<'_, '_> {
             stream,
             active_timeout_ms: (declared.and_then(|profile| profile.active_timeout_ms))
                 .or(self.context.active_timeout_ms),
+            is_timeout_announced: declared.is_none_or(|profile| profile.active_timeout_ms.is_none())
+                && self.context.active_timeout_ms.is_some(),
             loss_end_ms: self.context.loss_end_ms,
             latest_skip_ms: self.context.latest_skip_ms,
         };
