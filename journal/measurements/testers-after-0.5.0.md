@@ -53,6 +53,7 @@ Each tester had 20 to 30 minutes on a busy machine, and compared the answers wit
 | Long records, late records in bills, pending members | Six. [Three of them](../bugs/input/vh4-vh6-after-long-records.md) had a regression | Healthy exporters across takeovers and restarts. Statements beside paused nodes | Real probes, the added router, rolling upgrades |
 | Early parts, takeovers, the frozen assignment | None | 73 scenarios with kills, damaged packs, restores, zones and upgrades | Slow owners, the send buffer, small budgets, a new node while the assignment is frozen |
 | Retention, gaps, links after a restore | VH7, VH8 and a part of J21 | Idle checkpoints, dropped evidence, stated AS numbers through eviction and a restore | The stored log retention, mixed releases |
+| The repairs of the snapshot files, the receiver's pace and nfdump's long rows; 8 minutes | VH9 | 12 seeds with kills and backlogs. Bursts of 135,000 datagrams a second | Real nfcapd, XFS. The [last repair of long records](../bugs/input/unstated-long-records.md) had no tester |
 
 Their leads, which have no test:
 
@@ -64,6 +65,7 @@ Their leads, which have no test:
 - One data message before the first boot time makes a whole period need `--allow-smoothed-rates`.
 - On a quiet link, a flow that resumes with its old start gives a false `long_record`. Beyond 32 ranges that mark covers clean intervals, and beyond 4,096 statements it is dropped. Its printed remedy covers one range at a time.
 - In a backlog, a sparse domain's messages can be delayed by more than one export second, which could affect the change of the counted meter.
+- Snapshots seem not to count toward `--spool-limit-mib`. With profile changes and restarts in a backlog, they filled a disk of 100 MB at a limit of 96 MiB in 2 of 6 runs, and the next start failed.
 - Late records just before a gap once counted as past retention, although the nodes had their log when they arrived.
 
 The simulator stages no hour, because its hours are small. With the thresholds removed, 360 seeds staged 382 hours and passed.
