@@ -157,6 +157,7 @@ time. [The manual](../docs/README.md) describes today's.
 - [promise-check-0.5.0](measurements/promise-check-0.5.0.md): The promise check of 0.5.0
 - [scaling](measurements/scaling.md): From 24 to 240 nodes, and what limits 1,000
 - [site-loss](measurements/site-loss.md): The loss of a site at 6M flows/s
+- [speed-after-0.5.0](measurements/speed-after-0.5.0.md): The speed work after 0.5.0, against e35d99d9
 - [speed-comparison](measurements/speed-comparison.md): Speed against earlier releases, Flink and nfcapd
 - [speed-of-0.5.0](measurements/speed-of-0.5.0.md): 0.5.0 against 0.4.0
 - [testers-after-0.5.0](measurements/testers-after-0.5.0.md): What the model testers checked after 0.5.0
