@@ -15,11 +15,15 @@ A star marks a run that was not exact.
 
 | Flows/s; nodes | Networks | New build | e35d99d9 | New | Ratio of the medians (target 1.5) |
 |---|---|---|---|---|---|
+| 1.5M; 4 | stated | a04fc469 | 257, 288, 304 | 453, 433, 455 | 1.58 |
+| 1.5M; 4 | table | a04fc469 | 399, 353, 392 | 472, 415, 459 | **1.17** |
 | 3M; 8 | table | 921d5307 | 359\*, 412, 406 | 506, 517\*, 510\* | **1.26** |
 | 3M; 8 | table | 89f49bb3 | 339, 360\*, 386 | 419, 541, 483 | **1.34** |
 | 3M; 8 | stated | 89f49bb3 | 276, 286\*, 310\* | 431\*, 479\*, 537\* | 1.67 |
 
-**Half of those runs were not exact,** with both builds. Where the cause was printed, a tap's socket had dropped datagrams. In three runs, about half of the links were partial. In the series
+The runs at 1.5M flows/s, with seed 81006, came last and were all exact. In them the taps took 1,250 to 1,310 ns per flow, and the nodes 900.
+
+**Half of the runs at 3M flows/s were not exact,** with both builds. Where the cause was printed, a tap's socket had dropped datagrams. In three runs, about half of the links were partial. In the series
 with 89f49bb3, the vCPUs waited for the host for 16 to 1,073 s in each round of 5 minutes, and the exporters took 9 of the cores. That probably caused the drops, but it was not traced.
 
 ## Other jobs
